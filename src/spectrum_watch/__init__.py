@@ -1,0 +1,1 @@
+"""Spectrum Watch: occupancy maps from a fleet of compressive receivers."""
