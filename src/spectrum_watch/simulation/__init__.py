@@ -1,0 +1,1 @@
+"""Simulated radios and the ground truth behind them. No role imports this package."""
