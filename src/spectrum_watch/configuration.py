@@ -1,0 +1,201 @@
+"""The cluster directory: its layout, and `cluster.toml`, which every node reads at start."""
+
+import ipaddress
+import math
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Literal, NamedTuple, Self
+
+import msgspec
+from msgspec import Meta, Struct
+
+from spectrum_watch.errors import InputError
+
+MAX_RECEIVER_COUNT = 16_384
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
+
+
+class Role(StrEnum):
+    RADIO = "radio"
+    RECEIVER = "receiver"
+    AGGREGATOR = "aggregator"
+    COORDINATOR = "coordinator"
+    HOLDER = "holder"
+    GATEWAY = "gateway"
+
+
+class NodeId(NamedTuple):
+    role: Role
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.role}-{self.number}"
+
+
+class Band(Struct, frozen=True, forbid_unknown_fields=True):
+    """What is measured. A cluster's saved maps are meaningless under another band."""
+
+    start_hz: Annotated[float, Meta(ge=0, le=1e12)] = 0.0
+    width_hz: Annotated[float, Meta(gt=0, le=1e12)] = 2e9
+    channel_count: Annotated[int, Meta(ge=16, le=32_768)] = 4096
+    projection_count: Annotated[int, Meta(ge=8, le=256)] = 64
+    frame_period_ms: Annotated[int, Meta(ge=1, le=10_000)] = 10
+
+    def __post_init__(self) -> None:
+        if self.projection_count >= self.channel_count:
+            raise ValueError(
+                f"projection_count ({self.projection_count}) must be less than "
+                f"channel_count ({self.channel_count})"
+            )
+
+    @property
+    def channel_width_hz(self) -> float:
+        return self.width_hz / self.channel_count
+
+    def get_frame(self, unix_time: float) -> int:
+        """Return the frame in progress at `unix_time`."""
+        return math.floor(unix_time * 1000 / self.frame_period_ms)
+
+    def get_start_time(self, frame: int) -> float:
+        return frame * self.frame_period_ms / 1000
+
+    def format_time(self, frame: int) -> str:
+        """Return the frame's start in RFC 3339."""
+        start = UNIX_EPOCH + timedelta(milliseconds=frame * self.frame_period_ms)
+        return start.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+class Timing(Struct, frozen=True, forbid_unknown_fields=True):
+    """Timers. They affect when a map is published and who contributes, never its safety."""
+
+    tick_period_ms: Milliseconds = 10
+    ingest_delay_ms: Milliseconds = 1
+    straggler_timeout_ms: Milliseconds = 80
+    insufficient_timeout_ms: Milliseconds = 5000
+    election_timeout_ms: Milliseconds = 150
+    link_timeout_ms: Milliseconds = 2000
+    group_commit_ms: Milliseconds = 250
+    clock_tolerance_ms: Milliseconds = 500
+
+
+class Endpoint(Struct, frozen=True, forbid_unknown_fields=True):
+    host: Annotated[str, Meta(min_length=1)]
+    port: Annotated[int, Meta(ge=1, le=65_535)]
+
+    @property
+    def is_loopback(self) -> bool:
+        try:
+            return ipaddress.ip_address(self.host).is_loopback
+        except ValueError:
+            return self.host == "localhost"
+
+
+class ReceiverSite(Endpoint, frozen=True):
+    """A receiver's ingest endpoint and location."""
+
+    latitude: Annotated[float, Meta(ge=-90, le=90)] = 0.0
+    longitude: Annotated[float, Meta(ge=-180, le=180)] = 0.0
+    region: str = "default"
+
+
+class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A node's id is its index in the list for its role."""
+
+    format_version: Literal[1] = 1
+    cluster_id: Annotated[str, Meta(min_length=1, max_length=64)]
+    first_frame: Annotated[int, Meta(ge=0, lt=2**48)]
+    tls: bool = False
+    measurement_log_frames: Annotated[int, Meta(ge=1)] = 60_000
+    band: Band = Band()
+    timing: Timing = Timing()
+    coordinators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
+    holders: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
+    gateways: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=64)]
+    aggregators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=1024)]
+    receivers: Annotated[
+        tuple[ReceiverSite, ...], Meta(min_length=1, max_length=MAX_RECEIVER_COUNT)
+    ]
+
+    def __post_init__(self) -> None:
+        owners: dict[tuple[str, int], NodeId] = {}
+        for node in self.list_nodes():
+            endpoint = self.get_endpoint(node)
+            if not self.tls and not endpoint.is_loopback:
+                raise ValueError(f"{node} has non-loopback host {endpoint.host!r} but tls = false")
+            owner = owners.setdefault((endpoint.host, endpoint.port), node)
+            if owner != node:
+                raise ValueError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
+
+    def get_endpoints(self, role: Role) -> tuple[Endpoint, ...]:
+        endpoints: tuple[Endpoint, ...] = () if role is Role.RADIO else getattr(self, f"{role}s")
+        return endpoints
+
+    def get_endpoint(self, node: NodeId) -> Endpoint:
+        endpoints = self.get_endpoints(node.role)
+        if not 0 <= node.number < len(endpoints):
+            raise InputError(f"no {node}: the configuration has {len(endpoints)} of that role")
+        return endpoints[node.number]
+
+    def list_nodes(self, *roles: Role) -> list[NodeId]:
+        """Return the nodes of `roles`, or of every role."""
+        return [
+            NodeId(role, number)
+            for role in roles or reversed(Role)
+            for number in range(len(self.get_endpoints(role)))
+        ]
+
+    def get_aggregators(self, receiver_id: int) -> list[NodeId]:
+        """Return a receiver's primary aggregator, then its backup if there is another.
+
+        Primaries interleave, so losing one thins every region evenly. Backups rotate, so its
+        receivers spread over all the others.
+        """
+        count = len(self.aggregators)
+        rank, primary = divmod(receiver_id, count)
+        numbers = [primary] if count == 1 else [primary, (primary + 1 + rank % (count - 1)) % count]
+        return [NodeId(Role.AGGREGATOR, number) for number in numbers]
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """A cluster directory and its parsed configuration."""
+
+    directory: Path
+    configuration: Configuration
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        path = directory / "cluster.toml"
+        try:
+            text = path.read_text(encoding="utf-8-sig")
+            return cls(directory, msgspec.toml.decode(text, type=Configuration))
+        except FileNotFoundError:
+            raise InputError(f"{path} does not exist; `spectrum-watch init` writes it") from None
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+            raise InputError(f"{path}: {error}") from None
+
+    def get_data_directory(self, node: NodeId) -> Path:
+        return self.directory / "data" / str(node)
+
+    def get_pid_path(self, node: NodeId) -> Path:
+        return self.directory / "run" / f"{node}.pid"
+
+    def get_certificate_path(self, node: NodeId) -> Path:
+        """Return the PEM file with the node's private key and certificate."""
+        return self.directory / "tls" / f"{node}.pem"
+
+    @property
+    def authority_path(self) -> Path:
+        return self.directory / "tls" / "authority.crt"
+
+    def get_token_path(self, access: Literal["read", "admin"]) -> Path:
+        """Return the file with the accepted bearer tokens for `access`, one per line."""
+        return self.directory / "tokens" / access
+
+    def get_api_urls(self) -> list[str]:
+        scheme = "https" if self.configuration.tls else "http"
+        return [f"{scheme}://{item.host}:{item.port}" for item in self.configuration.gateways]

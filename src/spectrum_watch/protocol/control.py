@@ -1,0 +1,62 @@
+"""Messages between gateways and coordinators: fleet status and administrative changes."""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
+
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT
+from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.protocol.framing import Message
+
+MAX_ATTACHMENT_BYTES = 1 << 20
+
+ReceiverId = Annotated[int, Meta(ge=0, lt=MAX_RECEIVER_COUNT)]
+
+
+class RosterAction(IntEnum):
+    ADD = 0
+    RETIRE = 1
+    QUARANTINE = 2
+    RELEASE = 3
+
+
+class Change(Message, frozen=True, tag=50):
+    """Save `attachment` in the map log, and apply `action` from the same frame.
+
+    Only the active coordinator answers. Roster actions are idempotent, so a gateway may repeat a
+    change that got no answer; its attachment can then appear in the log twice.
+    """
+
+    request_id: int
+    attachment: Annotated[bytes, Meta(max_length=MAX_ATTACHMENT_BYTES)]
+    action: RosterAction | None = None
+    receiver_ids: tuple[ReceiverId, ...] = ()
+
+
+class ChangeResult(Message, frozen=True, tag=51):
+    """Either the saved `frame` at which the change took effect, or why it was refused."""
+
+    request_id: int
+    frame: int | None
+    error: str | None = None
+
+
+class CoordinatorStatus(Message, frozen=True, tag=52):
+    """Sent by every coordinator to every connected gateway each 250 ms."""
+
+    active: bool
+    aggregators: list[int]
+    """The aggregators that answer this coordinator."""
+    connected: Ranges
+    """The receivers that those aggregators reach."""
+    lagging: Ranges
+    """Connected receivers that missed a deadline and are not waited for."""
+    problems: dict[int, str]
+    """What is wrong, by receiver id: a full disk, a skewed clock, a duplicate matrix."""
+    counters: dict[str, int]
+    """Event totals, prefixed with the role: `coordinator_`, `aggregator_` or `receiver_`."""
+
+
+GatewayToCoordinator = Change
+CoordinatorToGateway = ChangeResult | CoordinatorStatus

@@ -1,0 +1,78 @@
+"""One non-blocking TCP connection, with optional TLS, that carries messages."""
+
+import socket
+import ssl
+from typing import Self
+
+from spectrum_watch.configuration import Endpoint, NodeId
+from spectrum_watch.protocol.session import MIB, create_reader
+
+MAX_UNSENT_BYTES = 64 * MIB
+"""A peer that lets more than this queue up is disconnected."""
+
+_READ_BYTES = 1 << 16
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class Link:
+    """Methods raise `OSError` when the connection has failed."""
+
+    def __init__(self, connection: socket.socket, now: float, dialed: NodeId | None = None) -> None:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = connection
+        self.descriptor = connection.fileno()
+        self.dialed = dialed
+        self.peer: NodeId | None = None
+        """Set once the peer's `Hello` is accepted."""
+        self.peer_instance = 0
+        self.reader = create_reader()
+        self.unsent = bytearray()
+        self.received_at = self.sent_at = now
+        self.sent_bytes = self.sent_messages = 0
+        self.event_mask = 0
+
+    @classmethod
+    def dial(
+        cls, peer: NodeId, endpoint: Endpoint, context: ssl.SSLContext | None, now: float
+    ) -> Self:
+        """Start connecting. OpenSSL completes its handshake within the first writes and reads."""
+        family, kind, _, _, address = socket.getaddrinfo(
+            endpoint.host, endpoint.port, type=socket.SOCK_STREAM
+        )[0]
+        connection = socket.socket(family, kind | socket.SOCK_NONBLOCK)
+        if context is not None:
+            connection = context.wrap_socket(
+                connection, server_hostname=str(peer), do_handshake_on_connect=False
+            )
+        try:
+            connection.connect_ex(address)
+        except OSError:
+            connection.close()
+            raise
+        return cls(connection, now, peer)
+
+    def receive(self, now: float) -> None:
+        """Move the bytes that have arrived into `reader`."""
+        try:
+            data = self.socket.recv(_READ_BYTES)
+        except _WOULD_BLOCK:
+            return
+        if not data:
+            raise ConnectionResetError("closed by the peer")
+        self.reader.buffer += data
+        self.received_at = now
+
+    def send(self, data: bytes, now: float) -> None:
+        self.sent_at = now
+        self.sent_bytes += len(data)
+        self.sent_messages += 1
+        self.unsent += data
+        self.flush()
+
+    def flush(self) -> None:
+        try:
+            while self.unsent:
+                del self.unsent[: self.socket.send(self.unsent)]
+        except _WOULD_BLOCK:
+            if len(self.unsent) > MAX_UNSENT_BYTES:
+                raise ConnectionAbortedError("the peer has stopped reading") from None

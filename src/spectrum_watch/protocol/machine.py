@@ -1,0 +1,37 @@
+"""The interface between a role's logic and whatever runs it: the server or the simulator."""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+
+from spectrum_watch.configuration import NodeId
+from spectrum_watch.protocol.framing import Message
+
+
+class StateMachine(ABC):
+    """An I/O-free node.
+
+    The driver delivers a batch of events, calls `advance` once, and then sends and clears
+    `outbox`. `now` is monotonic time in seconds. A link delivers messages in order until it
+    disconnects; a message to a disconnected peer is dropped. If `handle_message` raises
+    `ProtocolError`, the driver counts it and disconnects the peer.
+    """
+
+    def __init__(self) -> None:
+        self.outbox: list[tuple[NodeId, Message]] = []
+        self.counters: Counter[str] = Counter()
+
+    def send(self, peer: NodeId, message: Message) -> None:
+        self.outbox.append((peer, message))
+
+    def handle_connect(self, peer: NodeId, now: float) -> None:  # noqa: B027
+        """Note that a link to `peer` is open and authenticated."""
+
+    def handle_disconnect(self, peer: NodeId, now: float) -> None:  # noqa: B027
+        """Note that the link to `peer` is closed."""
+
+    @abstractmethod
+    def handle_message(self, peer: NodeId, message: Message, now: float) -> None: ...
+
+    @abstractmethod
+    def advance(self, now: float) -> float:
+        """Do the work that is due, and return the latest time for the next call."""

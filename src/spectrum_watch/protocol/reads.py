@@ -1,0 +1,45 @@
+"""Messages by which a gateway reads saved records from a holder.
+
+A holder serves only records below its commit index, and none while it is recovering.
+"""
+
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.records import Frame
+
+
+class Subscribe(Message, frozen=True, tag=40):
+    """Ask for every record that is saved from now on, as `Segment`s with `request_id` 0.
+
+    The holder first sends its last saved record. The subscriber fills any gap with `Read`.
+    """
+
+
+class Read(Message, frozen=True, tag=41):
+    """Ask for one `Segment` (at most one storage block) that holds `frame`."""
+
+    request_id: int
+    frame: Frame
+
+
+class Segment(Message, frozen=True, tag=42):
+    """Consecutive saved records. Empty if the holder cannot serve the requested frame now."""
+
+    request_id: int
+    previous_hash: bytes
+    records: list[bytes]
+
+
+class HolderStatus(Message, frozen=True, tag=43):
+    """Sent to every connected gateway each 250 ms."""
+
+    recovering: bool
+    saved_end_frame: Frame
+    """The first frame that this holder does not know to be saved."""
+    used_bytes: int
+    free_bytes: int
+    problem: str | None
+    counters: dict[str, int]
+
+
+GatewayToHolder = Subscribe | Read
+HolderToGateway = Segment | HolderStatus

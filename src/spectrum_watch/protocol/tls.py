@@ -1,0 +1,25 @@
+"""Mutual TLS. A certificate's common name and first DNS name are its node's id."""
+
+import ssl
+from pathlib import Path
+
+from spectrum_watch.errors import InputError
+
+
+def create_context(authority_path: Path, certificate_path: Path, *, server: bool) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    if server:
+        context.num_tickets = 0
+    try:
+        context.load_verify_locations(authority_path)
+        context.load_cert_chain(certificate_path)
+    except OSError as error:
+        raise InputError(f"cannot load {authority_path} and {certificate_path}: {error}") from None
+    return context
+
+
+def get_peer_name(connection: ssl.SSLSocket) -> str:
+    subject = (connection.getpeercert() or {}).get("subject", ())
+    return next((value for ((key, value),) in subject if key == "commonName"), "")  # type: ignore[misc]
