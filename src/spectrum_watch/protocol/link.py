@@ -30,6 +30,8 @@ class Link:
         self.received_at = self.sent_at = now
         self.sent_bytes = self.sent_messages = 0
         self.event_mask = 0
+        self.waits_for_write = True
+        """False while `unsent` is blocked on the peer's half of the TLS handshake."""
 
     @classmethod
     def dial(
@@ -51,16 +53,20 @@ class Link:
             raise
         return cls(connection, now, peer)
 
-    def receive(self, now: float) -> None:
-        """Move the bytes that have arrived into `reader`."""
+    def receive(self, now: float) -> bool:
+        """Move bytes that have arrived into `reader`, and return whether there were any.
+
+        With TLS one call reads one record; the socket stays readable while there are more.
+        """
         try:
             data = self.socket.recv(_READ_BYTES)
         except _WOULD_BLOCK:
-            return
+            return False
         if not data:
             raise ConnectionResetError("closed by the peer")
         self.reader.buffer += data
         self.received_at = now
+        return True
 
     def send(self, data: bytes, now: float) -> None:
         self.sent_at = now
@@ -73,6 +79,7 @@ class Link:
         try:
             while self.unsent:
                 del self.unsent[: self.socket.send(self.unsent)]
-        except _WOULD_BLOCK:
+        except _WOULD_BLOCK as error:
+            self.waits_for_write = not isinstance(error, ssl.SSLWantReadError)
             if len(self.unsent) > MAX_UNSENT_BYTES:
                 raise ConnectionAbortedError("the peer has stopped reading") from None
