@@ -1,0 +1,1 @@
+"""Support recovery: pure numerics without I/O. See docs/algorithm.md."""

@@ -1,0 +1,100 @@
+"""One receiver's side of the fusion: answer queries from its own matrix and measurements."""
+
+import contextlib
+import math
+import mmap
+import re
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.recovery.pursuit_kernel import (
+    answer_queries,
+    compute_max_answer_size,
+    pack_columns,
+)
+from spectrum_watch.recovery.query import MAX_QUERY_COUNT
+
+LOCAL_STEP_COUNT = 3
+
+_HUGE_PAGE_SIZE = 2 << 20
+_CACHE_LINE_SIZE = 64
+# The most significant byte of a float32 with an all-ones exponent is 0x7F or 0xFF.
+_LARGE_EXPONENT = re.compile(rb"[\x7f\xff]")
+
+
+def is_valid_measurement(measurement: bytes) -> bool:
+    """Return whether little-endian float32 values are all finite and not all zero."""
+    high_bytes = measurement[3::4]
+    if high_bytes.strip(b"\x00\x80") and not _LARGE_EXPONENT.search(high_bytes):
+        return True
+    values = np.frombuffer(measurement, "<f4")
+    return bool(np.isfinite(values).all() and values.any())
+
+
+class LocalPursuit:
+    """Holds one receiver's prepared matrix. It keeps no state between calls."""
+
+    def __init__(self, matrix: NDArray[np.float32], step_count: int = LOCAL_STEP_COUNT) -> None:
+        prepared = prepare_matrix(matrix)
+        self.shape = prepared.shape
+        channel_count, projection_count = prepared.columns.shape
+        packed_shape = (-(-projection_count // 8) * 2, channel_count)
+        output_size = MAX_QUERY_COUNT * compute_max_answer_size(channel_count)
+        columns, packed, output = _allocate_huge_pages(
+            [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
+        )
+        self._columns = columns.view(np.float32).reshape(prepared.columns.shape)
+        self._columns[:] = prepared.columns
+        self._packed = packed.view(np.uint16).reshape(packed_shape)
+        self._packed_norm = pack_columns(self._columns, self._packed)
+        self._whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
+        self._output = output
+        self._output_view = output.data
+        self._step_count = step_count
+
+    def answer(self, queries: bytes, selection: int, measurements: bytes) -> bytes:
+        """Answer query i if bit i of `selection` is set, from the next of `measurements`."""
+        size = -1
+        if 0 <= selection < 1 << MAX_QUERY_COUNT:
+            size = answer_queries(
+                queries,
+                selection,
+                measurements,
+                self._columns,
+                self._packed,
+                self._packed_norm,
+                self._whitening,
+                self._step_count,
+                self._output,
+            )
+        if size < 0:
+            raise ProtocolError(
+                f"malformed queries ({len(queries)} bytes), or they do not match selection "
+                f"{selection:#x} and {len(measurements)} bytes of valid measurements"
+            )
+        return self._output_view[:size].tobytes()
+
+
+def _allocate_huge_pages(sizes: list[int], tail_size: int) -> list[NDArray[np.uint8]]:
+    """Return aligned buffers of `sizes` in huge pages, followed by one of `tail_size`.
+
+    A receiver runs with cold caches, where a TLB miss per column costs more than its arithmetic.
+    Only the start of the tail is normally touched, so the rest of it takes no memory.
+    """
+    padded_sizes = [size + -size % _CACHE_LINE_SIZE for size in sizes]
+    huge_size = sum(padded_sizes) + -sum(padded_sizes) % _HUGE_PAGE_SIZE
+    mapping = mmap.mmap(-1, _HUGE_PAGE_SIZE + huge_size + tail_size, flags=mmap.MAP_PRIVATE)
+    memory = np.frombuffer(mapping, np.uint8)
+    offset = -memory.ctypes.data % _HUGE_PAGE_SIZE
+    # Huge pages are an optimisation that some kernels lack. A small matrix would waste one.
+    if 4 * sum(sizes) >= _HUGE_PAGE_SIZE:
+        with contextlib.suppress(AttributeError, OSError):
+            mapping.madvise(mmap.MADV_HUGEPAGE, offset, huge_size)
+    buffers = []
+    for size, padded_size in zip([*sizes, tail_size], [*padded_sizes, 0], strict=True):
+        buffers.append(memory[offset : offset + size])
+        offset += padded_size
+    return buffers

@@ -1,0 +1,95 @@
+"""The null law of a score, and the decisions that follow from it.
+
+A receiver's term for an idle channel is M * Beta(1/2, (M - 1) / 2), whatever its gain or noise
+level. A score is the sum of L independent terms, approximated by the gamma law with the same mean
+and variance.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import gammainccinv
+
+from spectrum_watch.errors import InputError
+
+FALSE_ALARM_RATE = 1e-9
+"""Probability that any idle channel passes the threshold in one SOMP step."""
+
+RESIDUAL_ENERGY_FLOOR = 1e-10
+"""A residual with at most this share of its measurement's energy contributes zero terms."""
+
+DEPENDENT_COLUMN_ENERGY = 1e-12
+"""A unit column with at most this energy outside the fitted span is linearly dependent."""
+
+MIN_PROJECTION_COUNT = 8
+MAX_PROJECTION_COUNT = 256
+MAX_CHANNEL_COUNT = 32768
+
+_DISPERSION_CLIP_SIGMA = 5.0
+
+
+@dataclass(frozen=True, slots=True)
+class Shape:
+    """The shape (M, N) of every receiver's projection matrix."""
+
+    projection_count: int
+    channel_count: int
+
+    def __post_init__(self) -> None:
+        if not MIN_PROJECTION_COUNT <= self.projection_count <= MAX_PROJECTION_COUNT:
+            raise InputError(
+                f"projection_count is {self.projection_count}; it must be between "
+                f"{MIN_PROJECTION_COUNT} and {MAX_PROJECTION_COUNT}"
+            )
+        if not self.projection_count < self.channel_count <= MAX_CHANNEL_COUNT:
+            raise InputError(
+                f"channel_count is {self.channel_count}; it must exceed projection_count "
+                f"({self.projection_count}) and be at most {MAX_CHANNEL_COUNT}"
+            )
+
+    @property
+    def max_support_size(self) -> int:
+        return 3 * self.projection_count // 4
+
+    @property
+    def term_variance(self) -> float:
+        """The variance of one receiver's term for an idle channel. The mean is 1."""
+        return 2 * (self.projection_count - 1) / (self.projection_count + 2)
+
+
+@lru_cache(maxsize=8192)
+def compute_threshold(shape: Shape, contributor_count: int) -> float:
+    """Return the score that a channel must reach when `contributor_count` terms are summed."""
+    variance = shape.term_variance
+    tail_probability = FALSE_ALARM_RATE / shape.channel_count
+    return variance * float(gammainccinv(contributor_count / variance, tail_probability))
+
+
+def get_minimum_roster_size(shape: Shape) -> int:
+    """Return the smallest roster in which one receiver alone cannot create a channel.
+
+    One term is at most M. With 60% of the roster contributing, that term plus the mean of the
+    other terms must stay below the threshold. The size is never under M / 2.
+    """
+    for roster_size in count(shape.projection_count // 2):
+        contributor_count = -(-3 * roster_size // 5)
+        forged_score = shape.projection_count + contributor_count - 1
+        if forged_score < compute_threshold(shape, contributor_count):
+            break
+    return roster_size
+
+
+def measure_crowding(deviations: NDArray[np.floating]) -> float:
+    """Return the excess variance of unfitted channels' scores; 1 or more means `saturated`.
+
+    `deviations` holds one score per channel, in standard deviations of an idle channel. Emitters
+    too many to resolve raise their channels slightly, which widens the distribution. Clipping
+    keeps a few channels just under the threshold from doing the same. The unit is about 11
+    standard errors of the variance in an idle band.
+    """
+    centered = np.minimum(deviations - deviations.mean(), _DISPERSION_CLIP_SIGMA)
+    return (float(centered @ centered) - len(centered)) / (16 * math.sqrt(len(centered)))

@@ -1,0 +1,218 @@
+"""What the summed proposals say about the channels that no query has measured.
+
+A vote is the sum of a channel's proposal weights. Given the channel's exact score, the vote is
+close to normal, with a mean and variance that follow from tilting the null law of a term to that
+score's mean. That gives a vote floor: a channel below it is very unlikely to reach the score.
+"""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_left, bisect_right
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import betaincinv, ndtri
+
+from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT, THRESHOLD_CODES_PER_TERM
+from spectrum_watch.recovery.statistics import Shape, compute_threshold, measure_crowding
+
+if TYPE_CHECKING:
+    from spectrum_watch.recovery.scores import Scores
+
+MAX_CANDIDATE_COUNT = 320
+FLOOR_SIGMA = 2.75
+"""How far below its expected vote a channel exactly at the threshold may fall and be found."""
+
+_SCAN_NOISE = 0.107  # The 4-bit scan's error in a correlation of unit variance.
+_SHARES = [2 ** (-exponent / 4) for exponent in range(36, 11, -1)]  # 1/512 to 1/8 of the channels.
+_FIRST_SHARE = 1 / 64
+_IDLE_CANDIDATE_COUNT = 12  # The width is chosen so that about this many exceed the floor.
+_MAX_GAIN = 1.35
+
+
+@dataclass(frozen=True, slots=True)
+class ProposalWidth:
+    """One proposal threshold, and one receiver's weight as a function of the mean term."""
+
+    share: float
+    """The probability that a receiver proposes an idle channel."""
+    threshold_code: int
+    rice_bits: int
+    idle_variance: float
+    terms: list[float]
+    """Ascending from 1. `means` and `variances` are parallel to it."""
+    means: list[float]
+    variances: list[float]
+    """Conditional on the exact score."""
+
+    def predict_vote(self, term: float, contributor_count: int) -> tuple[float, float]:
+        """Return the mean and variance of the vote of a channel with mean term `term`."""
+        return (
+            contributor_count * _interpolate(term, self.terms, self.means),
+            contributor_count * _interpolate(term, self.terms, self.variances),
+        )
+
+
+def _interpolate(point: float, points: list[float], values: list[float]) -> float:
+    upper = bisect_left(points, point, 1, len(points) - 1)
+    fraction = (point - points[upper - 1]) / (points[upper] - points[upper - 1])
+    return values[upper - 1] + min(fraction, 1) * (values[upper] - values[upper - 1])
+
+
+@lru_cache(maxsize=8)
+def _tilt_null_law(projection_count: int) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return a grid of correlations, and their probabilities under increasing exponential tilts."""
+    correlations = np.linspace(-1, 1, 1026)[1:-1] * math.sqrt(projection_count)
+    terms = correlations**2
+    tilts = np.concatenate([np.linspace(0, 0.6, 40, endpoint=False), np.geomspace(0.6, 2, 8)])
+    logs = (projection_count - 3) / 2 * np.log1p(-terms / projection_count) + tilts[:, None] * terms
+    probabilities = np.exp(logs - logs.max(axis=1, keepdims=True))
+    return correlations, probabilities / probabilities.sum(axis=1, keepdims=True)
+
+
+@lru_cache(maxsize=256)
+def _build_width(projection_count: int, share: float) -> ProposalWidth:
+    quantile = projection_count * betaincinv(0.5, (projection_count - 1) / 2, 1 - share)
+    threshold_code = round(quantile * THRESHOLD_CODES_PER_TERM)
+    correlations, probabilities = _tilt_null_law(projection_count)
+    terms = correlations**2
+    scanned_terms = terms / (1 + _SCAN_NOISE**2)
+    weights = np.floor(MIN_WEIGHT * scanned_terms * THRESHOLD_CODES_PER_TERM / threshold_code)
+    weights = np.where(weights < MIN_WEIGHT, 0, np.minimum(weights, MAX_WEIGHT))
+    noise = np.exp(-0.5 * (np.arange(-64, 65) * np.diff(correlations)[0] / _SCAN_NOISE) ** 2)
+    weights, squares = (np.convolve(weights**p, noise / noise.sum(), "same") for p in (1, 2))
+    mean_terms, means = probabilities @ terms, probabilities @ weights
+    variances = probabilities @ squares - means**2
+    covariances = probabilities @ (weights * terms) - means * mean_terms
+    term_variances = probabilities @ terms**2 - mean_terms**2
+    return ProposalWidth(
+        share=share,
+        threshold_code=threshold_code,
+        rice_bits=round(math.log2(math.log(2) / share)),
+        idle_variance=float(variances[0]),
+        terms=mean_terms.tolist(),
+        means=means.tolist(),
+        variances=(variances - covariances**2 / term_variances).tolist(),
+    )
+
+
+def get_first_width(shape: Shape) -> ProposalWidth:
+    """Return the width for iteration 1, when the contributor count is not known."""
+    return _build_width(shape.projection_count, _FIRST_SHARE)
+
+
+def get_widest_width(shape: Shape) -> ProposalWidth:
+    return _build_width(shape.projection_count, _SHARES[-1])
+
+
+@lru_cache(maxsize=8192)
+def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
+    """Return the narrowest width at which few idle channels exceed the threshold's vote floor."""
+    term = compute_threshold(shape, contributor_count) / contributor_count
+    idle_sigma = -ndtri(min(_IDLE_CANDIDATE_COUNT / shape.channel_count, 0.01))
+    for share in _SHARES:
+        width = _build_width(shape.projection_count, share)
+        mean, variance = width.predict_vote(term, contributor_count)
+        idle_mean, _ = width.predict_vote(1, contributor_count)
+        # The second part is the Cornish-Fisher correction for the skew of a compound Poisson law.
+        idle_ceiling = idle_sigma * math.sqrt(contributor_count * width.idle_variance)
+        idle_ceiling += (idle_sigma**2 - 1) / 2
+        if mean - FLOOR_SIGMA * math.sqrt(variance) >= idle_mean + idle_ceiling:
+            break
+    return width
+
+
+@dataclass(frozen=True, slots=True)
+class Votes:
+    """The most recent votes of a frame. They stay usable while the fit changes little."""
+
+    width: ProposalWidth
+    fitted: frozenset[int]
+    contributors: int
+    counts: NDArray[np.uint32]
+    ranking: list[int]
+    """The best-voted channels, best first."""
+    negated_counts: list[int]
+    """Parallel to `ranking`; negated so that it ascends."""
+
+    @classmethod
+    def rank(cls, width: ProposalWidth, scores: Scores, counts: NDArray[np.uint32]) -> Votes:
+        size = min(MAX_CANDIDATE_COUNT + 1, len(counts))
+        # One key holds the count and the channel, so ties break the same way everywhere.
+        keys = _get_channel_indices(len(counts)) - (counts.astype(np.int64) << 15)
+        keys.partition(size - 1)
+        keys = np.sort(keys[:size])
+        ranking, negated_counts = (keys & 0x7FFF).tolist(), (keys >> 15).tolist()
+        return cls(width, scores.fitted, scores.contributors, counts, ranking, negated_counts)
+
+    def find_candidates(
+        self,
+        scores: Scores,
+        level: float,
+        support: Collection[int],
+        terms: Mapping[int, float],
+        floor_sigma: float = FLOOR_SIGMA,
+    ) -> list[int] | None:
+        """Return the channels that might have mean term `level` once `support` is fitted.
+
+        `terms` estimates the mean terms of `support`. None means that these votes cannot tell.
+        """
+        gain = self.compute_gain(scores.shape, support, terms)
+        if gain > _MAX_GAIN:
+            return None
+        voter_count = self.contributors.bit_count()
+        changed_share = (self.contributors ^ scores.contributors).bit_count() / voter_count
+        changed_count = len(self.fitted.symmetric_difference(support))
+        term = 1 + (level - 1) / gain
+        spread = math.sqrt(
+            changed_count * scores.get_drift(level, len(support)) ** 2
+            + changed_share * (level * scores.sigma) ** 2
+        )
+        mean, variance = self.width.predict_vote(term, voter_count)
+        lower_mean, _ = self.width.predict_vote(max(term - spread, 1), voter_count)
+        floor = mean - floor_sigma * math.sqrt(variance + (mean - lower_mean) ** 2)
+        count = bisect_right(self.negated_counts, -max(floor, MIN_WEIGHT))
+        return self.ranking[:count] if count <= MAX_CANDIDATE_COUNT else None
+
+    def compute_gain(
+        self, shape: Shape, support: Collection[int], terms: Mapping[int, float]
+    ) -> float:
+        """Return the factor by which fitting `support` instead multiplies a weak (term - 1).
+
+        A fitted channel takes term / dimension of the residual's energy, and one dimension.
+        """
+        dimension = shape.projection_count - len(support) + 1
+        gain = (dimension / (shape.projection_count - len(self.fitted) + 1)) ** 2
+        gain *= (1 - 1 / dimension) ** len(self.fitted.difference(support))
+        for channel in support:
+            if channel not in self.fitted:
+                gain /= max(1 - terms[channel] / dimension, 1 / dimension)
+        return gain
+
+    def estimate_terms(self, significance: float) -> dict[int, float]:
+        """Return the mean terms of channels whose vote is `significance` sigma above idle."""
+        width, voter_count = self.width, self.contributors.bit_count()
+        minimum = voter_count * width.means[0] + (significance**2 - 1) / 2
+        minimum += significance * math.sqrt(voter_count * width.idle_variance)
+        return {
+            self.ranking[index]: _interpolate(
+                -self.negated_counts[index] / voter_count, width.means, width.terms
+            )
+            for index in range(bisect_right(self.negated_counts, -minimum))
+        }
+
+    def measure_crowding(self, support: Collection[int]) -> float:
+        """Return `statistics.measure_crowding` of the votes, which understates that of scores."""
+        counts = np.delete(self.counts, list(self.fitted.union(support))).astype(np.float64)
+        variance = counts.mean() * self.width.idle_variance / self.width.means[0]
+        return measure_crowding(counts / math.sqrt(variance)) if variance else 0.0
+
+
+@lru_cache(maxsize=8)
+def _get_channel_indices(channel_count: int) -> NDArray[np.int64]:
+    return np.arange(channel_count)
