@@ -26,6 +26,7 @@ from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
 MIN_REDIAL_DELAY_S = 0.02
 MAX_REDIAL_DELAY_S = 0.5
 MAX_HANDSHAKE_COUNT = 1024
+MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
 WARNING_INTERVAL_S = 5.0
 
@@ -119,6 +120,12 @@ class Server:
             return False
         return has_received
 
+    def drain_link(self, link: Link, now: float) -> None:
+        """Serve `link` until it has nothing to read, within a bound that stops a flood."""
+        for _ in range(MAX_DRAIN_READ_COUNT):
+            if not self.serve_link(link, now):
+                break
+
     def update_interest(self, link: Link) -> None:
         mask = self.get_read_interest(link)
         if link.unsent and link.waits_for_write:
@@ -202,8 +209,7 @@ class Server:
         if link.dialed is None and peer in self._redial_delays:
             raise ProtocolError(f"{peer} must accept this link, not open it")
         if (existing := self.peers.get(peer)) and existing.peer_instance != hello.instance:
-            while self.serve_link(existing, now):
-                pass  # A restarted peer's old link has an unread end of stream.
+            self.drain_link(existing, now)  # A restarted peer's old link ends unread.
         if existing := self.peers.get(peer):
             if existing.peer_instance != hello.instance:
                 self.machine.counters["duplicate_identities"] += 1

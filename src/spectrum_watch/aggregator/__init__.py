@@ -1,0 +1,1 @@
+"""The aggregator: fans a tick out to receivers and sums their answers."""

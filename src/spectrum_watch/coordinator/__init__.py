@@ -1,0 +1,1 @@
+"""The coordinator: drives the fusion of each frame and proposes the maps to the holders."""

@@ -1,0 +1,182 @@
+"""A coordinator's state machine. It has no durable state.
+
+Every coordinator tracks the fleet and takes part in elections. The elected one runs a `Pipeline`
+from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
+"""
+
+import math
+from random import Random
+
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.coordinator.fleet import Fleet
+from spectrum_watch.coordinator.pipeline import Pipeline
+from spectrum_watch.coordinator.proposer import Proposer
+from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, convert_to_ranges, encode_bitmap
+from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
+
+POLL_PERIOD_S = 0.04
+STATUS_PERIOD_S = 0.25
+MAX_CHANGE_COUNT = 8
+"""Further changes are refused until these are saved."""
+
+
+class Coordinator(StateMachine):
+    def __init__(self, configuration: Configuration, node: NodeId, random: Random) -> None:
+        super().__init__()
+        self._configuration = configuration
+        self._proposer = Proposer(configuration, node, random)
+        self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
+        self._fleet = Fleet(configuration)
+        self._roster = Roster((1 << len(configuration.receivers)) - 1)
+        self._epoch: Epoch | None = None
+        self._pipeline: Pipeline | None = None
+        self._tick_number = 0
+        self._tick_time = self._poll_time = self._status_time = 0.0
+        self._gateways: dict[NodeId, None] = {}
+        self._unappended_changes: list[tuple[NodeId, Change]] = []
+        self._unsaved_changes: list[tuple[NodeId, Change, int]] = []
+
+    def handle_connect(self, peer: NodeId, now: float) -> None:
+        if peer.role is Role.HOLDER:
+            self._proposer.handle_connect(peer, now)
+        elif peer.role is Role.AGGREGATOR:
+            self._fleet.add_aggregator(peer)
+        else:
+            self._gateways[peer] = None
+
+    def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        if peer.role is Role.HOLDER:
+            self._proposer.handle_disconnect(peer, now)
+        elif peer.role is Role.AGGREGATOR:
+            self._fleet.remove_aggregator(peer)
+        else:
+            del self._gateways[peer]
+
+    def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
+        if type(message) is Sums:
+            if self._pipeline and message.epoch == self._epoch:
+                self._pipeline.add_sums(message, now)
+        elif type(message) is Membership:
+            self._fleet.apply_membership(peer, message)
+        elif type(message) is Change:
+            self._accept_change(peer, message, now)
+        else:
+            self._proposer.handle_message(peer, message, now)
+
+    def advance(self, now: float) -> float:
+        self._follow_election(now)
+        if now >= self._poll_time:
+            self._poll_time = now + POLL_PERIOD_S
+            poll = Poll()
+            self.outbox += [(aggregator, poll) for aggregator in self._fleet.start_poll(now)]
+        rerouted = self._fleet.update_assignments(self._roster)
+        self._proposer.eligible = self._fleet.usable.bit_count() >= self._roster.quorum
+        if self._pipeline:
+            if rerouted:
+                self._pipeline.forget_routes(rerouted)
+            self._run_pipeline(self._pipeline, now)
+        deadline = self._proposer.advance(now)
+        self._follow_election(now)
+        if now >= self._status_time:
+            self._status_time = now + STATUS_PERIOD_S
+            self._report_status()
+        return min(deadline, self._poll_time, self._tick_time if self._pipeline else math.inf)
+
+    def _follow_election(self, now: float) -> None:
+        if self._proposer.epoch == self._epoch:
+            return
+        self._epoch, self._pipeline = self._proposer.epoch, None
+        self._unappended_changes, self._unsaved_changes = [], []
+        if self._epoch is not None:
+            record = self._proposer.last_record
+            everyone = Roster((1 << len(self._configuration.receivers)) - 1)
+            self._start_pipeline(Roster.from_record(record) if record else everyone, now)
+
+    def _start_pipeline(self, roster: Roster, now: float) -> None:
+        record = self._proposer.last_record
+        first_frame = record.end_frame if record else self._configuration.first_frame
+        self._roster, self._tick_time = roster, now
+        self._fleet.update_assignments(roster)
+        self._pipeline = Pipeline(
+            self._configuration, self._fleet, roster, first_frame, self.counters, now
+        )
+
+    def _run_pipeline(self, pipeline: Pipeline, now: float) -> None:
+        if now >= self._tick_time:
+            self._send_tick(pipeline, now)
+        else:
+            pipeline.settle_jobs(now)
+        if self._proposer.has_capacity and (records := pipeline.take_records()):
+            if changes := self._unappended_changes:
+                attachments = tuple(change.attachment for _, change in changes)
+                records[0] = replace(records[0], attachments=attachments)
+                self._unsaved_changes += [(*item, records[0].frame) for item in changes]
+                self._unappended_changes = []
+            self._proposer.append(records)
+        while (
+            self._unsaved_changes and self._unsaved_changes[0][2] < self._proposer.saved_end_frame
+        ):
+            gateway, change, frame = self._unsaved_changes.pop(0)
+            self.send(gateway, ChangeResult(change.request_id, frame))
+
+    def _send_tick(self, pipeline: Pipeline, now: float) -> None:
+        """Ticks are aligned to frame ends, `ingest_delay_ms` later, by the cluster's clock."""
+        timing = self._configuration.timing
+        period_s = timing.tick_period_ms / 1000
+        cluster_time = self._proposer.get_cluster_time(now)
+        if cluster_time is None or self._epoch is None:
+            self._tick_time = now + period_s
+            return
+        cluster_time -= timing.ingest_delay_ms / 1000
+        # The margin keeps a correction of the clock estimate from landing just before a frame end.
+        self._tick_time = now + period_s - (cluster_time + period_s / 10) % period_s + period_s / 10
+        clock_frame = self._configuration.band.get_frame(cluster_time + period_s / 10)
+        number = self._tick_number + 1
+        work = pipeline.start_tick(number, clock_frame, self._proposer.saved_end_frame, now)
+        if work is not None:
+            self._tick_number = number
+            for aggregator, assigned in self._fleet.assignments.items():
+                if assigned:
+                    self.send(aggregator, Tick(self._epoch, number, encode_bitmap(assigned), work))
+
+    def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
+        self._follow_election(now)
+        if self._pipeline is None:
+            return
+        band = self._configuration.band
+        try:
+            if len(self._unappended_changes) + len(self._unsaved_changes) >= MAX_CHANGE_COUNT:
+                raise InputError(f"{MAX_CHANGE_COUNT} earlier changes are not saved yet")
+            if change.action is not None:
+                receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
+                minimum = get_minimum_roster_size(Shape(band.projection_count, band.channel_count))
+                # Frames in flight start again, so that the next record has the new roster.
+                self._start_pipeline(
+                    self._roster.apply_action(change.action, receivers, minimum), now
+                )
+        except InputError as error:
+            self.send(gateway, ChangeResult(change.request_id, None, str(error)))
+        else:
+            self._unappended_changes.append((gateway, change))
+
+    def _report_status(self) -> None:
+        problems, counters = self._fleet.collect_health()
+        counters.update({f"coordinator_{name}": count for name, count in self.counters.items()})
+        lagging = self._pipeline.lagging & self._fleet.usable if self._pipeline else 0
+        status = CoordinatorStatus(
+            active=self._pipeline is not None,
+            aggregators=sorted(node.number for node in self._fleet.assignments),
+            connected=convert_to_ranges(self._fleet.connected),
+            lagging=convert_to_ranges(lagging),
+            problems=problems,
+            counters=dict(counters),
+        )
+        self.outbox += [(gateway, status) for gateway in self._gateways]

@@ -1,0 +1,252 @@
+"""The frames in flight under one epoch and roster: when to ask, wait, retry and close. No I/O.
+
+Frames finish in any order and leave in frame order. An iteration that is not final goes on without
+stragglers, since it is only a hint. A final one waits for every receiver that is expected to
+answer, because its responders become the map's contributors. `insufficient` is permanent, so it
+needs either proof that the measurements do not exist or an expired outage timer.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.coordinator.fleet import Fleet
+from spectrum_watch.coordinator.job import Attempt, Job
+from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.errors import ProtocolError
+from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.fusion import MAX_SPAN_COUNT, Outcome, Sums, Work
+from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.recovery.fusion import Occupancy, choose_hint, start_fusion
+from spectrum_watch.recovery.query import encode_queries
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import decode_sum
+
+MAX_JOB_COUNT = 2000
+"""No further frame opens while this many wait behind an unfinished one."""
+MAX_TICK_COUNT = 1024
+HINT_FRAME_COUNT = 4
+HINT_SHARE = 0.9
+"""The share of expected answers with which an iteration may end as a hint."""
+PROBE_PART_COUNT = 8
+MIN_INSUFFICIENT_RANGE_MS = 100
+SILENCE_TIMEOUT_FACTOR = 6
+"""A frame short of its quorum waits this many straggler timeouts for receivers that are silent."""
+
+
+class Pipeline:
+    def __init__(
+        self,
+        configuration: Configuration,
+        fleet: Fleet,
+        roster: Roster,
+        first_frame: int,
+        counters: Counter[str],
+        now: float,
+    ) -> None:
+        self._band = band = configuration.band
+        self._shape = Shape(band.projection_count, band.channel_count)
+        self._straggler_timeout_s = configuration.timing.straggler_timeout_ms / 1000
+        self._insufficient_timeout_s = configuration.timing.insufficient_timeout_ms / 1000
+        self._fleet = fleet
+        self._roster = roster
+        self._quorum = roster.quorum
+        self._counters = counters
+        self._started_at = now
+        self._next_frame = self._clock_frame = first_frame
+        self._jobs: list[Job] = []
+        self._ticks: dict[int, list[tuple[Job, Attempt]]] = {}
+        self._recent: deque[Occupancy] = deque(maxlen=HINT_FRAME_COUNT)
+        self._quorum_seen_at = -math.inf
+        self._outage_since = math.inf
+        self._follows_insufficient = False
+        self._open_range: MapRecord | None = None
+        self.lagging = 0
+        """Receivers that are not waited for until they answer in time again."""
+
+    def start_tick(
+        self, number: int, clock_frame: int, saved_end_frame: int, now: float
+    ) -> Work | None:
+        """Open the frames before `clock_frame`, and return the queries that are due."""
+        self._clock_frame = clock_frame
+        self.settle_jobs(now, is_tick=True)
+        self._open_frames(clock_frame)
+        due = [job for job in self._list_unfinished_jobs() if job.attempt is None]
+        if not due:
+            return None
+        due.sort(key=lambda job: job.is_probe)
+        entries, queries = [], []
+        for job in due:
+            job.attempt = Attempt(now, self._fleet.usable)
+            entries.append((job, job.attempt))
+            if not job.is_probe:
+                job.fusion = job.fusion or start_fusion(
+                    self._shape, choose_hint(list(self._recent))
+                )
+                queries.append(job.fusion.query)
+        self._ticks[number] = entries
+        self._ticks.pop(number - MAX_TICK_COUNT, None)
+        frames = [job.frame for job in due[: len(queries)]]
+        probes = [(job.frame, job.end_frame) for job in due[len(queries) :]]
+        return Work(clock_frame, saved_end_frame, frames, encode_queries(queries), probes)
+
+    def add_sums(self, message: Sums, now: float) -> None:
+        entries = self._ticks.get(message.number, ())
+        if not entries:
+            return
+        if any(not 0 <= item[0] < len(entries) for item in (*message.sums, *message.outcomes)):
+            raise ProtocolError(f"sums name a span that tick {message.number} lacks")
+        is_in_time = now - entries[0][1].sent_at < self._straggler_timeout_s
+        for index, bitmap, data in message.sums:
+            job, attempt = entries[index]
+            contributors = decode_bitmap(bitmap)
+            if is_in_time:
+                self.lagging &= ~contributors
+            if job.attempt is attempt and job.fusion is not None:
+                if contributors & (attempt.contributors | ~self._roster.enabled):
+                    # A sum cannot be taken apart, so ask again rather than lose the others in it.
+                    self._counters["refused_sums"] += 1
+                    job.attempt = None
+                    continue
+                part = decode_sum(self._shape, job.fusion.query, contributors, data)
+                attempt.total = attempt.total.merge(part) if attempt.total else part
+                attempt.settled |= contributors
+        for index, outcome, bitmap in message.outcomes:
+            attempt = entries[index][1]
+            receivers = decode_bitmap(bitmap) & self._roster.enabled
+            attempt.outcomes[outcome] |= receivers
+            if outcome is not Outcome.WAITING:
+                attempt.settled |= receivers
+
+    def forget_routes(self, rerouted: int) -> None:
+        """Stop waiting for receivers whose requests may have been lost."""
+        self.lagging |= rerouted
+        for job in self._list_unfinished_jobs():
+            if job.attempt:
+                job.attempt.asked &= ~rerouted
+
+    def settle_jobs(self, now: float, *, is_tick: bool = False) -> None:
+        """End every iteration that has enough answers, or has waited long enough."""
+        for job in self._list_unfinished_jobs():
+            if (attempt := job.attempt) is None:
+                continue
+            if attempt.contributors.bit_count() >= self._quorum:
+                self._settle_iteration(job, attempt, now, is_tick)
+            elif job.is_probe and self._may_hold_maps(attempt):
+                index = self._jobs.index(job)
+                self._jobs[index : index + 1] = job.split(PROBE_PART_COUNT)
+            elif is_tick:
+                self._settle_shortfall(job, attempt, now)
+
+    def take_records(self) -> list[MapRecord]:
+        """Remove the finished frames at the head, joining equal `insufficient` neighbours."""
+        records = []
+        for record in self._pop_finished_records():
+            held, self._open_range = self._open_range, None
+            if held and replace(record, frame=held.frame, frame_count=held.frame_count) == held:
+                record = replace(held, frame_count=held.frame_count + record.frame_count)
+            elif held:
+                records.append(held)
+            self._follows_insufficient = record.status is Status.INSUFFICIENT
+            if self._follows_insufficient:
+                self._open_range = record
+            else:
+                records.append(record)
+        held = self._open_range
+        if held and held.frame_count * self._band.frame_period_ms >= MIN_INSUFFICIENT_RANGE_MS:
+            records.append(held)
+            self._open_range = None
+        return records
+
+    def _pop_finished_records(self) -> Iterator[MapRecord]:
+        while self._jobs and (record := self._jobs[0].record):
+            del self._jobs[0]
+            yield record
+
+    def _list_unfinished_jobs(self) -> list[Job]:
+        return [job for job in self._jobs if job.record is None][:MAX_SPAN_COUNT]
+
+    def _open_frames(self, end_frame: int) -> None:
+        vacancies = min(
+            MAX_SPAN_COUNT - len(self._list_unfinished_jobs()), MAX_JOB_COUNT - len(self._jobs)
+        )
+        for _ in range(vacancies):
+            backlog = end_frame - self._next_frame
+            if backlog <= 0:
+                break
+            # After an outage of any length, one probe can close the whole backlog.
+            size = backlog if self._follows_insufficient and backlog > MAX_SPAN_COUNT else 1
+            self._jobs.append(Job(self._next_frame, self._next_frame + size))
+            self._next_frame += size
+
+    def _may_hold_maps(self, attempt: Attempt) -> bool:
+        outcomes = attempt.outcomes
+        return bool(outcomes[Outcome.MIXED]) or outcomes[Outcome.STORED].bit_count() >= self._quorum
+
+    def _settle_iteration(self, job: Job, attempt: Attempt, now: float, is_tick: bool) -> None:
+        assert job.fusion is not None and attempt.total is not None
+        if attempt.quorum_at is None:
+            attempt.quorum_at = self._quorum_seen_at = now
+            self._outage_since = math.inf
+        # A large batch is slow for every receiver, so the wait grows with the quorum's own time.
+        timeout = max(self._straggler_timeout_s, 2 * (attempt.quorum_at - attempt.sent_at))
+        stragglers = attempt.asked & ~attempt.settled & ~self.lagging
+        is_waiting = stragglers and now < attempt.quorum_at + timeout
+        if is_waiting:
+            is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
+            if attempt.looks_final or not (is_tick and is_enough):
+                return
+        elif stragglers:
+            self._counters["straggler_timeouts"] += 1
+            self.lagging |= stragglers
+        result = job.fusion.evaluate(attempt.total)
+        if not isinstance(result, Occupancy):
+            job.fusion, job.attempt, job.retry_count = result, None, 0
+        elif is_waiting:
+            attempt.looks_final = True
+        else:
+            self._recent.append(result)
+            self._finish(job, attempt, result)
+
+    def _settle_shortfall(self, job: Job, attempt: Attempt, now: float) -> None:
+        """Retry, close as `insufficient`, or keep waiting for an attempt that lacks a quorum."""
+        waited_s = now - attempt.sent_at
+        has_timed_out = waited_s >= self._straggler_timeout_s
+        silence_timeout_s = SILENCE_TIMEOUT_FACTOR * self._straggler_timeout_s
+        silent = attempt.asked & ~attempt.settled
+        lacking = attempt.outcomes[Outcome.SKIPPED] | attempt.outcomes[Outcome.INVALID]
+        if (self._roster.enabled & ~lacking).bit_count() < self._quorum:
+            if has_timed_out or not silent:
+                self._finish(job, attempt, None)
+            return
+        if silent and not has_timed_out:
+            return
+        self._outage_since = min(self._outage_since, now)
+        self.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all of it.
+        possible = attempt.contributors | attempt.outcomes[Outcome.STORED] | silent
+        unasked = self._fleet.usable & ~attempt.asked & ~attempt.settled
+        if unasked and (possible | unasked).bit_count() >= self._quorum:
+            job.attempt = None
+        elif self._is_overdue(job, attempt, now):
+            if possible.bit_count() < self._quorum or waited_s >= silence_timeout_s:
+                self._finish(job, attempt, None)
+        elif waited_s >= 2 * silence_timeout_s * 2**job.retry_count:
+            job.attempt, job.retry_count = None, job.retry_count + 1
+
+    def _is_overdue(self, job: Job, attempt: Attempt, now: float) -> bool:
+        timeout = self._insufficient_timeout_s
+        if now - self._outage_since >= timeout:
+            return True
+        # Other frames keep resetting the outage timer, so this frame's own age decides.
+        age_s = self._band.get_start_time(self._clock_frame - job.end_frame)
+        return (
+            min(age_s, now - self._started_at) >= timeout
+            and self._quorum_seen_at >= attempt.sent_at
+        )
+
+    def _finish(self, job: Job, attempt: Attempt, occupancy: Occupancy | None) -> None:
+        job.record = job.create_record(attempt, occupancy, self._roster, self._fleet.duplicates)
+        job.attempt = job.fusion = attempt.total = None

@@ -1,0 +1,52 @@
+"""The roster: which receivers count toward the 60%, and which of them are quarantined."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.control import RosterAction
+from spectrum_watch.protocol.records import Exclusion, MapRecord, compute_quorum
+
+
+@dataclass(frozen=True)
+class Roster:
+    members: int
+    quarantined: int = 0
+
+    @classmethod
+    def from_record(cls, record: MapRecord) -> Self:
+        return cls(record.get_roster(), record.get_excluded(Exclusion.QUARANTINED))
+
+    @property
+    def enabled(self) -> int:
+        return self.members & ~self.quarantined
+
+    @property
+    def quorum(self) -> int:
+        return compute_quorum(self.members.bit_count())
+
+    def apply_action(self, action: RosterAction, receivers: int, minimum_size: int) -> "Roster":
+        """Return the changed roster, unless it could never produce a trustworthy map."""
+        unknown = receivers & ~self.members
+        if unknown and action in (RosterAction.QUARANTINE, RosterAction.RELEASE):
+            raise InputError(f"receiver {convert_to_ranges(unknown)[0][0]} is not in the roster")
+        match action:
+            case RosterAction.ADD:
+                roster = Roster(self.members | receivers, self.quarantined)
+            case RosterAction.RETIRE:
+                roster = Roster(self.members & ~receivers, self.quarantined & ~receivers)
+            case RosterAction.QUARANTINE:
+                roster = Roster(self.members, self.quarantined | receivers)
+            case RosterAction.RELEASE:
+                roster = Roster(self.members, self.quarantined & ~receivers)
+        size, enabled_count = roster.members.bit_count(), roster.enabled.bit_count()
+        if size < minimum_size:
+            raise InputError(
+                f"the roster would have {size} receivers; the minimum is {minimum_size}"
+            )
+        if enabled_count < roster.quorum:
+            raise InputError(
+                f"only {enabled_count} receivers would be enabled; a map needs {roster.quorum}"
+            )
+        return roster

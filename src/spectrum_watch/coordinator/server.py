@@ -1,0 +1,14 @@
+"""The coordinator process. It connects to holders and aggregators; gateways connect to it."""
+
+import random
+
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.coordinator.machine import Coordinator
+from spectrum_watch.protocol.server import Server
+
+
+def run_coordinator(cluster: Cluster, node: NodeId) -> None:
+    configuration = cluster.configuration
+    machine = Coordinator(configuration, node, random.SystemRandom())
+    peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
+    Server(cluster, node, machine, dial=peers, listen=True).run()

@@ -1,0 +1,1 @@
+"""The receiver: stores its radio's measurements and answers queries about them."""
