@@ -1,0 +1,1 @@
+"""Clients for subscribers and radios. They import no role."""

@@ -1,0 +1,83 @@
+"""Assembles the FastAPI application: routes, access control, errors and the dashboard."""
+
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from fastapi import Depends, FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.staticfiles import StaticFiles
+from starlette.types import Scope
+
+from spectrum_watch.api import ErrorBody
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.access import require_read
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.routes import maps, operations
+from spectrum_watch.gateway.routes.responses import (
+    ERROR_RESPONSES,
+    SCHEMA_REFERENCE,
+    JsonResponse,
+    described_types,
+)
+
+DASHBOARD_DIRECTORY = Path(__file__).parent / "dashboard"
+DASHBOARD_HEADERS = {
+    "cache-control": "no-cache",
+    "content-security-policy": (
+        "default-src 'self'; img-src 'self' data: blob:; style-src 'self' 'unsafe-inline'; "
+        "base-uri 'none'; frame-ancestors 'none'"
+    ),
+    "x-content-type-options": "nosniff",
+}
+
+
+class _Application(FastAPI):
+    def openapi(self) -> dict[str, Any]:
+        is_cached = self.openapi_schema is not None
+        document = super().openapi()
+        if not is_cached:
+            _, schemas = msgspec.json.schema_components(
+                described_types, ref_template=SCHEMA_REFERENCE
+            )
+            document.setdefault("components", {}).setdefault("schemas", {}).update(schemas)
+        return document
+
+
+class _Dashboard(StaticFiles):
+    async def get_response(self, path: str, scope: Scope) -> Response:
+        response = await super().get_response(path, scope)
+        response.headers.update(DASHBOARD_HEADERS)
+        return response
+
+
+def create_application(gateway: Gateway) -> FastAPI:
+    application = _Application(
+        title="Spectrum Watch",
+        version=version("spectrum-watch"),
+        docs_url=None,  # Both documentation pages load scripts from other hosts.
+        redoc_url=None,
+        default_response_class=Response,
+        responses=ERROR_RESPONSES,
+        generate_unique_id_function=lambda route: route.name,
+        exception_handlers=dict.fromkeys(
+            (InputError, RequestValidationError, UnavailableError), _report_error
+        ),
+    )
+    application.state.gateway = gateway
+    for router in (maps.router, operations.router):
+        application.include_router(router, dependencies=[Depends(require_read)])
+    if DASHBOARD_DIRECTORY.is_dir():
+        application.mount("/", _Dashboard(directory=DASHBOARD_DIRECTORY, html=True))
+    return application
+
+
+async def _report_error(request: Request, error: Exception) -> Response:
+    if isinstance(error, UnavailableError):
+        return JsonResponse(ErrorBody(str(error)), 503, {"retry-after": "1"})
+    if isinstance(error, RequestValidationError):
+        causes = (f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
+        return JsonResponse(ErrorBody("; ".join(causes)), 400)
+    return JsonResponse(ErrorBody(str(error)), 400)

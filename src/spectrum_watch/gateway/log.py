@@ -1,0 +1,124 @@
+"""The map log as asyncio tasks see it: runs the `Follower` on the event loop."""
+
+import asyncio
+import time
+from collections import deque
+from contextlib import suppress
+
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.follower import Follower, Result
+from spectrum_watch.protocol.control import ChangeResult, RosterAction
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.server import Server
+
+LATENCY_SAMPLE_COUNT = 1000
+LAG_TIMEOUT_S = 2.0
+SEGMENT_RECORD_COUNT = 1024
+
+
+class Signal:
+    """Wakes every waiting task. Cheaper per waiter than `asyncio.Condition`."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    async def wait(self) -> None:
+        await self._event.wait()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+
+class MapLog:
+    def __init__(self, cluster: Cluster, node: NodeId) -> None:
+        self.configuration = configuration = cluster.configuration
+        self.follower = Follower(configuration, node.number)
+        self.tail = self.follower.tail
+        self.changed = Signal()
+        """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
+        self.latencies_ms: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
+        self._server = Server(cluster, node, self.follower, dial=peers)
+        self._futures: dict[int, asyncio.Future[Result]] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._notified_at = 0.0
+
+    def start(self) -> None:
+        asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
+        self._step()
+
+    def require_holder(self) -> None:
+        if not self.follower.is_serving(time.monotonic()):
+            raise UnavailableError("this gateway reaches no serving holder")
+
+    async def wait_for_frame(self, frame: int) -> None:
+        """Return once `frame` is known to be saved. Failure does not mean that it is not."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LAG_TIMEOUT_S):
+                while frame >= self.follower.saved_end_frame:
+                    await self.changed.wait()
+                return
+        self.require_holder()
+        raise UnavailableError(
+            f"frame {frame} has not reached this gateway, whose log ends before frame "
+            f"{self.follower.saved_end_frame}"
+        )
+
+    async def read_segment(self, frame: int) -> Segment:
+        """Return consecutive saved records, one of which holds `frame`."""
+        if frame in self.tail:
+            entries = self.tail.get_entries(frame, SEGMENT_RECORD_COUNT)
+            return Segment(0, entries[0].previous_hash, [entry.data for entry in entries])
+        result = await self._wait_for_result(self.follower.request_read(frame, time.monotonic()))
+        assert isinstance(result, Segment)
+        return result
+
+    async def save_change(
+        self, attachment: bytes, action: RosterAction | None = None, ids: tuple[int, ...] = ()
+    ) -> int:
+        """Save an administrative change in the log, and return the frame that carries it."""
+        request_id = self.follower.request_change(attachment, action, ids, time.monotonic())
+        result = await self._wait_for_result(request_id)
+        assert isinstance(result, ChangeResult)
+        if result.frame is None:
+            raise InputError(f"the coordinator refused the change: {result.error}")
+        return result.frame
+
+    async def _wait_for_result(self, request_id: int) -> Result:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._futures[request_id] = future
+        self._step()
+        result = await future
+        if isinstance(result, UnavailableError):
+            raise result
+        return result
+
+    def _step(self) -> None:
+        previous_end_frame = self.tail.end_frame
+        was_current = previous_end_frame == self.follower.saved_end_frame and self.tail.entries
+        deadline = self._server.step()
+        now = time.monotonic()
+        for request_id, result in self.follower.results:
+            future = self._futures.pop(request_id)
+            if not future.cancelled():
+                future.set_result(result)
+        self.follower.results.clear()
+        has_grown = self.tail.end_frame > previous_end_frame
+        if has_grown and was_current and previous_end_frame in self.tail:
+            self._record_latencies(previous_end_frame)
+        if has_grown or now - self._notified_at >= 0.1:
+            self._notified_at = now
+            self.changed.notify()
+        if self._timer is not None:
+            self._timer.cancel()
+        # uvloop rounds delays to milliseconds; a delay rounded to zero would spin.
+        delay_s = min(max(deadline - now, 0.001), 0.1)
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._step)
+
+    def _record_latencies(self, from_frame: int) -> None:
+        band, unix_time = self.configuration.band, time.time()
+        for entry in self.tail.get_entries(from_frame, LATENCY_SAMPLE_COUNT):
+            self.latencies_ms.append(1000 * (unix_time - band.get_start_time(entry.frame + 1)))

@@ -1,0 +1,32 @@
+"""Jobs that encode saved maps as JSON."""
+
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from spectrum_watch.api import MapPage, OccupancyMap, expand_record
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import decode_record, extend_hash
+
+encode_json = msgspec.json.Encoder().encode
+
+
+def iterate_maps(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[OccupancyMap]:
+    band = reader.configuration.band
+    for segment in reader.iterate_segments(from_frame, to_frame):
+        record_hash = segment.previous_hash
+        for data in segment.records:
+            record_hash = extend_hash(record_hash, data)
+            yield from expand_record(band, decode_record(data), record_hash, from_frame, to_frame)
+
+
+def encode_events(maps: Iterable[OccupancyMap]) -> bytes:
+    return b"".join([b"id: %d\ndata: %b\n\n" % (item.frame, encode_json(item)) for item in maps])
+
+
+def read_events(reader: LogReader, from_frame: int, to_frame: int) -> bytes:
+    return encode_events(iterate_maps(reader, from_frame, to_frame))
+
+
+def read_page(reader: LogReader, from_frame: int, to_frame: int) -> bytes:
+    return encode_json(MapPage(list(iterate_maps(reader, from_frame, to_frame)), to_frame))

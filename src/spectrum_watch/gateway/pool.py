@@ -1,0 +1,136 @@
+"""Pools of worker processes. A cancelled or failed job ends its worker; the next job starts one.
+
+Workers are executed afresh, since forking the gateway would stall the stream and copy its sockets.
+"""
+
+import asyncio
+import os
+import pickle
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.log import MapLog
+from spectrum_watch.gateway.worker import LogReader, Reply
+
+QUEUE_TIMEOUT_S = 10.0
+_PROGRAM = "from spectrum_watch.gateway.worker import main; main()"
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _Worker:
+    """The parent's end of a worker. Messages use the framing of `multiprocessing.connection`."""
+
+    def __init__(self, log: MapLog, data_directory: Path) -> None:
+        self._log = log
+        self._data_directory = data_directory
+        self._socket, child_socket = socket.socketpair()
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        with child_socket:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-c", _PROGRAM, str(child_socket.fileno())],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[child_socket.fileno()],
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            )
+
+    async def submit(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
+        if self._streams is None:
+            self._streams = await asyncio.open_connection(sock=self._socket)
+            self._send((self._log.configuration, self._data_directory))
+        self._send((job, arguments))
+
+    async def receive(self) -> tuple[Reply, Any]:
+        """Serve the job's reads until it produces a chunk or returns."""
+        assert self._streams is not None
+        reader = self._streams[0]
+        while True:
+            try:
+                size = int.from_bytes(await reader.readexactly(4))
+                kind, value = pickle.loads(await reader.readexactly(size))
+            except (EOFError, ConnectionError):
+                raise UnavailableError("a worker process failed; see the gateway's log") from None
+            if kind is not Reply.READ:
+                return kind, value
+            try:
+                self._send(await self._log.read_segment(value))
+            except UnavailableError as error:
+                self._send(error)
+
+    def kill(self) -> None:
+        self.process.kill()
+        (self._streams[1] if self._streams else self._socket).close()
+        asyncio.get_running_loop().run_in_executor(None, self.process.communicate)
+
+    def _send(self, message: object) -> None:
+        assert self._streams is not None
+        data = pickle.dumps(message)
+        with suppress(RuntimeError):  # uvloop's error for a closed socket; `receive` reports it.
+            self._streams[1].writelines((len(data).to_bytes(4), data))
+
+
+class WorkerPool:
+    def __init__(self, log: MapLog, data_directory: Path, size: int) -> None:
+        self._log = log
+        self._data_directory = data_directory
+        self._slots = asyncio.Semaphore(size)
+        self._idle: list[_Worker] = []
+
+    async def call(
+        self, job: Callable[Concatenate[LogReader, P], T], *arguments: P.args, **_: P.kwargs
+    ) -> T:
+        """Return `job(reader, *arguments)`, computed in a worker."""
+        async with self._acquire() as worker:
+            await worker.submit(job, arguments)
+            kind, value = await worker.receive()
+        if kind is Reply.RAISE:
+            raise value
+        result: T = value
+        return result
+
+    async def iterate(
+        self,
+        job: Callable[Concatenate[LogReader, P], Iterator[bytes]],
+        *arguments: P.args,
+        **_: P.kwargs,
+    ) -> AsyncGenerator[bytes]:
+        """Yield the chunks of a generator function. A slow consumer blocks the worker."""
+        async with self._acquire() as worker:
+            await worker.submit(job, arguments)
+            while (reply := await worker.receive())[0] is Reply.CHUNK:
+                yield reply[1]
+        if reply[0] is Reply.RAISE:
+            raise reply[1]
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().kill()
+
+    @asynccontextmanager
+    async def _acquire(self) -> AsyncIterator[_Worker]:
+        try:
+            await asyncio.wait_for(self._slots.acquire(), QUEUE_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError("every worker for this kind of request is busy") from None
+        worker = None
+        try:
+            while self._idle and self._idle[-1].process.poll() is not None:
+                self._idle.pop().kill()
+            worker = self._idle.pop() if self._idle else _Worker(self._log, self._data_directory)
+            yield worker
+        except BaseException:
+            if worker is not None:
+                worker.kill()
+            raise
+        else:
+            self._idle.append(worker)
+        finally:
+            self._slots.release()

@@ -1,0 +1,1 @@
+"""The HTTP API. Handlers validate and delegate; anything slow runs in a worker process."""

@@ -1,0 +1,168 @@
+"""Builds the status and fleet reports from what the follower has heard. No I/O."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from spectrum_watch import api
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.gateway.follower import DISK_SAMPLE_INTERVAL_S, Follower, HolderView
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
+from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
+
+if TYPE_CHECKING:
+    from spectrum_watch.gateway.gateway import Gateway
+
+SECONDS_PER_DAY = 86_400
+LOW_DISK_DAYS = 7
+_NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
+
+
+def build_status(gateway: "Gateway", now: float) -> api.ClusterStatus:
+    configuration, follower = gateway.log.configuration, gateway.log.follower
+    record = follower.tail.get_last_record()
+    roster_size = record.get_roster().bit_count() if record else len(configuration.receivers)
+    quorum = compute_quorum(roster_size)
+    contributor_count = _count_ids(record.contributors) if record else None
+    last_frame = _get_last_frame(configuration, follower.saved_end_frame)
+    active_number, active = _get_active(follower, now)
+    reachable = follower.get_coordinators(now)
+    status = api.ClusterStatus(
+        cluster_id=configuration.cluster_id,
+        gateway=gateway.node.number,
+        serving=follower.is_serving(now),
+        band=configuration.band,
+        first_frame=configuration.first_frame,
+        last_saved_frame=last_frame,
+        last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
+        last_map_status=api.STATUS_NAMES[record.status] if record else None,
+        last_indexed_frame=_get_last_frame(configuration, gateway.indexed_end_frame),
+        active_coordinator=active_number,
+        connected_aggregator_count=len(active.aggregators),
+        connected_receiver_count=_count_ids(active.connected),
+        roster_size=roster_size,
+        quorum=quorum,
+        contributor_count=contributor_count,
+        quorum_margin=None if contributor_count is None else contributor_count - quorum,
+        subscriber_count=gateway.subscriber_count,
+        latency=_summarize_latency(gateway.log.latencies_ms),
+        coordinators=[
+            api.CoordinatorReport(number, "unreachable")
+            if number not in reachable
+            else api.CoordinatorReport(number, "active" if number == active_number else "standby")
+            for number in range(len(configuration.coordinators))
+        ],
+        holders=[_describe_holder(*item, now) for item in enumerate(follower.holders)],
+        problems=[],
+    )
+    status.problems = _list_problems(configuration, status, record, active)
+    return status
+
+
+def build_fleet(configuration: Configuration, follower: Follower, now: float) -> api.Fleet:
+    record = follower.tail.get_last_record()
+    states: dict[int, api.ReceiverState] = {}
+    if record is not None:
+        states = dict.fromkeys(_expand_ids(record.contributors), "contributing")
+        for reason, ranges in record.excluded:
+            states |= dict.fromkeys(_expand_ids(ranges), api.REASON_NAMES[reason])
+    _, active = _get_active(follower, now)
+    connected, lagging = set(_expand_ids(active.connected)), set(_expand_ids(active.lagging))
+    receivers = [
+        api.ReceiverReport(
+            number,
+            site.latitude,
+            site.longitude,
+            site.region,
+            states.get(number, "retired" if record else "unknown"),
+            number in connected,
+            number in lagging,
+            active.problems.get(number),
+        )
+        for number, site in enumerate(configuration.receivers)
+    ]
+    members = Counter(item.region for item in receivers if item.state != "retired")
+    contributors = Counter(item.region for item in receivers if item.state == "contributing")
+    regions = [
+        api.RegionCoverage(region, size, contributors[region], contributors[region] / size)
+        for region, size in sorted(members.items())
+    ]
+    roster_size = len(states) or len(receivers)
+    quorum = compute_quorum(roster_size)
+    count = _count_ids(record.contributors) if record else 0
+    frame = record.end_frame - 1 if record else None
+    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers)
+
+
+def _get_active(follower: Follower, now: float) -> tuple[int | None, CoordinatorStatus]:
+    number = follower.get_active_coordinator(now)
+    return number, _NO_COORDINATOR if number is None else follower.get_coordinators(now)[number]
+
+
+def _get_last_frame(configuration: Configuration, end_frame: int) -> int | None:
+    return end_frame - 1 if end_frame > configuration.first_frame else None
+
+
+def _count_ids(ranges: Ranges) -> int:
+    return convert_to_bitmap(ranges).bit_count()
+
+
+def _expand_ids(ranges: Ranges) -> list[int]:
+    return [number for first, last in ranges for number in range(first, last + 1)]
+
+
+def _summarize_latency(samples_ms: Iterable[float]) -> api.LatencyReport | None:
+    values = sorted(samples_ms)
+    if not values:
+        return None
+    ranks = len(values) // 2, len(values) * 99 // 100, -1
+    return api.LatencyReport(len(values), *(round(values[rank], 2) for rank in ranks))
+
+
+def _describe_holder(number: int, holder: HolderView, now: float) -> api.HolderReport:
+    if not holder.is_reachable(now):
+        return api.HolderReport(number, "unreachable")
+    report = api.HolderReport(number, "serving" if holder.is_serving(now) else "recovering")
+    if (status := holder.status) is None:
+        return report
+    report.last_saved_frame = holder.end_frame - 1 if holder.end_frame else None
+    report.used_bytes, report.free_bytes = status.used_bytes, status.free_bytes
+    report.problem = status.problem
+    if holder.disk_samples:
+        sampled_at, used_bytes = holder.disk_samples[0]
+        if now - sampled_at >= DISK_SAMPLE_INTERVAL_S and status.used_bytes > used_bytes:
+            growth = (status.used_bytes - used_bytes) / (now - sampled_at) * SECONDS_PER_DAY
+            report.growth_bytes_per_day = round(growth)
+            report.days_until_full = round(status.free_bytes / growth, 1)
+    return report
+
+
+def _list_problems(
+    configuration: Configuration,
+    status: api.ClusterStatus,
+    record: MapRecord | None,
+    active: CoordinatorStatus,
+) -> list[str]:
+    problems = []
+    if status.active_coordinator is None:
+        problems.append("no active coordinator is reachable")
+    elif missing := sorted(set(range(len(configuration.aggregators))) - set(active.aggregators)):
+        problems += [f"aggregator-{number} is unreachable" for number in missing]
+    if record is not None and record.status is Status.INSUFFICIENT:
+        problems.append(f"{status.contributor_count} receivers contribute, {status.quorum} needed")
+    problems += [
+        f"coordinator-{item.id} is unreachable"
+        for item in status.coordinators
+        if item.state == "unreachable"
+    ]
+    for holder in status.holders:
+        if holder.state != "serving":
+            problems.append(f"holder-{holder.id} is {holder.state}")
+        if holder.problem:
+            problems.append(f"holder-{holder.id}: {holder.problem}")
+        if holder.days_until_full is not None and holder.days_until_full < LOW_DISK_DAYS:
+            problems.append(f"holder-{holder.id}: disk is full in {holder.days_until_full} days")
+    if active.problems:
+        problems.append(f"{len(active.problems)} receivers report a problem; see /v1/fleet")
+    return problems

@@ -1,0 +1,105 @@
+"""A worker process: runs jobs for its gateway at low priority, outside the gateway's GIL.
+
+A job is a module-level function whose first parameter is a `LogReader`. Holders accept one link
+per gateway, so records are read through the parent. The only peer is the parent, on an inherited
+socket pair, which makes pickle safe here.
+"""
+
+import logging
+import os
+import signal
+import sys
+import threading
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import dataclass
+from enum import Enum, auto
+from functools import reduce
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.logs import configure_logging
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import MapRecord, decode_record, extend_hash
+
+NICENESS = 10
+
+
+class Reply(Enum):
+    READ = auto()
+    CHUNK = auto()
+    RETURN = auto()
+    RAISE = auto()
+
+
+@dataclass(frozen=True)
+class LogReader:
+    """A job's view of its gateway. Callers read only frames that are known to be saved."""
+
+    configuration: Configuration
+    data_directory: Path
+    read_segment: Callable[[int], Segment]
+
+    def iterate_segments(self, from_frame: int, to_frame: int) -> Iterator[Segment]:
+        """Yield exactly the records that overlap `[from_frame, to_frame)`."""
+        while from_frame < to_frame:
+            segment = _trim_segment(self.read_segment(from_frame), from_frame, to_frame)
+            from_frame = decode_record(segment.records[-1]).end_frame
+            yield segment
+
+    def iterate_records(self, from_frame: int, to_frame: int) -> Iterator[MapRecord]:
+        for segment in self.iterate_segments(from_frame, to_frame):
+            yield from map(decode_record, segment.records)
+
+
+def _trim_segment(segment: Segment, from_frame: int, to_frame: int) -> Segment:
+    records = segment.records
+    first = bisect_right(records, from_frame, key=lambda data: decode_record(data).end_frame)
+    end = bisect_left(records, to_frame, key=lambda data: decode_record(data).frame)
+    previous_hash = reduce(extend_hash, records[:first], segment.previous_hash)
+    return Segment(0, previous_hash, records[first:end])
+
+
+def serve_jobs(connection: Connection) -> None:
+    def read_segment(frame: int) -> Segment:
+        connection.send((Reply.READ, frame))
+        result: Segment | UnavailableError = connection.recv()
+        if isinstance(result, UnavailableError):
+            raise result
+        return result
+
+    configuration, data_directory = connection.recv()
+    configure_logging(f"{data_directory.name}-worker")
+    reader = LogReader(configuration, data_directory, read_segment)
+    while True:
+        job, arguments = connection.recv()
+        try:
+            result = job(reader, *arguments)
+            if isinstance(result, Generator):
+                for chunk in result:
+                    connection.send((Reply.CHUNK, chunk))
+                result = None
+            connection.send((Reply.RETURN, result))
+        except (InputError, UnavailableError) as error:
+            connection.send((Reply.RAISE, error))
+
+
+def _exit_with_parent() -> None:
+    os.read(0, 1)  # The parent holds the pipe's other end and never writes.
+    os._exit(0)
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(NICENESS)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    try:
+        serve_jobs(Connection(int(sys.argv[1])))
+    except (EOFError, ConnectionError):
+        pass
+    except Exception:
+        logging.exception("job failed")
+        sys.exit(1)

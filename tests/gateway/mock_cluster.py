@@ -1,0 +1,212 @@
+"""Real gateway processes in front of mock holders and a mock coordinator that share one log."""
+
+import socket
+import subprocess
+import sys
+import threading
+import time
+from bisect import bisect_right
+
+import httpx
+import msgspec
+
+from spectrum_watch.configuration import (
+    Band,
+    Cluster,
+    Configuration,
+    Endpoint,
+    NodeId,
+    ReceiverSite,
+    Role,
+)
+from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.records import (
+    Exclusion,
+    MapRecord,
+    Status,
+    compute_genesis_hash,
+    encode_record,
+    extend_hash,
+)
+from spectrum_watch.protocol.server import Server
+
+FIRST_FRAME = 179_938_080_017
+RECEIVER_COUNT = 40
+BAND = Band(start_hz=100e6, width_hz=64e6, channel_count=64, projection_count=16)
+GATEWAY_PROGRAM = """
+import sys, pathlib
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.gateway.server import run_gateway
+run_gateway(Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.GATEWAY, int(sys.argv[2])))
+"""
+
+
+def create_configuration(ports=range(1, 7), band=BAND, first_frame=FIRST_FRAME):
+    endpoints = [Endpoint("127.0.0.1", port) for port in ports]
+    return Configuration(
+        cluster_id="test",
+        first_frame=first_frame,
+        band=band,
+        coordinators=tuple(endpoints[:1]),
+        holders=tuple(endpoints[1:4]),
+        gateways=tuple(endpoints[4:]),
+        aggregators=(Endpoint("127.0.0.2", 1),),
+        receivers=tuple(
+            ReceiverSite("127.0.0.3", 1 + number, region="north" if number < 10 else "south")
+            for number in range(RECEIVER_COUNT)
+        ),
+    )
+
+
+def wait_until(condition, timeout_s=30):
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "condition timed out"
+        time.sleep(0.02)
+    return result
+
+
+class MemoryLog:
+    def __init__(self, configuration, block_size=100):
+        self.configuration = configuration
+        self.block_size = block_size
+        self.records, self.encoded = [], []
+        self.hashes = [compute_genesis_hash(configuration)]
+        self.end_frame = configuration.first_frame
+
+    def append(self, channels=(), status=Status.OK, frame_count=1, attachments=(), offline_count=0):
+        if status is Status.INSUFFICIENT:
+            channels, offline_count = (), 30
+        channels = tuple(sorted(channels))
+        record = MapRecord(
+            self.end_frame,
+            frame_count,
+            status,
+            ((offline_count, RECEIVER_COUNT - 1),),
+            ((Exclusion.OFFLINE, ((0, offline_count - 1),)),) if offline_count else (),
+            channels,
+            tuple(100 + channel for channel in channels),
+            tuple(20 for _ in channels),
+            iterations=3,
+            attachments=tuple(attachments),
+        )
+        self.encoded.append(encode_record(record))
+        self.hashes.append(extend_hash(self.hashes[-1], self.encoded[-1]))
+        self.end_frame = record.end_frame
+        self.records.append(record)
+        return record
+
+    def get_segment(self, first_index, end_index, request_id=0):
+        return Segment(request_id, self.hashes[first_index], self.encoded[first_index:end_index])
+
+    def read_segment(self, frame, request_id=0):
+        assert self.configuration.first_frame <= frame < self.end_frame
+        index = bisect_right(self.records, frame, key=lambda record: record.frame) - 1
+        index -= index % self.block_size
+        return self.get_segment(index, index + self.block_size, request_id)
+
+
+class MockPeer(StateMachine):
+    def __init__(self, log, role):
+        super().__init__()
+        self.log, self.role = log, role
+        self.peers, self.sent_counts, self.changes = set(), {}, []
+        self.status_time = 0
+        self.is_frozen = False
+
+    def handle_connect(self, peer, now):
+        self.peers.add(peer)
+        self.status_time = 0
+
+    def handle_disconnect(self, peer, now):
+        self.peers.discard(peer)
+        self.sent_counts.pop(peer, None)
+
+    def handle_message(self, peer, message, now):
+        match message:
+            case Subscribe():
+                self.sent_counts[peer] = max(len(self.log.records) - 1, 0)
+            case Read():
+                self.send(peer, self.log.read_segment(message.frame, message.request_id))
+            case Change():
+                self.changes.append(message)
+                record = self.log.append(attachments=[message.attachment])
+                self.send(peer, ChangeResult(message.request_id, record.frame))
+
+    def advance(self, now):
+        count = len(self.log.records)
+        for peer, sent_count in self.sent_counts.items():
+            if sent_count < count:
+                self.send(peer, self.log.get_segment(sent_count, count))
+                self.sent_counts[peer] = count
+        if now >= self.status_time:
+            self.status_time = now + 0.25
+            status = HolderStatus(False, self.log.end_frame, 1000, 10**9, None, {"commits": 7})
+            if self.role is Role.COORDINATOR:
+                problems, counters = {3: "disk full"}, {"receiver_refusals": 2}
+                status = CoordinatorStatus(True, [0], ((0, 38),), ((5, 5),), problems, counters)
+            for peer in self.peers:
+                self.send(peer, status)
+        return now + 1
+
+
+class MockCluster:
+    """Append to `log` to save a map. Set `is_frozen` on one of `holders` to stop it."""
+
+    def __init__(self, directory, **options):
+        sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
+        configuration = create_configuration([item.getsockname()[1] for item in sockets], **options)
+        for item in sockets:
+            item.close()
+        (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+        self.cluster = Cluster.load(directory)
+        (directory / "tokens").mkdir()
+        for access in ("read", "admin"):
+            self.cluster.get_token_path(access).write_text(f"{access}-token\n")
+        self.urls = self.cluster.get_api_urls()
+        self.log = MemoryLog(configuration)
+        self.gateways = {}
+        self._servers = [
+            Server(self.cluster, node, MockPeer(self.log, node.role), listen=True)
+            for node in configuration.list_nodes(Role.COORDINATOR, Role.HOLDER)
+        ]
+        self.coordinator, *self.holders = (server.machine for server in self._servers)
+        self._stopped = threading.Event()
+        self._thread = threading.Thread(target=self._serve_peers)
+        self._thread.start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self.gateways.values():
+            process.kill()
+            process.wait()
+        self._stopped.set()
+        self._thread.join()
+
+    def start_gateways(self, *numbers):
+        for number in numbers:
+            directory = self.cluster.get_data_directory(NodeId(Role.GATEWAY, number))
+            directory.mkdir(parents=True, exist_ok=True)
+            arguments = [str(self.cluster.directory), str(number)]
+            command = [sys.executable, "-c", GATEWAY_PROGRAM, *arguments]
+            self.gateways[number] = subprocess.Popen(command)
+        for number in numbers:
+            wait_until(lambda number=number: self._is_ready(number))
+
+    def _is_ready(self, number):
+        assert self.gateways[number].poll() is None
+        try:
+            status = httpx.get(f"{self.urls[number]}/v1/status", trust_env=False).json()
+        except httpx.TransportError:
+            return False
+        return status["serving"] and status["active_coordinator"] == 0
+
+    def _serve_peers(self):
+        while not self._stopped.wait(0.001):
+            for server in self._servers:
+                if not server.machine.is_frozen:
+                    server.step()
