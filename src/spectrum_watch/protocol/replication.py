@@ -1,12 +1,104 @@
-"""Messages that replicate the map log."""
+"""Messages that replicate the map log. docs/map-log.md gives the rules.
+
+A holder sends `Promise` and `Accepted` only after the state that they report is on its disk.
+"""
+
+from typing import NamedTuple
 
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.reads import Read, Segment
+from spectrum_watch.protocol.records import Frame
+
+Epoch = tuple[int, int]
+"""(counter, random), fresh for each candidacy."""
+
+NO_EPOCH: Epoch = (0, 0)
 
 
-class Prepare(Message, frozen=True, tag=30):
-    pass
+class Position(NamedTuple):
+    """A record boundary. The chain hash identifies every record before `frame`."""
+
+    frame: Frame
+    hash: bytes
 
 
-CoordinatorToHolder = Prepare
-HolderToCoordinator = Prepare
-HolderToHolder = Prepare
+class Probe(Message, frozen=True, tag=30):
+    """Ask for a pre-vote and the holder's clock. It changes nothing at the holder."""
+
+    sent_at: float
+    preempts: bool
+    """The sender reaches enough receivers to replace a leader that yields."""
+
+
+class PreVote(Message, frozen=True, tag=31):
+    sent_at: float
+    """Copied from the `Probe`."""
+    unix_time: float
+    granted: bool
+    recovering: bool
+    promise: Epoch
+
+
+class Prepare(Message, frozen=True, tag=32):
+    """A candidate's request for a promise, repeated as the leader's heartbeat."""
+
+    epoch: Epoch
+    round: int
+    confirmed_round: int
+    """The last round that succeeded. Zero before the election, which asks for `Promise.records`."""
+    lease_s: float
+    """How long to deny pre-votes after `epoch` or `confirmed_round` increases."""
+    yields: bool
+    """The sender reaches too few receivers."""
+
+
+class Promise(Message, frozen=True, tag=33):
+    epoch: Epoch
+    round: int
+    nonce: int
+    recovering: bool
+    synchronized: bool
+    """The holder has stored this epoch's `Synchronize` and every `Append` since."""
+    log_epoch: Epoch
+    saved: Position
+    end: Position
+    last_saved_record: bytes | None
+    records: list[bytes]
+    """From `saved` to `end`. This and `last_saved_record` are sent only to a candidate."""
+
+
+class Refused(Message, frozen=True, tag=34):
+    """The holder has promised a higher epoch than that of a `Prepare`."""
+
+    promise: Epoch
+
+
+class Synchronize(Message, frozen=True, tag=35):
+    """Replace the unsaved records with all that the leader has adopted or proposed."""
+
+    epoch: Epoch
+    nonce: int
+    previous: Position
+    records: list[bytes]
+
+
+class Append(Message, frozen=True, tag=36):
+    epoch: Epoch
+    previous: Position
+    records: list[bytes]
+
+
+class Accepted(Message, frozen=True, tag=37):
+    epoch: Epoch
+    end: Position
+
+
+class Commit(Message, frozen=True, tag=38):
+    """The log up to `saved` is saved. That is true in every epoch, so the message names none."""
+
+    saved: Position
+
+
+CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit
+HolderToCoordinator = PreVote | Promise | Refused | Accepted
+HolderToHolder = Read | Segment

@@ -1,0 +1,304 @@
+"""The coordinator's half of the map log: election, replication and the commit index.
+
+A proposer is a standby (no `_term`), a candidate (`_term`, no `_log`) or the leader. It stores
+nothing. Safety rests on the rounds of `Prepare` alone; pre-votes and leases only decide when to
+start an election. docs/map-log.md gives the rules and the reason for each.
+"""
+
+import logging
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from random import Random
+
+from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.coordinator.cluster_clock import ClusterClock
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.records import MapRecord, decode_record, encode_record
+from spectrum_watch.protocol.replication import (
+    NO_EPOCH,
+    Accepted,
+    Append,
+    Commit,
+    Epoch,
+    Position,
+    Prepare,
+    PreVote,
+    Probe,
+    Promise,
+    Refused,
+    Synchronize,
+)
+
+HEARTBEATS_PER_TIMEOUT = 6
+RESIGNATION_TIMEOUTS = 4
+"""A term ends after this many election timeouts without a successful round."""
+PREEMPTION_TIMEOUTS = 3
+"""A standby replaces a yielding leader after it has been eligible for this many timeouts."""
+STABLE_TIMEOUTS = 12
+"""A term shorter than this doubles the election timeout; as long without one halves it."""
+MAX_BACKOFF = 16
+MAX_UNSAVED_COUNT = 2048
+MAX_UNSAVED_BYTES = 4 << 20
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class Follower:
+    """What a term knows of one holder under one nonce."""
+
+    promise: Promise
+    """The latest reply."""
+    known_round: int
+    """The last round sent before the first reply arrived. Only later rounds count."""
+    synchronized_round: int | None = None
+    """The last round sent before `Synchronize`. None while the holder gets no `Append`."""
+    accepted: Position | None = None
+
+
+@dataclass(slots=True)
+class Term:
+    epoch: Epoch
+    started_at: float
+    confirmed_at: float
+    round: int = 0
+    confirmed_round: int = 0
+    followers: dict[NodeId, Follower] = field(default_factory=dict)
+
+
+class Proposer(StateMachine):
+    RETAINED_COUNT = 512
+    """Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
+
+    def __init__(self, configuration: Configuration, node: NodeId, random: Random) -> None:
+        super().__init__()
+        self.eligible = False
+        """Set by the coordinator: it reaches 60% of the receivers."""
+        self.last_record: MapRecord | None = None
+        """The end of the adopted and proposed log. Valid while `epoch` is not None."""
+        self.saved_end_frame = configuration.first_frame
+        self._node = node
+        self._random = random
+        self._holders = configuration.list_nodes(Role.HOLDER)
+        self._majority = len(self._holders) // 2 + 1
+        self._clock = ClusterClock(len(self._holders))
+        self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
+        self._backoff = 1
+        self._backoff_changed_at = self._resigned_at = self._heartbeat_time = -math.inf
+        self._eligible_at = -math.inf
+        self._ineligible_at = math.inf
+        self._round_trip_s = 0.0
+        self._pre_votes: dict[NodeId, PreVote] = {}
+        self._highest_epoch = NO_EPOCH
+        self._term: Term | None = None
+        self._log: LogWindow | None = None
+        self._unsent: list[bytes] = []
+
+    @property
+    def epoch(self) -> Epoch | None:
+        """The epoch in which this coordinator leads."""
+        return self._term.epoch if self._term and self._log else None
+
+    @property
+    def has_capacity(self) -> bool:
+        if self._log is None:
+            return False
+        unsaved = self._log.records[self._log.saved_count :] + self._unsent
+        return len(unsaved) < MAX_UNSAVED_COUNT and sum(map(len, unsaved)) < MAX_UNSAVED_BYTES
+
+    def get_cluster_time(self, now: float) -> float | None:
+        return self._clock.get_time(now)
+
+    def append(self, records: Sequence[MapRecord]) -> None:
+        """Propose `records`, which continue from `last_record`, at the next `advance`."""
+        assert self.epoch is not None
+        if records:
+            self._unsent += map(encode_record, records)
+            self.last_record = records[-1]
+
+    def handle_connect(self, peer: NodeId, now: float) -> None:
+        self._heartbeat_time = now
+
+    def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        self._pre_votes.pop(peer, None)
+        if self._term:
+            self._term.followers.pop(peer, None)
+
+    def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
+        term = self._term
+        if type(message) is PreVote:
+            self._clock.add_sample(peer.number, message.sent_at, message.unix_time, now)
+            self._highest_epoch = max(self._highest_epoch, message.promise)
+            self._pre_votes[peer] = message
+        elif term is None:
+            return
+        elif type(message) is Accepted:
+            if message.epoch == term.epoch and peer in term.followers:
+                term.followers[peer].accepted = message.end
+        elif type(message) is Promise:
+            if message.epoch == term.epoch:
+                self._handle_promise(term, peer, message, now)
+        elif type(message) is Refused and message.promise > term.epoch:
+            self._highest_epoch = max(self._highest_epoch, message.promise)
+            self._resign(term, f"{peer} has promised epoch {message.promise}", now)
+
+    def advance(self, now: float) -> float:
+        self._update_timers(now)
+        if (term := self._term) is None:
+            self._check_pre_votes(now)
+        else:
+            if self._log is not None:
+                self._commit(term, self._log)
+                self._replicate(term, self._log)
+            if now - term.confirmed_at > RESIGNATION_TIMEOUTS * self._get_lease_s():
+                self._resign(term, "no quorum of holders answers", now)
+        if now >= self._heartbeat_time:
+            self._heartbeat_time = now + self._base_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._send_heartbeat(now)
+        return self._heartbeat_time
+
+    def _broadcast(self, message: Message) -> None:
+        for holder in self._holders:
+            self.send(holder, message)
+
+    def _is_quorum(self, replies: Iterable[PreVote | Promise]) -> bool:
+        recovering = [reply.recovering for reply in replies]
+        return recovering.count(False) >= self._majority or len(recovering) == len(self._holders)
+
+    # Deciding when to start an election.
+
+    def _get_lease_s(self) -> float:
+        """Return the election timeout. A candidate adds the round trips of its election."""
+        return self._backoff * self._base_timeout_s + (0 if self._log else 3 * self._round_trip_s)
+
+    def _update_timers(self, now: float) -> None:
+        if self.eligible:
+            self._eligible_at, self._ineligible_at = now, min(self._ineligible_at, now)
+        else:
+            self._ineligible_at = now
+        stable_s = STABLE_TIMEOUTS * self._backoff * self._base_timeout_s
+        if self._backoff > 1 and now - self._backoff_changed_at > stable_s:
+            self._backoff, self._backoff_changed_at = self._backoff // 2, now
+
+    def _send_heartbeat(self, now: float) -> None:
+        if self._log is not None:
+            self._broadcast(Commit(self._log.saved))
+        if term := self._term:
+            term.round += 1
+            yields = now - self._eligible_at > self._base_timeout_s
+            lease_s = self._get_lease_s()
+            self._broadcast(Prepare(term.epoch, term.round, term.confirmed_round, lease_s, yields))
+        preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
+        self._broadcast(Probe(now, preempts))
+
+    def _check_pre_votes(self, now: float) -> None:
+        oldest = max(self._resigned_at, now - MAX_BACKOFF * self._base_timeout_s)
+        votes = [v for v in self._pre_votes.values() if v.granted and v.sent_at >= oldest]
+        if self._is_quorum(votes):
+            send_times = sorted((vote.sent_at for vote in votes), reverse=True)
+            self._round_trip_s = now - send_times[self._majority - 1]
+            self._highest_epoch = self._create_epoch()
+            self._term = Term(self._highest_epoch, now, now)
+            self._heartbeat_time = now
+            self.counters["candidacies"] += 1
+
+    def _create_epoch(self) -> Epoch:
+        return self._highest_epoch[0] + 1, self._random.getrandbits(63)
+
+    def _resign(self, term: Term, reason: str, now: float) -> None:
+        if self._log is not None:
+            logger.warning("stopped leading epoch %s: %s", term.epoch, reason)
+        if now - term.started_at < STABLE_TIMEOUTS * self._base_timeout_s:
+            self._backoff, self._backoff_changed_at = min(2 * self._backoff, MAX_BACKOFF), now
+        self._term = self._log = None
+        self._unsent = []
+        self._resigned_at = self._heartbeat_time = now
+
+    # Rounds.
+
+    def _handle_promise(self, term: Term, peer: NodeId, promise: Promise, now: float) -> None:
+        follower = term.followers.get(peer)
+        if follower is None or follower.promise.nonce != promise.nonce:
+            follower = term.followers[peer] = Follower(promise, term.round)
+        follower.promise = promise
+        if promise.round > term.confirmed_round:
+            replies = self._get_counted_replies(term, promise.round)
+            if self._is_quorum(replies):
+                term.confirmed_round, term.confirmed_at = promise.round, now
+                if self._log is None:
+                    self._adopt_log(term, replies, now)
+            elif term.round == 1 and self._is_quorum(f.promise for f in term.followers.values()):
+                self._heartbeat_time = now  # The second round can elect.
+        if follower.synchronized_round is not None and promise.round > follower.synchronized_round:
+            if promise.synchronized:
+                follower.accepted = promise.end
+            else:
+                follower.synchronized_round = None
+
+    def _get_counted_replies(self, term: Term, round_number: int) -> list[Promise]:
+        """Return the replies that prove a promise held, under one nonce, when the round was sent.
+
+        The reply to a later round proves the same.
+        """
+        return [
+            follower.promise
+            for follower in term.followers.values()
+            if follower.known_round < round_number <= follower.promise.round
+        ]
+
+    def _adopt_log(self, term: Term, replies: list[Promise], now: float) -> None:
+        best = max(
+            replies, key=lambda reply: (reply.log_epoch, reply.end.frame, -reply.saved.frame)
+        )
+        self._log = log = LogWindow(best.saved, best.records)
+        last_record = best.records[-1] if best.records else best.last_saved_record
+        self.last_record = None if last_record is None else decode_record(last_record)
+        self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
+        self._heartbeat_time = now
+        self.counters["elections"] += 1
+        logger.info("leading epoch %s from frame %d", term.epoch, log.end.frame)
+
+    # Replication.
+
+    def _replicate(self, term: Term, log: LogWindow) -> None:
+        if self._unsent:
+            append = Append(term.epoch, log.end, self._unsent)
+            log.extend(self._unsent)
+            self._unsent = []
+            for holder, follower in term.followers.items():
+                if follower.synchronized_round is not None:
+                    self.send(holder, append)
+        for holder, follower in term.followers.items():
+            if follower.synchronized_round is None and self._may_synchronize(term, follower):
+                self._synchronize(term, log, holder, follower)
+
+    def _may_synchronize(self, term: Term, follower: Follower) -> bool:
+        """A holder may be recovered only after a successful round that began after its start."""
+        return not follower.promise.recovering or term.confirmed_round > follower.known_round
+
+    def _synchronize(self, term: Term, log: LogWindow, holder: NodeId, follower: Follower) -> None:
+        promise = follower.promise
+        index = log.find_position(promise.saved)
+        if index is not None:
+            follower.synchronized_round = term.round
+            records = log.records[index:]
+            self.send(holder, Synchronize(term.epoch, promise.nonce, promise.saved, records))
+
+    def _commit(self, term: Term, log: LogWindow) -> None:
+        positions = [follower.accepted for follower in term.followers.values()]
+        accepted = sorted(
+            position
+            for position in positions
+            if position and position.frame > log.saved.frame and log.find_position(position)
+        )
+        if len(accepted) < self._majority:
+            return
+        log.commit(accepted[-self._majority])
+        self._broadcast(Commit(log.saved))
+        self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
+        log.drop_saved(max(log.saved_count - self.RETAINED_COUNT, 0))
+        while sum(map(len, log.records[: log.saved_count])) > 2 * MAX_UNSAVED_BYTES:
+            log.drop_saved((log.saved_count + 1) // 2)

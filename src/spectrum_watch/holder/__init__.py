@@ -1,0 +1,1 @@
+"""The record holder: one replica of the map log."""

@@ -1,0 +1,81 @@
+"""Reads saved records from other holders, to catch up and to repair damaged blocks."""
+
+import logging
+import math
+
+from spectrum_watch.configuration import NodeId
+from spectrum_watch.holder.blocks import Block, encode_block
+from spectrum_watch.holder.log import HolderLog
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.reads import Read, Segment
+from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.replication import Position
+
+READ_TIMEOUT_S = 0.25
+RETRY_DELAY_S = 0.02
+
+logger = logging.getLogger(__name__)
+
+
+class Fetcher:
+    """Keeps one `Read` in flight, and turns to the next peer when it brings nothing.
+
+    A segment is used only if it continues a chain hash that this holder has, so a late or
+    repeated one is harmless. Catching up takes priority over a repair.
+    """
+
+    def __init__(self, log: HolderLog, peers: list[NodeId]) -> None:
+        self.target_frame = 0
+        """Every earlier frame is saved in the cluster."""
+        self.damaged_block: Block | None = None
+        self._log = log
+        self._peers = peers
+        self._peer_index = 0
+        self._request_time = -math.inf
+        self._repair = LogWindow(log.window.start)
+
+    def start_repair(self, block: Block) -> None:
+        if self.damaged_block is None:
+            self.damaged_block, self._repair = block, LogWindow(block.start)
+
+    def get_deadline(self) -> float:
+        return math.inf if self._get_missing_frame() is None else self._request_time
+
+    def create_request(self, connected: list[NodeId], now: float) -> tuple[NodeId, Read] | None:
+        frame = self._get_missing_frame()
+        if frame is None or now < self._request_time:
+            return None
+        for _ in self._peers:
+            self._peer_index = (self._peer_index + 1) % len(self._peers)
+            if (peer := self._peers[self._peer_index]) in connected:
+                self._request_time = now + READ_TIMEOUT_S
+                return peer, Read(0, frame)
+        self._request_time = now + RETRY_DELAY_S
+        return None
+
+    def handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
+        is_useful = False
+        if segment.records:
+            start = Position(decode_record(segment.records[0]).frame, segment.previous_hash)
+            source = LogWindow(start, segment.records)
+            is_useful = self._log.add_saved(source) or self._continue_repair(source)
+        if is_useful:
+            self._peer_index, self._request_time = self._peers.index(peer) - 1, now
+        elif peer == self._peers[self._peer_index]:
+            self._request_time = min(self._request_time, now + RETRY_DELAY_S)
+
+    def _get_missing_frame(self) -> int | None:
+        if self._log.window.saved.frame < self.target_frame:
+            return self._log.window.saved.frame
+        return self._repair.end.frame if self.damaged_block else None
+
+    def _continue_repair(self, source: LogWindow) -> bool:
+        block, repair = self.damaged_block, self._repair
+        if block is None or source.end == repair.end or not repair.replace_unsaved(source):
+            return False
+        repair.commit(repair.end)
+        if (count := repair.find_position(block.end)) is not None:
+            self._log.add_block(encode_block(block.start, block.end, repair.records[:count]))
+            self.damaged_block = None
+            logger.info("repaired the block at frame %d", block.start.frame)
+        return True

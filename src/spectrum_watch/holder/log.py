@@ -1,0 +1,99 @@
+"""A holder's copy of the map log: recent records in memory, older ones in blocks."""
+
+from collections.abc import Iterable
+
+from spectrum_watch.holder.blocks import (
+    BLOCK_RECORD_COUNT,
+    Block,
+    count_block_records,
+    decode_block,
+    encode_block,
+)
+from spectrum_watch.holder.store import Store, StoredState
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.replication import Epoch
+
+
+class HolderLog:
+    """Changes apply in memory at once, and reach the disk in one transaction at `flush`.
+
+    The commit index is written along with the next change, never by itself. The last saved
+    record always stays in `window`.
+    """
+
+    def __init__(self, store: Store, block_record_count: int = BLOCK_RECORD_COUNT) -> None:
+        state, self.window = store.load()
+        self.promise, self.log_epoch = state.promise, state.log_epoch
+        self.is_dirty = False
+        self._store = store
+        self._block_record_count = block_record_count
+        self._stored_start_frame = state.start.frame
+        self._unwritten_frame = state.end.frame
+        self._unwritten_blocks: list[Block] = []
+
+    def raise_promise(self, epoch: Epoch) -> None:
+        if epoch > self.promise:
+            self.promise, self.is_dirty = epoch, True
+
+    def append(self, records: Iterable[bytes]) -> None:
+        self.is_dirty = True
+        self.window.extend(records)
+
+    def replace_unsaved(self, source: LogWindow, log_epoch: Epoch) -> bool:
+        """Continue from the commit index as `source` does, if `source` passes through it."""
+        if not self.window.replace_unsaved(source):
+            return False
+        self._unwritten_frame = min(self._unwritten_frame, self.window.saved.frame)
+        self.log_epoch, self.is_dirty = log_epoch, True
+        return True
+
+    def add_saved(self, source: LogWindow) -> bool:
+        """Take saved records from `source`, and return whether the commit index moved.
+
+        Unsaved records stay if they continue `source`: their acknowledgements may still count.
+        """
+        if source.end.frame <= self.window.saved.frame:
+            return False
+        return self.window.commit(source.end) or (
+            self.replace_unsaved(source, self.log_epoch) and self.window.commit(source.end)
+        )
+
+    def compact(self, retained_count: int = 1) -> bool:
+        """Turn the oldest records into a block if `retained_count` saved ones remain after it."""
+        window = self.window
+        if window.saved_count < self._block_record_count + retained_count:
+            return False
+        count = count_block_records(window.records[: self._block_record_count])
+        self.add_block(encode_block(window.start, window.positions[count], window.records[:count]))
+        window.drop_saved(count)
+        return True
+
+    def add_block(self, block: Block) -> None:
+        self._unwritten_blocks.append(block)
+        self.is_dirty = True
+
+    def flush(self) -> None:
+        window = self.window
+        first = max(window.find_record(self._unwritten_frame), 0)
+        records = [
+            (position.frame, record)
+            for position, record in zip(
+                window.positions[first:], window.records[first:], strict=False
+            )
+        ]
+        state = StoredState(self.promise, self.log_epoch, window.start, window.saved, window.end)
+        self._store.write(state, self._unwritten_blocks, records)
+        self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
+        self._unwritten_blocks, self.is_dirty = [], False
+
+    def read_saved(self, frame: int) -> tuple[bytes, list[bytes]]:
+        """Return a previous hash and saved records, one of which holds `frame`, or no records."""
+        window = self.window
+        if frame < self._stored_start_frame:
+            block = self._store.read_block(frame)
+            return block.start.hash, decode_block(block)
+        if not window.start.frame <= frame < window.saved.frame:
+            return b"", []
+        index = window.find_record(frame)
+        records = window.records[index : min(index + self._block_record_count, window.saved_count)]
+        return window.positions[index].hash, records[: count_block_records(records)]
