@@ -13,11 +13,13 @@ from dataclasses import dataclass
 from itertools import repeat
 
 import numpy as np
+import scipy.linalg  # noqa: F401 (loads Numba's BLAS early, so that threadpool_limits finds it)
+from numba import njit
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from spectrum_watch.errors import InputError
-from spectrum_watch.recovery.matrix import PreparedMatrix, prepare_matrix
+from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.statistics import (
     DEPENDENT_COLUMN_ENERGY,
     RESIDUAL_ENERGY_FLOOR,
@@ -26,8 +28,11 @@ from spectrum_watch.recovery.statistics import (
     measure_crowding,
 )
 
-_FRAMES_PER_BATCH = 48
-_RECEIVERS_PER_TASK = 16
+_FRAMES_PER_BATCH = 96
+_CHANNELS_PER_TILE = 256  # Keeps a tile's correlations and scores in the L2 cache.
+
+Floats = NDArray[np.float64]
+Indices = NDArray[np.int64]
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,15 +49,25 @@ class Reference:
         if matrices.ndim != 3 or not len(matrices):
             raise InputError(f"matrices must have shape [receivers, M, N], not {matrices.shape}")
         self.shape = Shape(*matrices.shape[1:])
-        self._thread_count = thread_count or os.cpu_count()
+        self._thread_count = thread_count or os.cpu_count() or 1
+        self._columns = np.empty(matrices.mT.shape, np.float32)
+
+        def prepare_receiver(receiver: int) -> Floats | None:
+            try:
+                prepared = prepare_matrix(matrices[receiver])
+            except InputError as error:
+                raise InputError(f"receiver {receiver}: {error}") from error
+            self._columns[receiver] = prepared.columns
+            return prepared.whitening
+
         with threadpool_limits(1), ThreadPoolExecutor(self._thread_count) as pool:
-            self._matrices = list(pool.map(prepare_matrix, matrices))
+            self._whitenings = list(pool.map(prepare_receiver, range(len(matrices))))
 
     def run(
         self, measurements: NDArray[np.float32], mask: NDArray[np.bool_] | None = None
     ) -> list[ReferenceResult]:
         """Solve `measurements[F, L, M]` from the valid ones for which `mask[F, L]` is set."""
-        frame_shape = (len(self._matrices), self.shape.projection_count)
+        frame_shape = (len(self._columns), self.shape.projection_count)
         if measurements.shape[1:] != frame_shape:
             raise InputError(
                 f"measurements have shape {measurements.shape}; each frame must be {frame_shape}"
@@ -72,17 +87,20 @@ class Reference:
     def _solve_batch(
         self, pool: ThreadPoolExecutor, batch: NDArray[np.float32], contributor_counts: list[int]
     ) -> list[ReferenceResult]:
+        group_size = -(-len(self._columns) // self._thread_count)
         groups = [
-            _Residuals(self._matrices[receivers], batch[:, receivers])
-            for start in range(0, len(self._matrices), _RECEIVERS_PER_TASK)
-            for receivers in [slice(start, start + _RECEIVERS_PER_TASK)]
+            _Residuals(self._columns[receivers], self._whitenings[receivers], batch[:, receivers])
+            for start in range(0, len(self._columns), group_size)
+            for receivers in [slice(start, start + group_size)]
         ]
         results = [ReferenceResult((), saturated=False)] * len(batch)
         supports: list[list[int]] = [[] for _ in batch]
         running = [frame for frame, count in enumerate(contributor_counts) if count]
         while running:
-            scores = np.zeros((len(running), self.shape.channel_count))
-            for group_scores in pool.map(_Residuals.compute_scores, groups, repeat(running)):
+            frames = np.array(running, np.int64)
+            fitted = np.array([supports[frame] for frame in running], np.int64)
+            scores, *others = pool.map(_Residuals.advance, groups, repeat(frames), repeat(fitted))
+            for group_scores in others:
                 scores += group_scores
             continuing = []
             for frame, frame_scores in zip(running, scores, strict=True):
@@ -92,12 +110,10 @@ class Reference:
                 else:
                     results[frame] = result
             running = continuing
-            channels = [supports[frame][-1] for frame in running]
-            list(pool.map(_Residuals.fit_channels, groups, repeat(running), repeat(channels)))
         return results
 
     def _take_step(
-        self, support: list[int], scores: NDArray[np.float64], contributor_count: int
+        self, support: list[int], scores: Floats, contributor_count: int
     ) -> ReferenceResult | None:
         """Append the best channel to `support`, and return the result if the pursuit stops."""
         best = int(scores.argmax())
@@ -121,43 +137,90 @@ def run_reference(
 
 
 class _Residuals:
-    """The least-squares residuals of a few receivers, indexed [receiver, frame]."""
+    """The least-squares residuals of one thread's receivers, indexed [receiver, frame]."""
 
-    def __init__(self, matrices: list[PreparedMatrix], batch: NDArray[np.float32]) -> None:
-        self._matrices = matrices
+    def __init__(
+        self,
+        columns: NDArray[np.float32],
+        whitenings: list[Floats | None],
+        batch: NDArray[np.float32],
+    ) -> None:
+        self._columns = columns
         self._residuals = np.array(batch.swapaxes(0, 1), np.float64, order="C")
-        for matrix, residuals in zip(matrices, self._residuals, strict=True):
-            if matrix.whitening is not None:
-                residuals[:] = residuals @ matrix.whitening
+        for whitening, residuals in zip(whitenings, self._residuals, strict=True):
+            if whitening is not None:
+                residuals[:] = residuals @ whitening
         self._floors = RESIDUAL_ENERGY_FLOOR * np.vecdot(self._residuals, self._residuals)
-        shape = matrices[0].shape
-        # Orthonormal bases of the fitted columns. Every running frame has fitted equally many.
-        self._bases = np.empty((shape.max_support_size, *self._residuals.shape))
-        self._fitted_count = 0
+        # Orthonormal bases of the fitted columns, one entry per step. Only those used take memory.
+        self._bases = np.empty((columns.shape[2], *self._residuals.shape))
 
-    def compute_scores(self, frames: list[int]) -> NDArray[np.float32]:
-        """Return the sum of these receivers' terms, indexed [frame, channel]."""
-        residuals = self._residuals[:, frames]
-        energies = np.vecdot(residuals, residuals)
-        energies[energies <= self._floors[:, frames]] = np.inf
-        residuals *= np.sqrt(residuals.shape[2] / energies)[..., None]
-        scores = np.zeros((len(frames), self._matrices[0].shape.channel_count), np.float32)
-        terms = np.empty_like(scores)
-        for matrix, scaled in zip(self._matrices, residuals.astype(np.float32), strict=True):
-            np.matmul(scaled, matrix.columns.T, out=terms)
-            terms *= terms
-            scores += terms
-        return scores
+    def advance(self, frames: Indices, supports: Indices) -> Floats:
+        """Fit the last channel of each frame's support. Return the scores, [frame, channel]."""
+        if supports.size:
+            bases = self._bases[: supports.shape[1]]
+            _fit_channels(self._columns, self._residuals, bases, frames, supports[:, -1].copy())
+        return _sum_terms(self._columns, self._residuals, self._floors, frames)
 
-    def fit_channels(self, frames: list[int], channels: list[int]) -> None:
-        """Add one channel to each frame's fit, by a Gram-Schmidt step."""
-        columns = np.array([matrix.columns[channels] for matrix in self._matrices], np.float64)
-        bases = self._bases[: self._fitted_count, :, frames]
-        columns -= np.einsum("klf,klfm->lfm", np.vecdot(bases, columns), bases)
-        energies = np.vecdot(columns, columns)
-        energies[energies <= DEPENDENT_COLUMN_ENERGY] = np.inf
-        columns /= np.sqrt(energies)[..., None]
-        residuals = self._residuals[:, frames]
-        self._residuals[:, frames] = residuals - columns * np.vecdot(columns, residuals)[..., None]
-        self._bases[self._fitted_count][:, frames] = columns
-        self._fitted_count += 1
+
+@njit(cache=True, nogil=True, fastmath={"reassoc", "contract"})
+def _fit_channels(
+    columns: NDArray[np.float32],
+    residuals: Floats,
+    bases: Floats,
+    frames: Indices,
+    channels: Indices,
+) -> None:
+    """Gram-Schmidt: make each frame's channel its last basis vector, and project it out."""
+    for receiver in range(len(columns)):
+        for index, frame in enumerate(frames):
+            direction = bases[-1, receiver, frame]
+            for row in range(len(direction)):
+                direction[row] = columns[receiver, channels[index], row]
+            for step in range(len(bases) - 1):
+                _project_out(direction, bases[step, receiver, frame])
+            energy = _dot(direction, direction)
+            scale = 1 / math.sqrt(energy) if energy > DEPENDENT_COLUMN_ENERGY else 0.0
+            for row in range(len(direction)):
+                direction[row] *= scale
+            _project_out(residuals[receiver, frame], direction)
+
+
+@njit(cache=True, nogil=True)
+def _sum_terms(
+    columns: NDArray[np.float32], residuals: Floats, floors: Floats, frames: Indices
+) -> Floats:
+    """Return the sum over receivers of M * <column, residual>^2 / |residual|^2."""
+    receiver_count, channel_count, projection_count = columns.shape
+    scaled = np.empty((receiver_count, len(frames), projection_count), np.float32)
+    for receiver in range(receiver_count):
+        for index, frame in enumerate(frames):
+            residual = residuals[receiver, frame]
+            energy = _dot(residual, residual)
+            scale = math.sqrt(projection_count / energy) if energy > floors[receiver, frame] else 0
+            for row in range(projection_count):
+                scaled[receiver, index, row] = residual[row] * scale
+    scores = np.zeros((len(frames), channel_count))
+    for start in range(0, channel_count, _CHANNELS_PER_TILE):
+        tile = slice(start, start + _CHANNELS_PER_TILE)
+        for receiver in range(receiver_count):
+            correlations = np.dot(scaled[receiver], columns[receiver, tile].T)
+            for index in range(len(frames)):
+                tile_scores = scores[index, tile]
+                for channel in range(len(tile_scores)):
+                    tile_scores[channel] += correlations[index, channel] ** 2
+    return scores
+
+
+@njit(fastmath={"reassoc", "contract"})
+def _project_out(vector: Floats, unit_vector: Floats) -> None:
+    overlap = _dot(vector, unit_vector)
+    for row in range(len(vector)):
+        vector[row] -= overlap * unit_vector[row]
+
+
+@njit(fastmath={"reassoc", "contract"})
+def _dot(left: Floats, right: Floats) -> float:
+    total = 0.0
+    for row in range(len(left)):
+        total += left[row] * right[row]
+    return total
