@@ -37,6 +37,8 @@ _FIELD_PATTERNS = {
 _FREQUENCY_LAYOUTS = (("low", "high"), ("range",), ("centre", "bandwidth"))
 _NO_DATE = re.compile(r"|-+|n/?a|none|null|never|indefinite|perpetual|unlimited", re.IGNORECASE)
 _WITHDRAWN = re.compile(r"revoked|cancell?ed|suspended|surrendered|terminated", re.IGNORECASE)
+_TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
+_CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f]")
 _RANGE_SEPARATOR = re.compile(r" ?(?:(?<![eE])[-\u2013\u2014]|\.\.|to) ?")
 
 Row = dict[str, Cell]
@@ -81,7 +83,7 @@ class LicenceTable:
             & (self._start_times <= unix_time)
             & (self._end_times > unix_time)
         )
-        return [self._licences[index] for index in np.flatnonzero(covers)]
+        return [self._licences[index] for index in np.flatnonzero(covers).tolist()]
 
 
 def parse_licences(data: bytes) -> list[Licence]:
@@ -133,7 +135,7 @@ def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[tuple[int, 
     line = 1
     try:
         for cells in reader:
-            yield line, [" ".join(cell.split()) for cell in cells]
+            yield line, [" ".join(_CONTROL_CODES.sub(" ", cell).split()) for cell in cells]
             line = reader.line_num + 1
     except csv.Error as error:
         raise InputError(f"line {line}: {error}; check the row's quotation marks") from None
@@ -191,8 +193,9 @@ def _read_rows(text: str, delimiter: str, header_line: int, header: list[str]) -
     columns = _map_columns(header_line, header)
     last_index = max(index for index, _ in columns.values())
     for line, cells in _split_rows(text, delimiter, True):
-        is_comment = bool(cells) and cells[0].startswith("#") and not any(cells[1:])
-        if line <= header_line or not any(cells) or cells == header or is_comment:
+        if line <= header_line or not any(cells) or cells == header:
+            continue
+        if _TOTAL.fullmatch(cells[0]) or (cells[0].startswith("#") and not any(cells[1:])):
             continue
         if any(cells[len(header) :]):
             raise InputError(

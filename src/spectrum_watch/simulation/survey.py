@@ -1,0 +1,168 @@
+"""An rtl_power or hackrf_sweep CSV file as ground truth: one sweep per frame, repeating.
+
+A row is `date, time, low Hz, high Hz, step Hz, samples, dB, dB, ...`. Times are ignored: they have
+no zone and can change in mid-sweep, so a sweep ends where a frequency range recurs. Levels are
+uncalibrated, so occupancy is relative to each sweep's median.
+"""
+
+import csv
+import math
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.traffic import Emitters
+
+DEFAULT_THRESHOLD_DB = 10.0
+MAX_SNR_DB = 60.0
+MAX_TITLE_ROW_COUNT = 20
+# Osmocom's rtl_power repeats the last bin, and its cropping can leave two more.
+MAX_EXTRA_LEVEL_COUNT = 3
+
+_ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t]) ?"?\d\d?:\d\d')
+
+
+class _Row(NamedTuple):
+    low_hz: float
+    high_hz: float
+    levels_db: NDArray[np.float64]
+    """One per bin; NaN where the bin was not observed."""
+
+
+@dataclass(frozen=True)
+class Survey:
+    """Implements `Traffic`."""
+
+    band: Band
+    sweeps: list[Emitters]
+
+    def get_emitters(self, frame: int) -> Emitters:
+        return self.sweeps[frame % len(self.sweeps)]
+
+
+def read_survey(
+    path: Path,
+    threshold_db: float = DEFAULT_THRESHOLD_DB,
+    max_channel_count: int = 4096,
+    projection_count: int = 64,
+) -> Survey:
+    """Return the channels more than `threshold_db` above the median, with that excess as SNR.
+
+    Each bin is a channel. Beyond `max_channel_count`, a channel takes the highest of several bins.
+    """
+    if not 0 < threshold_db < math.inf:
+        raise InputError(f"threshold_db must be positive, got {threshold_db}")
+    try:
+        band = _infer_band(_read_rows(path), max_channel_count, projection_count)
+        positions = np.random.default_rng(0).random((band.channel_count, 2))
+        sweeps = []
+        for rows in _group_sweeps(_read_rows(path)):
+            snr_db = _compute_snr_db(band, rows)
+            if not np.isnan(snr_db).all():
+                channels = np.flatnonzero(snr_db > threshold_db)
+                limited_snr_db = np.minimum(snr_db[channels], MAX_SNR_DB)
+                sweeps.append(Emitters(channels, limited_snr_db, positions[channels]))
+        if not sweeps:
+            raise InputError("no row has a finite level")
+    except (OSError, UnicodeDecodeError, csv.Error, InputError) as error:
+        raise InputError(f"{path}: {error}") from None
+    return Survey(band, sweeps)
+
+
+def _read_rows(path: Path) -> Iterator[_Row]:
+    with path.open(encoding="utf-8-sig") as file:
+        delimiter = None
+        for number, line in enumerate(file, 1):
+            if delimiter is None and (match := _ROW_START.match(line.lstrip())):
+                delimiter = match[1]
+            if delimiter is None and number > MAX_TITLE_ROW_COUNT:
+                break
+            if delimiter is None or not line.strip(',;" \t\n') or line.startswith("#"):
+                continue
+            text = line.rstrip(",; \t\n")
+            cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+            cells = [cell.replace(",", ".") for cell in cells[2:]]
+            # An interrupted capture stops in mid-row, and "-17.44" cut to "-1" would be a signal.
+            is_unterminated = not line.endswith("\n")
+            if is_unterminated and len(cells) <= 4:
+                break
+            if is_unterminated and not re.search(r"\.\d", cells[-1]):
+                cells[-1] = "nan"
+            try:
+                yield _parse_row(cells, is_unterminated)
+            except ValueError as error:
+                raise InputError(f"line {number}: {error}") from None
+
+
+def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
+    if len(cells) < 5:
+        raise ValueError("expected date, time, low Hz, high Hz, step Hz, samples and levels in dB")
+    low_hz, high_hz, step_hz = map(float, cells[:3])
+    if not (0 <= low_hz < high_hz <= 1e12 and 0.01 <= step_hz < 2 * (high_hz - low_hz)):
+        raise ValueError(f"invalid range: low {low_hz} Hz, high {high_hz} Hz, step {step_hz} Hz")
+    # The step is printed with two decimals, so it only serves to count the bins.
+    bin_count = round((high_hz - low_hz) / step_hz)
+    # Windows builds print infinity as "-1.#J".
+    levels_db = np.array([math.nan if "#" in cell else float(cell) for cell in cells[4:]])
+    if may_be_short and len(levels_db) < bin_count:
+        high_hz = low_hz + (high_hz - low_hz) * len(levels_db) / bin_count
+    elif not bin_count <= len(levels_db) <= bin_count + MAX_EXTRA_LEVEL_COUNT:
+        raise ValueError(f"{len(levels_db)} levels, but the range and step give {bin_count} bins")
+    levels_db[np.isinf(levels_db)] = math.nan
+    return _Row(low_hz, high_hz, levels_db[:bin_count])
+
+
+def _infer_band(rows: Iterable[_Row], max_channel_count: int, projection_count: int) -> Band:
+    low_hz, high_hz, bin_width_hz = math.inf, 0.0, 0.0
+    for row in rows:
+        low_hz, high_hz = min(low_hz, row.low_hz), max(high_hz, row.high_hz)
+        bin_width_hz = max(bin_width_hz, (row.high_hz - row.low_hz) / len(row.levels_db))
+    if not bin_width_hz:
+        raise InputError(
+            "no row starts with a date and a time, as rtl_power and hackrf_sweep rows do"
+        )
+    bin_count = round((high_hz - low_hz) / bin_width_hz)
+    bins_per_channel = math.ceil(bin_count / max_channel_count)
+    channel_count = math.ceil(bin_count / bins_per_channel)
+    if channel_count <= max(projection_count, 15):
+        raise InputError(
+            f"the survey gives {channel_count} channels, and needs at least 16 and more than "
+            f"projection_count ({projection_count}); record it with a smaller bin width"
+        )
+    width_hz = (high_hz - low_hz) * channel_count * bins_per_channel / bin_count
+    return Band(low_hz, width_hz, channel_count, projection_count)
+
+
+def _group_sweeps(rows: Iterable[_Row]) -> Iterator[list[_Row]]:
+    sweep: dict[float, _Row] = {}
+    for row in rows:
+        if row.low_hz in sweep:
+            yield list(sweep.values())
+            sweep = {}
+        sweep[row.low_hz] = row
+    yield list(sweep.values())
+
+
+def _compute_snr_db(band: Band, rows: list[_Row]) -> NDArray[np.float64]:
+    """Return each channel's highest level above the sweep's median, or NaN if it has none."""
+    snr_db = np.full(band.channel_count, math.nan)
+    levels_db = np.concatenate([row.levels_db for row in rows])
+    if np.isnan(levels_db).all():
+        return snr_db
+    channel_width_hz = band.channel_width_hz
+    centres_hz = np.concatenate([_compute_centres_hz(row) for row in rows])
+    channels = ((centres_hz - band.start_hz) / channel_width_hz).astype(np.int64)
+    np.fmax.at(snr_db, channels, levels_db - np.nanmedian(levels_db))
+    return snr_db
+
+
+def _compute_centres_hz(row: _Row) -> NDArray[np.float64]:
+    bin_count = len(row.levels_db)
+    return row.low_hz + (np.arange(bin_count) + 0.5) * ((row.high_hz - row.low_hz) / bin_count)

@@ -1,0 +1,153 @@
+import csv
+import hashlib
+import io
+import json
+
+import pytest
+import sigmf
+
+from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
+from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.formats.evidence import generate_bundle, verify_bundle
+from spectrum_watch.formats.maps_csv import generate_csv
+from spectrum_watch.formats.sigmf import generate_sigmf
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status, encode_record, extend_hash
+
+BAND = Band(start_hz=100e6, width_hz=128e6, channel_count=128)
+FIRST = 179_938_080_097  # 2027-01-08T04:00:00.970Z
+CONFIGURATION = Configuration(
+    cluster_id="test",
+    first_frame=FIRST,
+    band=BAND,
+    coordinators=(Endpoint("127.0.0.1", 1),),
+    holders=(Endpoint("127.0.0.1", 2),),
+    gateways=(Endpoint("127.0.0.1", 3),),
+    aggregators=(Endpoint("127.0.0.1", 4),),
+    receivers=(ReceiverSite("127.0.0.1", 5, 48.5, 2, "north"),),
+)
+LATE = ((Exclusion.LATE, ((38, 39),)),)
+RECORDS = [
+    MapRecord(FIRST, 1, Status.OK, ((0, 39),), ()),
+    MapRecord(FIRST + 1, 1, Status.OK, ((0, 37),), LATE, (3, 4), (612, 94), (30, 20)),
+    MapRecord(FIRST + 2, 1, Status.OK, ((0, 39),), (), (3, 127), (700, 80), (30, 20)),
+    MapRecord(FIRST + 3, 3, Status.INSUFFICIENT, ((0, 0),), ((Exclusion.OFFLINE, ((1, 39),)),)),
+    MapRecord(FIRST + 6, 1, Status.SATURATED, ((0, 39),), (), (3,), (100,), (30,)),
+    MapRecord(FIRST + 7, 1, Status.OK, ((0, 39),), ()),
+]
+END = FIRST + 8
+ENCODED = [encode_record(record) for record in RECORDS]
+HASHES = [bytes(32)]
+for data in ENCODED:
+    HASHES.append(extend_hash(HASHES[-1], data))
+SEGMENTS = [Segment(0, HASHES[0], ENCODED[:3]), Segment(0, HASHES[2], ENCODED[2:])]
+
+
+def test_csv_has_one_row_per_frame_of_the_range():
+    text = b"".join(generate_csv(BAND, SEGMENTS, FIRST + 1, FIRST + 5)).decode()
+    rows = list(csv.DictReader(io.StringIO(text)))
+    assert [row["time"] for row in rows] == [BAND.format_time(FIRST + i) for i in range(1, 5)]
+    assert rows[0] == {
+        "frame": str(FIRST + 1),
+        "time": "2027-01-08T04:00:00.980Z",
+        "status": "ok",
+        "active_channel_count": "2",
+        "channels": "3 4",
+        "centre_frequencies_mhz": "103.500000 104.500000",
+        "scores": "61.2 9.4",
+        "contributor_count": "38",
+        "roster_size": "40",
+        "contributors": "0..37",
+        "excluded": "late:38..39",
+        "hash": HASHES[2].hex(),
+    }
+    assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
+
+
+@pytest.mark.parametrize(
+    ("segments", "message"),
+    [
+        (SEGMENTS[:1], "records end"),
+        (SEGMENTS[1:], "expected frame"),
+        ([SEGMENTS[0], Segment(0, bytes(32), ENCODED[3:])], "chain breaks"),
+    ],
+)
+def test_incomplete_input_fails_the_export(segments, message):
+    with pytest.raises(ProtocolError, match=message):
+        list(generate_csv(BAND, segments, FIRST, END))
+
+
+def load_annotations(tmp_path, from_frame, to_frame):
+    path = tmp_path / "export.sigmf-meta"
+    path.write_bytes(b"".join(generate_sigmf(BAND, SEGMENTS, from_frame, to_frame)))
+    metadata = json.loads(path.read_text())
+    sigmf.validate.validate(metadata)
+    sigmf.fromfile(path).validate()
+    return [
+        (
+            item["core:label"],
+            item["core:sample_start"] / 1.28e6,
+            item["core:sample_count"] / 1.28e6,
+            item["core:freq_lower_edge"] / 1e6,
+            item["core:freq_upper_edge"] / 1e6,
+            item.get("spectrum_watch:gap_frame_count"),
+        )
+        for item in metadata["annotations"]
+    ]
+
+
+def test_sigmf_validates_and_is_sorted_by_start(tmp_path):
+    assert load_annotations(tmp_path, FIRST, END) == [
+        ("emission", 1, 6, 103, 105, 3),
+        ("emission", 2, 1, 227, 228, None),
+        ("insufficient", 3, 3, 100, 228, None),
+        ("saturated", 6, 1, 100, 228, None),
+    ]
+
+
+def test_sigmf_clips_spans_to_the_range(tmp_path):
+    assert load_annotations(tmp_path, FIRST + 4, FIRST + 5) == [
+        ("insufficient", 0, 1, 100, 228, None)
+    ]
+    assert load_annotations(tmp_path, FIRST, FIRST + 1) == []
+
+
+@pytest.fixture
+def bundle():
+    return b"".join(generate_bundle(CONFIGURATION, SEGMENTS, FIRST + 2, FIRST + 5))
+
+
+def verify_bytes(tmp_path, data):
+    path = tmp_path / "bundle.jsonl"
+    path.unlink(missing_ok=True)
+    path.write_bytes(data)
+    return verify_bundle(path)
+
+
+def test_bundle_verifies_and_reports_the_log_hash(tmp_path, bundle):
+    manifest, summary = verify_bytes(tmp_path, bundle)
+    assert (manifest.band, manifest.previous_hash) == (BAND, HASHES[2].hex())
+    assert (summary.record_count, summary.final_hash) == (2, HASHES[4].hex())
+    assert b"127.0.0.1" not in bundle
+
+
+def test_any_changed_removed_or_inserted_byte_fails(tmp_path, bundle):
+    for index, byte in enumerate(bundle):
+        for replacement in (bytes([byte ^ 1]), bytes([byte ^ 32]), b"", bytes([byte, 32])):
+            with pytest.raises(InputError, match="failed verification"):
+                verify_bytes(tmp_path, bundle[:index] + replacement + bundle[index + 1 :])
+
+
+def test_truncation_at_any_line_fails(tmp_path, bundle):
+    lines = bundle.splitlines(keepends=True)
+    for count in range(len(lines)):
+        with pytest.raises(InputError):
+            verify_bytes(tmp_path, b"".join(lines[:count]))
+
+
+def test_edited_map_fails_even_with_a_recomputed_checksum(tmp_path, bundle):
+    *lines, summary = bundle.replace(b"[3,127]", b"[3,126]").splitlines(keepends=True)
+    checksum = hashlib.sha256(b"".join(lines)).hexdigest()
+    summary = summary.replace(json.loads(summary)["sha256"].encode(), checksum.encode())
+    with pytest.raises(InputError, match="line 2 does not match"):
+        verify_bytes(tmp_path, b"".join([*lines, summary]))

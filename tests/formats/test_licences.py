@@ -1,0 +1,96 @@
+from datetime import UTC, datetime
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.licences import MAX_FILE_BYTES, Licence, LicenceTable, parse_licences
+
+START, END = datetime(2027, 1, 2, tzinfo=UTC), datetime(2028, 1, 1, tzinfo=UTC)
+HEADER = "id,holder,low (MHz),high (MHz),valid from,valid until\n"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        HEADER + "007,Café,1805,1805.2,2027-01-02,2027-12-31",
+        HEADER + "007,Café,1805,1805.2,02/01/2027,31/12/2027\n\n,,,,,\n",
+        HEADER + "007,\x1b[32mCafé\0,1805,1805.2,2027/1/2,2027/12/31\nTotal,,1805,1805.2,,",
+        HEADER + "007,Café,1805,1805.2,1/2/2027,12/31/2027",
+        HEADER + '007,Café,"1,805","1,805.20",2-Jan-2027,"December 31, 2027"',
+        HEADER + "007,Café,1.805 GHz,1805200 kHz,2027-01-02 00:00:00,2028-01-01T01:00+01:00",
+        "\ufeffRegister, May\r\n\r\nLicence No.;Licensee;Start [MHz];Stop [MHz];Effective;Expiry"
+        "\r\n007;Café;1.805;1.805,2;02.01.2027;31.12.2027\r\n",
+        "ID\tHolder\tCentre frequency (MHz)\tBandwidth_kHz\tNotes\tvalidFrom\tvalidTo\n"
+        '007\t Café \t1805.1\t200\t"two\nlines"\t20270102\t20271231\n',
+        "id|holder|range|valid from (UTC)|valid until (UTC)\n"
+        "007|Café|1805 \N{EN DASH} 1805.2 MHz|2027-01-02|2027-12-31",
+    ],
+)
+def test_saved_forms_give_the_same_licence(text):
+    assert parse_licences(text.encode()) == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
+
+
+def test_dates_and_holder_are_optional():
+    text = b"id,low_hz,high_hz,expires\nA,1e6,2e6,\nA,3e6,4e6,n/a\nB,5e6,6e6,9999-12-31"
+    assert [item.valid_until and item.valid_until.year for item in parse_licences(text)] == [
+        None,
+        None,
+        9999,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "header needs"),
+        ("id,frequency (MHz)\nA,100", "header needs"),
+        ("id,low,high\nA,100,101", "line 2, column 'low': '100' has no unit"),
+        ("id;low kHz;high kHz\nA;1.805;1.880", "line 2.*'1.805' could be 1805 Hz or 1805000 Hz"),
+        ("id,low MHz,start MHz,high MHz\nA,1,1,2", "both mean"),
+        ("id,low MHz,high MHz\nA,100,5,101,5", "line 2 has more than"),
+        ("id,low MHz,high MHz,status\nA,1,2,Revoked", "not in force"),
+        (HEADER + "A,B,1,2,01/02/2027,", "'01/02/2027' could be 2027-02-01 or 2027-01-02"),
+        (HEADER + "A,B,1,2,2027-01-01 08:00,", "no time zone"),
+        (HEADER + "A,B,1,2,,2027-02-30", "is not a date"),
+        (HEADER + "A,B,1,2,2027-02-01,2027-01-01", "before the start"),
+        (HEADER + "\nA,B,2,1,,", "line 3.*above the lower edge"),
+        (HEADER + "A,B,nan,1,,", "not a frequency"),
+        (HEADER + "A,B,433050000,434790000,,", "not a frequency from 0 to 300 GHz"),
+        (HEADER + ",B,1,2,,", "column 'id'.*is empty"),
+        (HEADER + 'A,"B,1,2,,\nC,D,3,4,,\n', "line 2.*quotation"),
+        pytest.param(" " * (MAX_FILE_BYTES + 1), "exceeds the limit", id="oversized"),
+    ],
+)
+def test_ambiguous_or_malformed_file_names_the_cause(text, message):
+    with pytest.raises(InputError, match=message):
+        parse_licences(text.encode())
+
+
+def test_other_encoding_is_refused():
+    with pytest.raises(InputError, match="line 2 is not UTF-8"):
+        parse_licences((HEADER + "A,Café,1,2,,").encode("cp1252"))
+
+
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(st.lists(st.text('0129.,-/: eT"MHzjan\n\0', max_size=12), min_size=4, max_size=4))
+def test_arbitrary_cells_raise_only_input_error(cells):
+    try:
+        licences = parse_licences((HEADER + "A,B," + ",".join(cells)).encode())
+    except InputError:
+        return
+    assert all(0 <= item.low_hz < item.high_hz for item in licences)
+
+
+def test_licence_covers_the_channels_it_overlaps_while_valid():
+    band = Band(start_hz=100e6, width_hz=128e6, channel_count=128)
+    wide = Licence("wide", "", 101e6, 103e6, START, END)
+    narrow = Licence("narrow", "", 110.2e6, 110.2125e6)
+    table = LicenceTable([wide, narrow], band)
+    start, end = band.get_frame(START.timestamp()), band.get_frame(END.timestamp())
+    assert [channel for channel in range(128) if table.find_licences(channel, start)] == [1, 2, 10]
+    frames = (start - 1, start, end - 1, end)
+    assert [table.find_licences(1, frame) for frame in frames] == [[], [wide], [wide], []]
+    assert LicenceTable([], band).find_licences(1, start) == []

@@ -1,0 +1,87 @@
+import pytest
+
+from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.survey import read_survey
+
+
+def format_row(hop, active_bins=(), time="12:00:00", repeat_last=False, floor="-40.00"):
+    """Return hop `hop` of a sweep from 100 MHz: 30 bins in 1 MHz, so the step is rounded."""
+    levels = ["-15.00" if 30 * hop + index in active_bins else floor for index in range(30)]
+    low = 100_000_000 + hop * 1_000_000
+    cells = ["2027-01-08", time, low, low + 1_000_000, "33333.33", 8, *levels]
+    return ", ".join(map(str, cells + levels[-1:] * repeat_last)) + "\n"
+
+
+def format_sweep(active_bins, **options):
+    return "".join(format_row(hop, active_bins, **options) for hop in range(4))
+
+
+def parse_survey(tmp_path, text, **options):
+    path = tmp_path / "survey.csv"
+    path.write_text(text)
+    return read_survey(path, **options)
+
+
+def list_channels(survey):
+    return [sweep.channels.tolist() for sweep in survey.sweeps]
+
+
+@pytest.mark.parametrize("repeat_last", [False, True])
+def test_each_bin_is_a_channel_and_each_sweep_a_frame(tmp_path, repeat_last):
+    text = "".join(format_sweep(bins, repeat_last=repeat_last) for bins in ({0, 29}, {119}))
+    survey = parse_survey(tmp_path, text)
+    band = survey.band
+    assert (band.start_hz, band.width_hz, band.channel_count) == (100e6, 4e6, 120)
+    assert list_channels(survey) == [[0, 29], [119]]
+    assert survey.get_emitters(3).snr_db.tolist() == [25]
+
+
+def test_interleaved_rows_with_changing_times_form_one_sweep(tmp_path):
+    text = "".join(format_row(hop, {5, 65}, f"12:00:00.{hop}23456") for hop in (0, 2, 1, 3) * 2)
+    assert list_channels(parse_survey(tmp_path, text)) == [[5, 65], [5, 65]]
+
+
+@pytest.mark.parametrize("level", ["-inf", "inf", "nan", "-nan", "-1.#J"])
+def test_non_finite_level_is_not_occupied(tmp_path, level):
+    text = format_sweep({3}).replace("-15.00, -40.00", f"-15.00, {level}")
+    assert list_channels(parse_survey(tmp_path, text)) == [[3]]
+
+
+def test_occupancy_is_independent_of_gain(tmp_path):
+    text = format_sweep({7}) + format_sweep({7}, floor="-20.00")
+    assert list_channels(parse_survey(tmp_path, text)) == [[7], []]
+
+
+def test_capture_interrupted_at_any_byte_adds_no_signal(tmp_path):
+    row = format_row(0)
+    for length in range(1, len(row)):
+        survey = parse_survey(tmp_path, format_sweep({7}) + row[:length])
+        assert survey.band.channel_count == 120
+        assert list_channels(survey) in ([[7]], [[7], []])
+
+
+def test_narrow_signal_survives_merging_bins(tmp_path):
+    survey = parse_survey(tmp_path, format_sweep({119}), max_channel_count=18, projection_count=8)
+    assert survey.band.channel_width_hz == pytest.approx(7e6 / 30)
+    assert list_channels(survey) == [[17]]
+
+
+def test_file_saved_by_a_spreadsheet(tmp_path):
+    text = "Roof survey\n\n" + format_sweep({7}).replace(", ", ";").replace(".", ",") + ";;;\n"
+    assert list_channels(parse_survey(tmp_path, text)) == [[7]]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "no row starts with a date"),
+        (format_row(0), "gives 30 channels"),
+        (format_sweep({31}).replace("-15.00", "loud"), "line 2: .*'loud'"),
+        (format_sweep({31}).replace("-15.00, ", ""), "line 2: 29 levels"),
+        (format_sweep(()).replace("33333.33", "0"), "line 1: invalid range"),
+        (format_sweep((), floor="-inf"), "no row has a finite level"),
+    ],
+)
+def test_malformed_survey_names_the_cause(tmp_path, text, message):
+    with pytest.raises(InputError, match=message):
+        parse_survey(tmp_path, text)
