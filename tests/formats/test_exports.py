@@ -96,7 +96,9 @@ def load_annotations(tmp_path, from_frame, to_frame):
     ]
 
 
-def test_sigmf_validates_and_is_sorted_by_start(tmp_path):
+@pytest.mark.parametrize("batch_record_count", [1, 2, 512])
+def test_sigmf_validates_and_is_sorted_by_start(tmp_path, monkeypatch, batch_record_count):
+    monkeypatch.setattr("spectrum_watch.formats.sigmf.BATCH_RECORD_COUNT", batch_record_count)
     assert load_annotations(tmp_path, FIRST, END) == [
         ("emission", 1, 6, 103, 105, 3),
         ("emission", 2, 1, 227, 228, None),

@@ -38,10 +38,10 @@ class EmissionTracker:
 
     def __init__(self, open_emissions: Iterable[Emission] = (), previous_frame_ok: bool = False):
         self.previous_frame_ok = previous_frame_ok
-        self._open = {emission.first_channel: emission for emission in open_emissions}
+        self.open_emissions = {emission.first_channel: emission for emission in open_emissions}
         self._by_channel = {
             channel: emission
-            for emission in self._open.values()
+            for emission in self.open_emissions.values()
             for channel in range(emission.first_channel, emission.last_channel + 1)
         }
 
@@ -62,7 +62,7 @@ class EmissionTracker:
                 else:
                     emission = Emission(frame, frame, channel, channel, not self.previous_frame_ok)
                     started.append(emission)
-                    self._open[channel] = emission
+                    self.open_emissions[channel] = emission
                 by_channel[channel] = emission
             if emission.end_frame < frame:
                 emission.gap_frame_count += frame - emission.end_frame
@@ -73,10 +73,12 @@ class EmissionTracker:
         self.previous_frame_ok = record.status is Status.OK
         if not self.previous_frame_ok:
             return started, []
-        ended = [emission for emission in self._open.values() if emission.end_frame != end_frame]
+        ended = [
+            emission for emission in self.open_emissions.values() if emission.end_frame != end_frame
+        ]
         for emission in ended:
             emission.end_uncertain = emission.end_frame < frame
-            del self._open[emission.first_channel]
+            del self.open_emissions[emission.first_channel]
             for channel in range(emission.first_channel, emission.last_channel + 1):
                 del by_channel[channel]
         return started, ended
@@ -85,5 +87,5 @@ class EmissionTracker:
         """Return copies of the emissions that have not ended, in order of start."""
         return [
             msgspec.structs.replace(emission, end_uncertain=True)
-            for emission in self._open.values()
+            for emission in self.open_emissions.values()
         ]

@@ -1,26 +1,45 @@
 """The SigMF export: a metadata-only recording with one annotation per emission or unobserved span.
 
 SigMF sorts annotations by start, but a carrier's end is known only after every burst that it
-outlasts. They are therefore sorted in a temporary SQLite table, which spills to disk.
+outlasts. Annotations are therefore written in order to a temporary file, where each unfinished one
+has a fixed-size slot that is filled in later.
 """
 
-import sqlite3
+import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import closing
+from itertools import groupby
+from typing import IO
 
 import msgspec
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.emissions import Emission, EmissionTracker
-from spectrum_watch.formats.log_range import iterate_entries
+from spectrum_watch.formats.log_range import CHUNK_BYTES, iterate_entries
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.records import MapRecord, Status
 
 SIGMF_VERSION = "1.2.6"
-BATCH_SIZE = 4096
+BATCH_RECORD_COUNT = 512
+SLOT_BYTES = 512
+"""More than the longest annotation."""
 
-# Row: start frame, first channel (-1 for a span), JSON text.
-_Row = tuple[int, int, bytes]
+
+class _Annotation(msgspec.Struct, omit_defaults=True, gc=False):
+    sample_start: int = msgspec.field(name="core:sample_start")
+    sample_count: int = msgspec.field(name="core:sample_count")
+    low_hz: float = msgspec.field(name="core:freq_lower_edge")
+    high_hz: float = msgspec.field(name="core:freq_upper_edge")
+    label: str = msgspec.field(name="core:label")
+    peak_score: float | None = msgspec.field(name="spectrum_watch:peak_score", default=None)
+    gap_frame_count: int = msgspec.field(name="spectrum_watch:gap_frame_count", default=0)
+    start_uncertain: bool = msgspec.field(name="spectrum_watch:start_uncertain", default=False)
+    end_uncertain: bool = msgspec.field(name="spectrum_watch:end_uncertain", default=False)
+
+
+class _Span(Emission):
+    """Consecutive frames with one status other than `ok`, across the whole band."""
+
+    status: Status = Status.OK
 
 
 def generate_sigmf(
@@ -48,80 +67,81 @@ def generate_sigmf(
         ],
     }
     yield msgspec.json.encode(metadata).removesuffix(b"}") + b',"annotations":['
-    # A server may resume this generator from a different thread each time.
-    with closing(sqlite3.connect("", check_same_thread=False)) as database:
-        database.execute("CREATE TABLE annotations (frame, channel, json)")
-        for rows in _Annotator(band, from_frame, to_frame).generate_batches(segments):
-            database.executemany("INSERT INTO annotations VALUES (?, ?, ?)", rows)
-            yield b" "  # Keeps the download from timing out, and lets the caller cancel it.
-        cursor = database.execute("SELECT json FROM annotations ORDER BY frame, channel")
-        separator = b"\n"
-        while batch := cursor.fetchmany(BATCH_SIZE):
-            yield separator + b",\n".join([text for (text,) in batch])
-            separator = b",\n"
-    yield b"\n]}\n"
+    with tempfile.TemporaryFile() as file:
+        writer = _AnnotationWriter(file, band, from_frame, to_frame)
+        for index, entry in enumerate(iterate_entries(segments, from_frame, to_frame), 1):
+            writer.add_record(entry.record)
+            if index % BATCH_RECORD_COUNT == 0:
+                writer.write_batch(is_last=False)
+                yield b" "  # Keeps the download from timing out, and lets the caller cancel it.
+        writer.write_batch(is_last=True)
+        file.seek(len(b","))
+        yield from iter(lambda: file.read(CHUNK_BYTES), b"")
+    yield b"]}\n"
 
 
-class _Annotator:
-    def __init__(self, band: Band, from_frame: int, to_frame: int) -> None:
+class _AnnotationWriter:
+    """Writes annotations in order of start, each after a comma."""
+
+    def __init__(self, file: IO[bytes], band: Band, from_frame: int, to_frame: int) -> None:
+        self._file = file
         self._from_frame = from_frame
         self._to_frame = to_frame
         self._frame_samples = band.width_hz * band.frame_period_ms / 1000
-        self._edges = [
-            repr(band.start_hz + index * band.channel_width_hz).encode()
-            for index in range(band.channel_count + 1)
+        self._last_channel = band.channel_count - 1
+        self._edges_hz = [
+            band.start_hz + index * band.channel_width_hz for index in range(band.channel_count + 1)
         ]
+        self._tracker = EmissionTracker()
+        self._span = _Span(0, 0, 0, 0, False)
+        self._batch: list[Emission] = []
+        self._slots: dict[int, Emission] = {}
+        self._size_bytes = 0
 
-    def generate_batches(self, segments: Iterable[Segment]) -> Iterator[list[_Row]]:
-        tracker = EmissionTracker()
-        rows: list[_Row] = []
-        span_status, span_start = Status.OK, self._from_frame
-        entries = iterate_entries(segments, self._from_frame, self._to_frame)
-        for index, (record, _, _, _) in enumerate(entries, 1):
-            if record.status is not span_status:
-                frame = max(record.frame, self._from_frame)
-                rows += self._annotate_span(span_status, span_start, frame)
-                span_status, span_start = record.status, frame
-            rows += map(self._annotate_emission, tracker.add_record(record)[1])
-            if index % BATCH_SIZE == 0:
-                yield rows
-                rows = []
-        rows += self._annotate_span(span_status, span_start, self._to_frame)
-        yield [*rows, *map(self._annotate_emission, tracker.get_open_emissions())]
+    def add_record(self, record: MapRecord) -> None:
+        if record.status is not self._span.status:
+            frame = max(record.frame, self._from_frame)
+            self._span = _Span(frame, frame, 0, self._last_channel, False, status=record.status)
+            if record.status is not Status.OK:
+                self._batch.append(self._span)
+        self._span.end_frame = min(record.end_frame, self._to_frame)
+        self._batch += self._tracker.add_record(record)[0]
 
-    def _annotate_span(self, status: Status, start_frame: int, end_frame: int) -> list[_Row]:
-        if status is Status.OK:
-            return []
-        text = b'{%b,"core:label":"%b"}' % (
-            self._format_extent(start_frame, end_frame, 0, -1),
-            status.name.lower().encode(),
-        )
-        return [(start_frame, -1, text)]
+    def write_batch(self, is_last: bool) -> None:
+        unfinished = {id(self._span)}
+        for emission in self._tracker.open_emissions.values():
+            emission.end_uncertain = True
+            unfinished.add(id(emission))
+        for needs_slot, group in groupby(self._batch, lambda item: id(item) in unfinished):
+            if needs_slot:
+                for item in group:
+                    self._slots[self._size_bytes] = item
+                    self._size_bytes += SLOT_BYTES
+            else:
+                self._size_bytes += self._write(self._size_bytes, self._encode(group))
+        self._batch = []
+        for offset, item in list(self._slots.items()):
+            if is_last or id(item) not in unfinished:
+                self._write(offset, self._encode([self._slots.pop(offset)]).ljust(SLOT_BYTES))
 
-    def _annotate_emission(self, emission: Emission) -> _Row:
-        start_frame, first_channel = emission.start_frame, emission.first_channel
-        text = b'{%b,"core:label":"emission","spectrum_watch:peak_score":%d.%d' % (
-            self._format_extent(
-                start_frame, emission.end_frame, first_channel, emission.last_channel + 1
-            ),
-            *divmod(emission.peak_score_tenths, 10),
-        )
-        if emission.gap_frame_count:
-            text += b',"spectrum_watch:gap_frame_count":%d' % emission.gap_frame_count
-        if emission.start_uncertain:
-            text += b',"spectrum_watch:start_uncertain":true'
-        if emission.end_uncertain:
-            text += b',"spectrum_watch:end_uncertain":true'
-        return start_frame, first_channel, text + b"}"
+    def _write(self, offset: int, data: bytes) -> int:
+        self._file.seek(offset)
+        return self._file.write(data)
 
-    def _format_extent(self, start_frame: int, end_frame: int, low: int, high: int) -> bytes:
-        """`low` and `high` index the channel edges."""
-        return (
-            b'"core:sample_start":%d,"core:sample_count":%d,'
-            b'"core:freq_lower_edge":%b,"core:freq_upper_edge":%b'
-        ) % (
-            round((start_frame - self._from_frame) * self._frame_samples),
-            round((end_frame - start_frame) * self._frame_samples),
-            self._edges[low],
-            self._edges[high],
-        )
+    def _encode(self, items: Iterable[Emission]) -> bytes:
+        from_frame, frame_samples, edges_hz = self._from_frame, self._frame_samples, self._edges_hz
+        annotations = [
+            _Annotation(
+                round((item.start_frame - from_frame) * frame_samples),
+                round((item.end_frame - item.start_frame) * frame_samples),
+                edges_hz[item.first_channel],
+                edges_hz[item.last_channel + 1],
+                item.status.name.lower() if type(item) is _Span else "emission",
+                item.peak_score_tenths / 10 or None,
+                item.gap_frame_count,
+                item.start_uncertain,
+                item.end_uncertain,
+            )
+            for item in items
+        ]
+        return b",\n" + msgspec.json.encode(annotations)[1:-1]
