@@ -47,7 +47,7 @@ class Band(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         if self.projection_count >= self.channel_count:
-            raise ValueError(
+            raise InputError(
                 f"projection_count ({self.projection_count}) must be less than "
                 f"channel_count ({self.channel_count})"
             )
@@ -125,10 +125,10 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         for node in self.list_nodes():
             endpoint = self.get_endpoint(node)
             if not self.tls and not endpoint.is_loopback:
-                raise ValueError(f"{node} has non-loopback host {endpoint.host!r} but tls = false")
+                raise InputError(f"{node} has non-loopback host {endpoint.host!r} but tls = false")
             owner = owners.setdefault((endpoint.host, endpoint.port), node)
             if owner != node:
-                raise ValueError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
+                raise InputError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
 
     def get_endpoints(self, role: Role) -> tuple[Endpoint, ...]:
         endpoints: tuple[Endpoint, ...] = () if role is Role.RADIO else getattr(self, f"{role}s")
@@ -144,7 +144,7 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         """Return the nodes of `roles`, or of every role."""
         return [
             NodeId(role, number)
-            for role in roles or reversed(Role)
+            for role in roles or list(Role)[::-1]
             for number in range(len(self.get_endpoints(role)))
         ]
 
@@ -195,6 +195,11 @@ class Cluster:
     def get_token_path(self, access: Literal["read", "admin"]) -> Path:
         """Return the file with the accepted bearer tokens for `access`, one per line."""
         return self.directory / "tokens" / access
+
+    def read_token(self, access: Literal["read", "admin"]) -> str | None:
+        """Return a token for a client, if this copy of the directory has one."""
+        path = self.get_token_path(access)
+        return next(iter(path.read_text().split()), None) if path.exists() else None
 
     def get_api_urls(self) -> list[str]:
         scheme = "https" if self.configuration.tls else "http"

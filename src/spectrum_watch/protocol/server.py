@@ -45,6 +45,7 @@ class Server:
     ) -> None:
         self.machine = machine
         self.peers: dict[NodeId, Link] = {}
+        self.last_refusal: str | None = None
         self._configuration = configuration = cluster.configuration
         self._hello = Hello(
             session.PROTOCOL_VERSION, configuration.cluster_id, *node, secrets.randbits(63)
@@ -80,7 +81,14 @@ class Server:
         for link in self._links.values():
             self._record_traffic(link)
         fields = {"traffic": self._traffic, "counters": self.machine.counters}
-        logger.info("stopped", extra={"fields": fields})
+        logger.debug("stopped", extra={"fields": fields})
+
+    def close(self) -> None:
+        for link in self._links.values():
+            link.socket.close()
+        if self._listener is not None:
+            self._listener.close()
+        self._epoll.close()
 
     def step(self, timeout_s: float = 0) -> float:
         """Handle one batch of events, and return the latest time for the next step."""
@@ -90,7 +98,7 @@ class Server:
         if now >= self._maintenance_time:
             self._maintain_links(now)
         deadline = self.machine.advance(now)
-        self._send_outbox(now)
+        self.send_outbox(now)
         return min(deadline, self._maintenance_time)
 
     def handle_events(self, events: list[tuple[int, int]], now: float) -> None:
@@ -137,7 +145,7 @@ class Server:
     def get_read_interest(self, link: Link) -> int:
         return select.EPOLLIN
 
-    def _send_outbox(self, now: float) -> None:
+    def send_outbox(self, now: float) -> None:
         previous, data = None, b""
         outbox = self.machine.outbox
         for peer, message in outbox:  # Closing a link may append to the list.
@@ -242,6 +250,9 @@ class Server:
 
     def _report_refusal(self, link: Link, error: Exception, now: float) -> None:
         self.machine.counters["refused_connections"] += 1
+        self.last_refusal = str(error)
+        if link.dialed is not None:
+            self._redial_delays[link.dialed] = MAX_REDIAL_DELAY_S
         if now - self._warned_at >= WARNING_INTERVAL_S:
             self._warned_at = now
             logger.warning("closed link to %s: %s", link.peer or link.dialed or "a peer", error)

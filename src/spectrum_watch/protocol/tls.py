@@ -2,6 +2,7 @@
 
 import ssl
 from pathlib import Path
+from typing import Any
 
 from spectrum_watch.errors import InputError
 
@@ -21,5 +22,6 @@ def create_context(authority_path: Path, certificate_path: Path, *, server: bool
 
 
 def get_peer_name(connection: ssl.SSLSocket) -> str:
-    subject = (connection.getpeercert() or {}).get("subject", ())
-    return next((value for ((key, value),) in subject if key == "commonName"), "")  # type: ignore[misc]
+    certificate: dict[str, Any] = connection.getpeercert() or {}
+    subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
+    return str(subject.get("commonName", ""))

@@ -97,6 +97,7 @@ class Receiver(StateMachine):
             self._ingest.accept_measurement(message, int(clock_frame + self._tolerance_frames))
         elif type(message) is Matrix:
             self._ingest.accept_matrix(message.values)
+            self.send(peer, self._ingest.describe_setup())
             self._report_health()
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -134,8 +135,8 @@ class Receiver(StateMachine):
         answered = 0
         measurements = []
         outcomes: dict[Outcome, int] = {}
-        for index, span in enumerate([*work.frames, *work.probes]):
-            start, end = (span, span + 1) if isinstance(span, int) else span
+        spans = [(frame, frame + 1) for frame in work.frames] + work.probes
+        for index, (start, end) in enumerate(spans):
             bit = 1 << index
             if (
                 not item.open_spans & bit
@@ -144,7 +145,11 @@ class Receiver(StateMachine):
             ):
                 continue
             claimed_frames.add(start)
-            if span in ingest.measurements and span not in ingest.invalid_frames:
+            if (
+                end == start + 1
+                and start in ingest.measurements
+                and start not in ingest.invalid_frames
+            ):
                 answered |= bit
                 measurements.append(ingest.measurements[start])
             else:

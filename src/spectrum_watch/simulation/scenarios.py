@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
 
 PATH_LOSS_EXPONENT = 3.5
@@ -79,12 +80,15 @@ class Scenario:
     seed: int = 0
     projection_count: int = 64
     channel_count: int = 4096
-    matrix_kind: MatrixKind = MatrixKind.GAUSSIAN
+    matrix_kind: str = MatrixKind.GAUSSIAN
     scale: float = 1.0
 
     def __post_init__(self) -> None:
         if self.name not in SCENARIOS:
             raise InputError(f"unknown scenario {self.name!r}; choose from {', '.join(SCENARIOS)}")
+        if self.matrix_kind not in set(MatrixKind):
+            raise InputError(f"matrix_kind is {self.matrix_kind!r}, not gaussian or bernoulli")
+        Shape(self.projection_count, self.channel_count)
         if self.seed < 0:
             raise InputError(f"seed must not be negative, got {self.seed}")
         if not 1e-30 <= self.scale <= 1e30:
@@ -98,7 +102,7 @@ class Scenario:
         generator = np.random.default_rng([self.seed, 1, receiver_id])
         shape = (self.channel_count, self.projection_count)
         entries = generator.standard_normal(shape, np.float32)
-        if self.matrix_kind is MatrixKind.BERNOULLI:
+        if self.matrix_kind == MatrixKind.BERNOULLI:
             entries = np.copysign(np.float32(1), entries)
         entries *= np.float32(self.projection_count**-0.5)
         return entries
@@ -162,7 +166,7 @@ class RadioArray:
         _add_signals(measurements, self._columns, emitters.channels, fading * 10 ** (snr_db / 20))
         if self._conditions.faulty_receivers:
             self._apply_faults(measurements, noise)
-        return (measurements * self._scenario.scale).astype(np.float32)
+        return np.asarray(measurements * self._scenario.scale, np.float32)
 
     def _apply_faults(self, measurements: NDArray[np.float64], noise: NDArray[np.float64]) -> None:
         fault = self._receiver_ids % 100

@@ -1,0 +1,1 @@
+"""The `spectrum-watch` command. A command imports NumPy and Numba only when it runs."""

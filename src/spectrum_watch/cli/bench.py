@@ -1,0 +1,101 @@
+"""The `bench` command."""
+
+import secrets
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from spectrum_watch.cli.options import (
+    JsonOption,
+    MatrixKindOption,
+    ReceiverCountOption,
+    SampleOption,
+    ScenarioOption,
+    count_frames,
+    print_json,
+    show_progress,
+)
+from spectrum_watch.cli.reporting import complete_summary, print_summary
+from spectrum_watch.configuration import Band
+
+
+class Cost(msgspec.Struct):
+    """Traffic counts application bytes and messages, without TCP and TLS overhead."""
+
+    seed: int
+    start_s: float
+    cores: dict[str, float]
+    memory_mb: dict[str, int]
+    traffic_per_frame: dict[str, float]
+
+
+def bench(
+    scenario: ScenarioOption = "mixed",
+    receiver_count: ReceiverCountOption = 800,
+    duration: Annotated[float, typer.Option(help="Seconds. Every frame counts.")] = 60,
+    seed: Annotated[int | None, typer.Option(min=0, help="Default: a fresh one.")] = None,
+    matrix_kind: MatrixKindOption = "gaussian",
+    tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS on every link.")] = False,
+    sample_count: SampleOption = 1000,
+    work_directory: Annotated[
+        Path, typer.Option(help="Holds the temporary cluster. Its disk takes the fsyncs.")
+    ] = Path(),
+    as_json: JsonOption = False,
+) -> None:
+    """Measure latency, accuracy and cost on a temporary cluster."""
+    from spectrum_watch.cluster.provisioning import Layout, create_cluster
+    from spectrum_watch.simulation import usage
+    from spectrum_watch.simulation.evaluation import Tally
+    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.scenarios import Scenario
+    from spectrum_watch.simulation.sources import ScenarioSource
+
+    frame_count = count_frames(duration, Band())
+    seed = secrets.randbelow(2**31) if seed is None else seed
+    source = ScenarioSource(Scenario(scenario, seed, matrix_kind=matrix_kind))
+    tally = Tally(source, sample_count)
+    layout = Layout(create_locations(range(receiver_count)), tls=tls)
+    with tempfile.TemporaryDirectory(prefix=".bench-", dir=work_directory) as directory:
+        cluster = create_cluster(Path(directory), layout)
+        log_path = cluster.directory / "nodes.log"
+        started_at = time.time()
+        with SimulatedCluster(cluster, source, log_path) as simulation:
+            with show_progress("Starting receivers", receiver_count) as set_completed:
+                simulation.wait_until_ready(set_completed)
+            cpu_before = usage.measure_cpu_seconds(cluster)
+            frames = simulation.start_radios(frame_count)
+            with show_progress("Receiving maps", frame_count) as set_completed:
+                for item, latency_ms in follow_maps(cluster, frames):
+                    tally.add_map(item.frame, item, latency_ms)
+                    set_completed(tally.totals["maps"])
+            cpu_after = usage.measure_cpu_seconds(cluster)
+            memory_mb = usage.measure_memory_mb(cluster)
+        traffic = usage.read_traffic(log_path)
+    first_map_time = Band().get_start_time(frames.start + 1) + tally.latencies_ms[0] / 1000
+    cost = Cost(
+        seed,
+        round(first_map_time - started_at, 2),
+        {role: round((cpu_after[role] - cpu_before[role]) / duration, 2) for role in cpu_after},
+        memory_mb,
+        {name: round(count / frame_count, 1) for name, count in traffic.items()},
+    )
+    summary = complete_summary(tally, receiver_count)
+    if as_json:
+        print_json(msgspec.to_builtins(summary) | msgspec.to_builtins(cost))
+    else:
+        print_summary(summary, _describe_cost(cost, receiver_count))
+
+
+def _describe_cost(cost: Cost, receiver_count: int) -> dict[str, str]:
+    uplink = cost.traffic_per_frame["receiver_bytes_to_aggregator"] / receiver_count
+    return {
+        "Receiver uplink per frame": f"{uplink:.0f} B",
+        "Cores in use": ", ".join(f"{role} {cores}" for role, cores in cost.cores.items()),
+        "Memory": f"{sum(cost.memory_mb.values()):,} MB",
+        "Start to first map": f"{cost.start_s} s",
+        "Seed": str(cost.seed),
+    }

@@ -1,0 +1,119 @@
+"""Commands that create and run a cluster: `init`, `provision`, `up` and `node`."""
+
+import time
+from contextlib import suppress
+from typing import Annotated
+
+import typer
+
+from spectrum_watch.cli.options import (
+    ChannelCountOption,
+    ClusterArgument,
+    ProjectionCountOption,
+    ReceiverCountOption,
+    console,
+)
+from spectrum_watch.configuration import Band, Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+
+Hosts = list[str] | None
+
+
+def init(
+    directory: ClusterArgument,
+    receiver_count: ReceiverCountOption = 800,
+    channel_count: ChannelCountOption = 4096,
+    projection_count: ProjectionCountOption = 64,
+    frame_period_ms: Annotated[int, typer.Option(min=1, max=10_000)] = 10,
+    band_start_hz: float = 0,
+    band_width_hz: float = 2e9,
+    aggregators: Annotated[
+        int | None, typer.Option(min=1, help="Default: one per 50 receivers.")
+    ] = None,
+    coordinators: Annotated[int, typer.Option(min=1, max=9)] = 3,
+    holders: Annotated[int, typer.Option(min=1, max=9)] = 5,
+    gateways: Annotated[int, typer.Option(min=1, max=64)] = 2,
+    host: Annotated[
+        Hosts, typer.Option(help="A machine for the nodes. Repeatable. Default: loopback.")
+    ] = None,
+    aggregator_host: Annotated[
+        Hosts, typer.Option(help="Overrides --host for aggregators.")
+    ] = None,
+    receiver_host: Annotated[Hosts, typer.Option(help="Overrides --host for receivers.")] = None,
+    base_port: Annotated[int | None, typer.Option(min=1, help="Default: a free range.")] = None,
+    tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS even on loopback.")] = False,
+) -> None:
+    """Write a cluster directory: configuration, tokens and certificates."""
+    from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
+    from spectrum_watch.simulation.harness import create_locations
+
+    layout = Layout(
+        create_locations(range(receiver_count)),
+        Band(band_start_hz, band_width_hz, channel_count, projection_count, frame_period_ms),
+        aggregator_count=aggregators,
+        coordinator_count=coordinators,
+        holder_count=holders,
+        gateway_count=gateways,
+        hosts=host or LOOPBACK,
+        aggregator_hosts=aggregator_host or (),
+        receiver_hosts=receiver_host or (),
+        base_port=base_port,
+        tls=tls,
+    )
+    cluster = create_cluster(directory, layout)
+    node_count = len(cluster.configuration.list_nodes())
+    console.print(f"Wrote {directory / 'cluster.toml'} with {node_count} nodes.", soft_wrap=True)
+    console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
+
+
+def provision(
+    directory: ClusterArgument,
+    host: Annotated[str, typer.Option(help="The new receiver's machine.")] = "127.0.0.1",
+    latitude: float = 0,
+    longitude: float = 0,
+    region: str = "default",
+) -> None:
+    """Add a receiver to the configuration and issue its certificates."""
+    from spectrum_watch.cluster.provisioning import add_receiver
+
+    cluster = add_receiver(Cluster.load(directory), host, (latitude, longitude, region))
+    number = len(cluster.configuration.receivers) - 1
+    console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
+
+
+def up(
+    directory: ClusterArgument,
+    host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
+) -> None:
+    """Start every node, and restart any that dies, until interrupted."""
+    from spectrum_watch.cluster.supervisor import Supervisor
+
+    cluster = Cluster.load(directory)
+    configuration = cluster.configuration
+    nodes = [
+        n for n in configuration.list_nodes() if host in (None, configuration.get_endpoint(n).host)
+    ]
+    if not nodes:
+        raise InputError(f"no node of {directory} has host {host!r}")
+    with Supervisor(cluster, nodes) as supervisor, suppress(KeyboardInterrupt):
+        console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")
+        while True:
+            supervisor.check_health()
+            time.sleep(0.2)
+
+
+def node(
+    directory: ClusterArgument,
+    name: Annotated[str, typer.Argument(help="ROLE-ID, such as holder-0.", show_default=False)],
+) -> None:
+    """Run one node in the foreground, as a service manager would."""
+    from spectrum_watch.cluster.nodes import run_node
+
+    cluster = Cluster.load(directory)
+    role, _, number = name.partition("-")
+    if role not in set(Role) - {Role.RADIO} or not number.isdecimal():
+        raise InputError(
+            f"{name!r} is not ROLE-ID with role "
+            "receiver, aggregator, coordinator, holder or gateway"
+        )
+    run_node(cluster, NodeId(Role(role), int(number)))

@@ -1,0 +1,40 @@
+"""The `dataset` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from spectrum_watch.cli.options import (
+    ChannelCountOption,
+    MatrixKindOption,
+    ProjectionCountOption,
+    ReceiverCountOption,
+    ScaleOption,
+    ScenarioOption,
+    SeedOption,
+    console,
+    show_progress,
+)
+
+
+def dataset(
+    directory: Annotated[Path, typer.Argument(help="Where to write.", show_default=False)],
+    scenario: ScenarioOption = "mixed",
+    frame_count: Annotated[int, typer.Option("--frames", min=1)] = 500,
+    receiver_count: ReceiverCountOption = 800,
+    channel_count: ChannelCountOption = 4096,
+    projection_count: ProjectionCountOption = 64,
+    seed: SeedOption = 0,
+    matrix_kind: MatrixKindOption = "gaussian",
+    scale: ScaleOption = 1,
+) -> None:
+    """Write a scenario's matrices, measurements and ground truth to disk."""
+    from spectrum_watch.simulation.dataset import write_dataset
+    from spectrum_watch.simulation.scenarios import RadioArray, Scenario
+
+    with show_progress("Writing frames", frame_count) as set_completed:
+        definition = Scenario(scenario, seed, projection_count, channel_count, matrix_kind, scale)
+        radios = RadioArray(definition, range(receiver_count))
+        write_dataset(directory, radios, frame_count, set_completed)
+    console.print(f"Wrote {frame_count} frames of {receiver_count} receivers to {directory}.")

@@ -1,0 +1,42 @@
+"""Registers the commands, and turns expected failures into one line on stderr."""
+
+import logging
+import os
+import signal
+import sys
+from collections.abc import Callable
+
+import typer
+
+from spectrum_watch.cli import bench, cluster, dataset, demo, monitor, simulate, verify
+from spectrum_watch.errors import InputError
+from spectrum_watch.logs import configure_logging
+
+app = typer.Typer(
+    help="Spectrum occupancy maps from a fleet of compressive receivers.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+
+_PANELS: dict[str, tuple[Callable[..., None], ...]] = {
+    "Try it": (demo.demo, simulate.simulate, dataset.dataset, simulate.replay, bench.bench),
+    "Run a cluster": (cluster.init, cluster.up, cluster.node, cluster.provision, monitor.status),
+    "Read maps": (monitor.watch, verify.verify),
+}
+for _panel, _commands in _PANELS.items():
+    for _command in _commands:
+        app.command(rich_help_panel=_panel)(_command)
+
+
+def main() -> None:
+    # Hundreds of processes share the cores, and a process with threads must not fork.
+    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    configure_logging("spectrum-watch")
+    logging.getLogger("httpx").setLevel(logging.WARNING)
+    try:
+        app(prog_name="spectrum-watch")
+    except (InputError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InputError) else 1)

@@ -1,0 +1,112 @@
+"""Commands that feed a cluster from simulated radios: `simulate` and `replay`."""
+
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from spectrum_watch.cli.options import (
+    ClusterArgument,
+    MatrixKindOption,
+    ScaleOption,
+    ScenarioOption,
+    SeedOption,
+    console,
+    count_frames,
+    print_json,
+    show_progress,
+)
+from spectrum_watch.configuration import Band, Cluster
+from spectrum_watch.errors import InputError
+
+RADIO_READY_TIMEOUT_S = 20
+
+
+def simulate(
+    directory: ClusterArgument,
+    scenario: ScenarioOption = "mixed",
+    duration: Annotated[
+        float | None, typer.Option(help="Seconds. Default: until interrupted.")
+    ] = None,
+    seed: SeedOption = 0,
+    matrix_kind: MatrixKindOption = "gaussian",
+    scale: ScaleOption = 1,
+    host: Annotated[str | None, typer.Option(help="Feed only this machine's receivers.")] = None,
+) -> None:
+    """Feed a running cluster from simulated radios."""
+    from spectrum_watch.simulation.harness import choose_frames
+    from spectrum_watch.simulation.radios import RadioFleet
+    from spectrum_watch.simulation.scenarios import Scenario
+    from spectrum_watch.simulation.sources import ScenarioSource, save_run
+
+    cluster = Cluster.load(directory)
+    band, sites = cluster.configuration.band, cluster.configuration.receivers
+    frame_count = None if duration is None else count_frames(duration, band)
+    definition = Scenario(
+        scenario, seed, band.projection_count, band.channel_count, matrix_kind, scale
+    )
+    receiver_ids = [number for number, site in enumerate(sites) if host in (None, site.host)]
+    if not receiver_ids:
+        raise InputError(f"no receiver of {directory} has host {host!r}")
+    with RadioFleet(cluster, ScenarioSource(definition), receiver_ids) as radios:
+        deadline = time.monotonic() + RADIO_READY_TIMEOUT_S
+        console.print(f"Connecting {len(receiver_ids)} radios.")
+        while not radios.is_ready and time.monotonic() < deadline:
+            time.sleep(0.05)
+        if not radios.is_ready:
+            console.print("Some receivers do not answer. Is `spectrum-watch up` running?")
+        frames = choose_frames(cluster, frame_count)
+        save_run(cluster, definition, frames)
+        radios.start(frames)
+        console.print(f"Sending scenario {scenario} from frame {frames.start}.")
+        with suppress(KeyboardInterrupt):
+            counters = radios.collect_counters()
+            console.print(", ".join(f"{count:,} {name}" for name, count in counters.items()))
+            if not counters["acknowledged"]:
+                raise ConnectionError("no receiver acknowledged a measurement")
+            return
+        save_run(cluster, definition, range(frames.start, band.get_frame(time.time()) - 1))
+
+
+def replay(
+    dataset: Annotated[Path, typer.Argument(help="The dataset directory.", show_default=False)],
+    cluster_directory: Annotated[Path, typer.Option(help="Created if it holds no cluster.")],
+    duration: Annotated[float | None, typer.Option(help="Loop for this many seconds.")] = None,
+) -> None:
+    """Start a cluster, send it a dataset in real time, and print each map as a JSON line."""
+    from spectrum_watch.cluster.provisioning import Layout, create_cluster
+    from spectrum_watch.simulation.dataset import Dataset
+    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.sources import DatasetSource
+
+    data = Dataset.load(dataset)
+    receiver_count, projection_count, channel_count = data.matrices.shape
+    band = Band(channel_count=channel_count, projection_count=projection_count)
+    cluster = None
+    if (cluster_directory / "cluster.toml").exists():
+        cluster = Cluster.load(cluster_directory)
+        band = cluster.configuration.band
+        shape = (len(cluster.configuration.receivers), band.projection_count, band.channel_count)
+        if shape != data.matrices.shape:
+            raise InputError(
+                f"{cluster_directory} holds a cluster for [receivers, M, N] = {list(shape)}, "
+                f"but the dataset has {list(data.matrices.shape)}"
+            )
+    frame_count = len(data.measurements) if duration is None else count_frames(duration, band)
+    data.check_matrices()
+    if cluster is None:
+        cluster = create_cluster(
+            cluster_directory, Layout(create_locations(range(receiver_count)), band)
+        )
+    source = DatasetSource(data)
+    with SimulatedCluster(cluster, source) as simulation:
+        with show_progress("Starting receivers", receiver_count) as set_completed:
+            simulation.wait_until_ready(set_completed)
+        frames = simulation.start_radios(frame_count)
+        for item, latency_ms in follow_maps(cluster, frames):
+            index = source.get_index(item.frame, frames.start)
+            extra = {"dataset_index": index, "latency_ms": round(latency_ms, 3)}
+            print_json(msgspec.structs.asdict(item) | extra)

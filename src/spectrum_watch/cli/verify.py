@@ -1,0 +1,102 @@
+"""The `verify` command."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from spectrum_watch.api import OccupancyMap
+from spectrum_watch.cli.options import JsonOption, SampleOption, connect, print_json, show_progress
+from spectrum_watch.cli.reporting import complete_summary, print_summary
+from spectrum_watch.configuration import Cluster
+from spectrum_watch.errors import InputError
+
+if TYPE_CHECKING:
+    from spectrum_watch.simulation.evaluation import Summary
+
+MIN_MATCH_RATE = 0.95
+
+
+class _ReplayedMap(OccupancyMap, frozen=True):
+    dataset_index: Annotated[int, msgspec.Meta(ge=0)]
+    latency_ms: float
+
+
+def verify(
+    path: Annotated[
+        Path,
+        typer.Argument(
+            help="A running cluster's directory after `simulate`, or the output of `replay`.",
+            show_default=False,
+        ),
+    ],
+    dataset: Annotated[Path | None, typer.Option(help="The dataset that was replayed.")] = None,
+    sample_count: SampleOption = 500,
+    as_json: JsonOption = False,
+) -> None:
+    """Compare saved maps with centralized SOMP and ground truth. Fails under 95% agreement."""
+    if dataset is not None:
+        summary = _verify_replay(path, dataset, sample_count)
+    elif path.is_dir():
+        summary = _verify_cluster(path, sample_count)
+    else:
+        raise InputError(f"{path} is not a cluster directory; replay output needs --dataset")
+    (print_json if as_json else print_summary)(summary)
+    if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:
+        raise typer.Exit(1)
+
+
+def _verify_cluster(directory: Path, sample_count: int) -> "Summary":
+    from spectrum_watch.simulation.evaluation import Tally
+    from spectrum_watch.simulation.sources import load_run
+
+    cluster = Cluster.load(directory)
+    source, frames = load_run(cluster)
+    tally = Tally(source, sample_count)
+    with connect(directory, None, None, None) as subscriber:
+        end_frame = min(frames.stop, (subscriber.get_status().last_saved_frame or 0) + 1)
+        if end_frame <= frames.start:
+            raise InputError(f"no map is saved since the simulation began at frame {frames.start}")
+        with show_progress("Reading maps", end_frame - frames.start) as set_completed:
+            for item in subscriber.iterate_maps(frames.start, end_frame):
+                tally.add_map(item.frame, item)
+                set_completed(tally.totals["maps"])
+    return complete_summary(tally, len(cluster.configuration.receivers))
+
+
+def _verify_replay(path: Path, dataset: Path, sample_count: int) -> "Summary":
+    from spectrum_watch.simulation.dataset import Dataset
+    from spectrum_watch.simulation.evaluation import Tally
+    from spectrum_watch.simulation.sources import DatasetSource
+
+    data = Dataset.load(dataset)
+    tally = Tally(DatasetSource(data), sample_count)
+    for item in _read_replayed_maps(path):
+        if item.dataset_index >= len(data.measurements):
+            raise InputError(
+                f"{path} has dataset_index {item.dataset_index}, which {dataset} lacks"
+            )
+        tally.add_map(item.dataset_index, item, item.latency_ms)
+    if not tally.totals["maps"]:
+        raise InputError(f"{path} holds no map")
+    return complete_summary(tally, len(data.matrices))
+
+
+def _read_replayed_maps(path: Path) -> Iterator[_ReplayedMap]:
+    previous_frame = None
+    with path.open(encoding="utf-8-sig", errors="replace") as lines:
+        for number, line in enumerate(lines, 1):
+            if line.isspace():
+                continue
+            try:
+                item = msgspec.json.decode(line, type=_ReplayedMap)
+            except msgspec.DecodeError as error:
+                raise InputError(f"{path}, line {number}: {error}") from None
+            if previous_frame not in (None, item.frame - 1):
+                raise InputError(
+                    f"{path}, line {number}: frame {item.frame} follows {previous_frame}"
+                )
+            previous_frame = item.frame
+            yield item

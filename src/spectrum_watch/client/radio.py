@@ -1,0 +1,159 @@
+"""The radio's side of the ingest protocol: send measurements, and resend until acknowledged."""
+
+import hashlib
+import math
+import time
+from collections import Counter
+from collections.abc import Callable
+from typing import Self
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from spectrum_watch.configuration import Band, Cluster, NodeId, Role
+from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Measurement, Refusal, Setup
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.server import Server
+
+MAX_UNACKNOWLEDGED_COUNT = 60_000
+"""Beyond this the oldest measurement is dropped, and counted as `dropped`."""
+
+POLL_PERIOD_S = 0.1
+
+ResultHandler = Callable[[Acknowledgement | Refusal], None]
+
+
+class _RadioMachine(StateMachine):
+    def __init__(
+        self, band: Band, receiver: NodeId, matrix: ArrayLike, on_result: ResultHandler | None
+    ) -> None:
+        super().__init__()
+        self.is_ready = False
+        self.unacknowledged: dict[int, Measurement] = {}
+        self._receiver = receiver
+        self._on_result = on_result
+        self._matrix = np.asarray(matrix, "<f4")
+        shape = (band.projection_count, band.channel_count)
+        if self._matrix.shape != shape:
+            raise InputError(f"matrix has shape {self._matrix.shape}, expected {shape}")
+        digest = hashlib.sha256(self._matrix.tobytes()).digest()
+        self._setup = Setup(*shape, band.frame_period_ms, digest)
+
+    def submit(self, measurement: Measurement) -> None:
+        if self.unacknowledged.setdefault(measurement.frame, measurement) != measurement:
+            raise InputError(f"frame {measurement.frame} already has a different measurement")
+        self.counters["sent"] += 1
+        if len(self.unacknowledged) > MAX_UNACKNOWLEDGED_COUNT:
+            del self.unacknowledged[next(iter(self.unacknowledged))]
+            self.counters["dropped"] += 1
+        if self.is_ready:
+            self.send(self._receiver, measurement)
+
+    def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        self.is_ready = False
+
+    def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
+        if isinstance(message, Setup):
+            self._follow_setup(message)
+        elif isinstance(message, Acknowledgement | Refusal):
+            frames = [message.frame] if isinstance(message, Refusal) else message.frames
+            result = message.reason if isinstance(message, Refusal) else "acknowledged"
+            self.counters[result] += sum(
+                self.unacknowledged.pop(frame, None) is not None for frame in frames
+            )
+            if self._on_result:
+                self._on_result(message)
+
+    def advance(self, now: float) -> float:
+        return math.inf
+
+    def _follow_setup(self, setup: Setup) -> None:
+        if setup == self._setup:
+            self.is_ready = True
+            self.outbox += [(self._receiver, item) for item in self.unacknowledged.values()]
+        elif setup.matrix_digest != self._setup.matrix_digest:
+            self.send(self._receiver, Matrix(self._matrix.tobytes()))
+        else:
+            raise ProtocolError(f"the receiver has another band: {setup}")
+
+
+class Radio:
+    """A link to one receiver. It reconnects by itself, and only the `wait_` methods block.
+
+    Send frames in ascending order. Between frames more than a second apart, call `poll`.
+    `on_result` is called with every acknowledgement and refusal.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        receiver_id: int,
+        matrix: ArrayLike,
+        on_result: ResultHandler | None = None,
+    ) -> None:
+        self._receiver = NodeId(Role.RECEIVER, receiver_id)
+        cluster.configuration.get_endpoint(self._receiver)
+        self._band = cluster.configuration.band
+        self._machine = _RadioMachine(self._band, self._receiver, matrix, on_result)
+        node = NodeId(Role.RADIO, receiver_id)
+        self._server = Server(cluster, node, self._machine, dial=[self._receiver])
+        self._poll_time = 0.0
+        self.poll()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._server.close()
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the receiver is connected and has this radio's matrix."""
+        return self._machine.is_ready
+
+    @property
+    def unacknowledged_count(self) -> int:
+        return len(self._machine.unacknowledged)
+
+    @property
+    def counters(self) -> Counter[str]:
+        """Measurements `sent`, `acknowledged`, `dropped`, and refused under each reason's name."""
+        return self._machine.counters
+
+    def send(self, frame: int, values: ArrayLike) -> None:
+        array = np.asarray(values, "<f4")
+        if array.shape != (self._band.projection_count,):
+            raise InputError(
+                f"values has shape {array.shape}, expected ({self._band.projection_count},)"
+            )
+        if not 0 <= frame < 2**48:
+            raise InputError(f"frame must be between 0 and 2**48, got {frame}")
+        self._machine.submit(Measurement(int(frame), array.tobytes()))
+        now = time.monotonic()
+        self._server.send_outbox(now)
+        if now >= self._poll_time or not self._machine.is_ready:
+            self.poll()
+
+    def poll(self) -> None:
+        """Read acknowledgements, keep the link alive, and reconnect if necessary."""
+        if link := self._server.peers.get(self._receiver):
+            self._server.drain_link(link, time.monotonic())
+        self._server.step()
+        self._poll_time = time.monotonic() + POLL_PERIOD_S
+
+    def wait_until_ready(self, timeout_s: float = 30) -> None:
+        self._wait_until(lambda: self.is_ready, timeout_s, "accept the matrix")
+
+    def wait_until_acknowledged(self, timeout_s: float = 30) -> None:
+        """Block until every measurement is acknowledged or refused."""
+        self._wait_until(lambda: not self.unacknowledged_count, timeout_s, "acknowledge")
+
+    def _wait_until(self, condition: Callable[[], bool], timeout_s: float, action: str) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not condition():
+            if time.monotonic() >= deadline:
+                cause = self._server.last_refusal or "no answer"
+                raise TimeoutError(f"{self._receiver} did not {action} in {timeout_s} s: {cause}")
+            self._server.step(0.02)

@@ -1,0 +1,1 @@
+"""Creating a cluster directory, and running its nodes on this machine."""

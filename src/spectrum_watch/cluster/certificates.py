@@ -1,0 +1,105 @@
+"""The cluster's certificate authority, and one certificate per node and radio."""
+
+import ipaddress
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from spectrum_watch.cluster.files import write_file
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+
+VALIDITY = timedelta(days=3653)
+BACKDATING = timedelta(days=1)
+"""A node whose clock is behind must still accept a new certificate."""
+
+
+def create_authority(cluster: Cluster) -> None:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _create_name(f"Spectrum Watch {cluster.configuration.cluster_id}"[:64])
+    usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    certificate = (
+        _start_certificate(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    write_file(cluster.authority_path.with_suffix(".key"), _encode_key(key), private=True)
+    write_file(cluster.authority_path, certificate.public_bytes(serialization.Encoding.PEM))
+
+
+def issue_certificates(cluster: Cluster) -> None:
+    """Issue a certificate to every node and radio that has none."""
+    try:
+        authority = x509.load_pem_x509_certificate(cluster.authority_path.read_bytes())
+        key_data = cluster.authority_path.with_suffix(".key").read_bytes()
+        authority_key = serialization.load_pem_private_key(key_data, None)
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot load the certificate authority: {error}") from None
+    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
+        raise InputError("the certificate authority's key must be an elliptic-curve key")
+    key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    configuration = cluster.configuration
+    radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
+    for node in configuration.list_nodes() + radios:
+        path = cluster.get_certificate_path(node)
+        if path.exists():
+            continue
+        names: list[x509.GeneralName] = [x509.DNSName(str(node))]
+        if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
+            names.append(_describe_host(configuration.get_endpoint(node).host))
+        key = ec.generate_private_key(ec.SECP256R1())
+        certificate = (
+            _start_certificate(_create_name(str(node)), authority.subject, key)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+            .add_extension(key_id, critical=False)
+            .sign(authority_key, hashes.SHA256())
+        )
+        data = _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
+        write_file(path, data, private=True)
+
+
+def _start_certificate(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    builder = x509.CertificateBuilder(
+        issuer,
+        subject,
+        key.public_key(),
+        x509.random_serial_number(),
+        now - BACKDATING,
+        now + VALIDITY,
+    )
+    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key())
+    return builder.add_extension(key_id, critical=False)
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _describe_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

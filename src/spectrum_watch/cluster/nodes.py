@@ -1,0 +1,50 @@
+"""Runs one node of any role in the current process."""
+
+import gc
+import logging
+import os
+import resource
+from collections.abc import Callable
+from importlib import import_module
+
+from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.logs import configure_logging
+
+RECEIVER_NICENESS = 10
+
+
+def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
+    """Import a role and its compiled kernels, and return its entry point.
+
+    A process that calls this before it forks lets its children start in milliseconds.
+    """
+    if role in (Role.RECEIVER, Role.AGGREGATOR):
+        import_module("spectrum_watch.recovery.compilation").compile_kernels()
+    run: Callable[[Cluster, NodeId], None] = getattr(
+        import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
+    )
+    return run
+
+
+def run_node(
+    cluster: Cluster, node: NodeId, run: Callable[[Cluster, NodeId], None] | None = None
+) -> None:
+    """Serve until SIGTERM. `run` is the result of an earlier `load_role`."""
+    configure_logging(str(node), logging.getLogger().level)
+    cluster.configuration.get_endpoint(node)
+    lock_directory(cluster.get_data_directory(node))
+    raise_descriptor_limit()
+    run = run or load_role(node.role)
+    if node.role is Role.RECEIVER:
+        # On a shared machine a woken receiver must not preempt the aggregator that is still
+        # sending to the others, nor a holder in the middle of a commit.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.nice(RECEIVER_NICENESS)
+    gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
+    run(cluster, node)
+
+
+def raise_descriptor_limit() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

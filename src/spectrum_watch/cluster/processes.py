@@ -1,0 +1,70 @@
+"""Child processes that cannot outlive their parent."""
+
+import ctypes
+import logging
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+
+from spectrum_watch.errors import InputError
+
+INPUT_ERROR_STATUS = 2
+_PR_SET_PDEATHSIG = 1
+
+logger = logging.getLogger(__name__)
+_libc = ctypes.CDLL(None)
+
+
+def fork_child(target: Callable[[], object]) -> int:
+    """Run `target` in a child, which the kernel kills when the calling thread ends."""
+    parent = os.getpid()
+    sys.stdout.flush()
+    sys.stderr.flush()
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C stops.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with open(os.devnull, "w") as null:  # noqa: PTH123
+            os.dup2(null.fileno(), 1)
+        if os.getppid() == parent:
+            target()
+        status = 0
+    except KeyboardInterrupt:
+        status = 0
+    except (InputError, OSError) as error:
+        logger.error("%s", error)
+        status = INPUT_ERROR_STATUS
+    except Exception:
+        logger.exception("crashed")
+    finally:
+        os._exit(status)
+
+
+def stop_children(pids: Collection[int], timeout_s: float) -> None:
+    """Terminate and reap children, paused ones too. Kill those that exceed `timeout_s`."""
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+            os.kill(pid, signal.SIGCONT)
+    deadline = time.monotonic() + timeout_s
+    for pid in pids:
+        with suppress(ChildProcessError):
+            while os.waitpid(pid, os.WNOHANG)[0] == 0:
+                if time.monotonic() > deadline:
+                    os.kill(pid, signal.SIGKILL)
+                time.sleep(0.01)
+
+
+def has_exited(pid: int) -> bool:
+    """Leaves the child unreaped, so that its pid stays valid for `stop_children`."""
+    return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0))

@@ -1,0 +1,154 @@
+"""Writes a cluster directory: configuration, tokens, certificates and empty data directories."""
+
+import itertools
+import math
+import os
+import random
+import secrets
+import socket
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from spectrum_watch.cluster import certificates
+from spectrum_watch.cluster.files import write_file
+from spectrum_watch.configuration import (
+    MAX_RECEIVER_COUNT,
+    Band,
+    Cluster,
+    Configuration,
+    Endpoint,
+    ReceiverSite,
+    Timing,
+)
+from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
+
+LOOPBACK = ("127.0.0.1",)
+RECEIVERS_PER_AGGREGATOR = 50
+PORT_RANGE = (10_000, 32_768)
+"""Below Linux's ephemeral ports, so that no outgoing connection takes a stopped node's port."""
+
+Location = tuple[float, float, str]
+"""Latitude, longitude and region."""
+
+
+@dataclass(frozen=True)
+class Layout:
+    """How many nodes of each role run, and where. Each role is spread evenly over its hosts."""
+
+    locations: Sequence[Location]
+    band: Band = field(default_factory=Band)
+    timing: Timing = field(default_factory=Timing)
+    aggregator_count: int | None = None
+    coordinator_count: int = 3
+    holder_count: int = 5
+    gateway_count: int = 2
+    hosts: Sequence[str] = LOOPBACK
+    aggregator_hosts: Sequence[str] = ()
+    receiver_hosts: Sequence[str] = ()
+    base_port: int | None = None
+    tls: bool = False
+    """TLS is also turned on by any host that is not loopback."""
+
+
+def create_cluster(directory: Path, layout: Layout) -> Cluster:
+    if (directory / "cluster.toml").exists() or (directory / "data").exists():
+        raise InputError(f"{directory} already holds a cluster; choose another directory")
+    cluster = Cluster(directory, _create_configuration(layout))
+    for node in cluster.configuration.list_nodes():
+        cluster.get_data_directory(node).mkdir(parents=True)
+    for path in (cluster.get_token_path("read"), cluster.get_token_path("admin")):
+        write_file(path, f"{secrets.token_urlsafe(32)}\n".encode(), private=True)
+    if cluster.configuration.tls:
+        certificates.create_authority(cluster)
+    return _save(cluster)
+
+
+def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
+    """Append a receiver to the configuration. It joins the roster by a separate change."""
+    configuration = cluster.configuration
+    endpoints = [configuration.get_endpoint(node) for node in configuration.list_nodes()]
+    site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
+    extended = replace(configuration, receivers=(*configuration.receivers, site))
+    return _save(Cluster(cluster.directory, _validate(extended)))
+
+
+def _save(cluster: Cluster) -> Cluster:
+    if cluster.configuration.tls:
+        certificates.issue_certificates(cluster)
+    write_file(cluster.directory / "cluster.toml", msgspec.toml.encode(cluster.configuration))
+    os.sync()
+    return cluster
+
+
+def _create_configuration(layout: Layout) -> Configuration:
+    band, receiver_count = layout.band, len(layout.locations)
+    minimum = get_minimum_roster_size(Shape(band.projection_count, band.channel_count))
+    if not minimum <= receiver_count <= MAX_RECEIVER_COUNT:
+        raise InputError(
+            f"the roster has {receiver_count} receivers; it needs {minimum} (so that one alone "
+            f"cannot create a channel) to {MAX_RECEIVER_COUNT}"
+        )
+    default_aggregator_count = max(2, math.ceil(receiver_count / RECEIVERS_PER_AGGREGATOR))
+    placements = [
+        (layout.gateway_count, layout.hosts[::-1]),
+        (layout.coordinator_count, layout.hosts),
+        (layout.holder_count, layout.hosts),
+        (
+            layout.aggregator_count or default_aggregator_count,
+            layout.aggregator_hosts or layout.hosts,
+        ),
+        (receiver_count, layout.receiver_hosts or layout.hosts),
+    ]
+    ports = itertools.count(layout.base_port or _find_free_ports(sum(n for n, _ in placements)))
+    gateways, coordinators, holders, aggregators, receivers = (
+        tuple(_place_nodes(count, hosts, ports)) for count, hosts in placements
+    )
+    everything = gateways + coordinators + holders + aggregators + receivers
+    configuration = Configuration(
+        cluster_id=secrets.token_hex(8),
+        first_frame=band.get_frame(time.time()),
+        tls=layout.tls or not all(endpoint.is_loopback for endpoint in everything),
+        band=band,
+        timing=layout.timing,
+        coordinators=coordinators,
+        holders=holders,
+        gateways=gateways,
+        aggregators=aggregators,
+        receivers=tuple(
+            ReceiverSite(endpoint.host, endpoint.port, *location)
+            for endpoint, location in zip(receivers, layout.locations, strict=True)
+        ),
+    )
+    return _validate(configuration)
+
+
+def _validate(configuration: Configuration) -> Configuration:
+    """Apply the field limits, which msgspec checks only when it decodes."""
+    try:
+        return msgspec.convert(msgspec.to_builtins(configuration), Configuration)
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from None
+
+
+def _place_nodes(count: int, hosts: Sequence[str], ports: Iterator[int]) -> Iterator[Endpoint]:
+    for number in range(count):
+        yield Endpoint(hosts[number * len(hosts) // count], next(ports))
+
+
+def _find_free_ports(count: int) -> int:
+    """Return the first of `count` consecutive ports that are free on loopback."""
+    for _ in range(100):
+        first = random.SystemRandom().randrange(PORT_RANGE[0], PORT_RANGE[1] - count)
+        try:
+            for port in range(first, first + count):
+                socket.create_server((LOOPBACK[0], port)).close()
+        except OSError:
+            continue
+        return first
+    raise InputError(f"found no {count} consecutive free ports; pass --base-port")

@@ -1,0 +1,115 @@
+"""Starts nodes as separate processes, restarts those that die, and leaves none behind.
+
+The caller forks a few monitors, and each monitor loads one role and forks its nodes. So nodes share
+the imported code, start in parallel, and restart in milliseconds. Every child is killed by the
+kernel when its parent dies, even of SIGKILL.
+"""
+
+import gc
+import logging
+import math
+import os
+import signal
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Self
+
+from spectrum_watch.cluster.files import lock_directory, write_file
+from spectrum_watch.cluster.nodes import load_role, run_node
+from spectrum_watch.cluster.processes import (
+    INPUT_ERROR_STATUS,
+    fork_child,
+    has_exited,
+    stop_children,
+)
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+
+RESTART_DELAY_S = 1.0
+STOP_TIMEOUT_S = 5.0
+NODES_PER_MONITOR = 100
+
+logger = logging.getLogger(__name__)
+
+
+class Supervisor:
+    """A context manager. Enter it on the main thread, before any other thread starts.
+
+    `prepare_node` runs first in each node's process, at every start.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        nodes: Sequence[NodeId] | None = None,
+        prepare_node: Callable[[NodeId], None] | None = None,
+    ) -> None:
+        self._cluster = cluster
+        self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
+        self._prepare_node = prepare_node
+        self._monitors: list[int] = []
+
+    def __enter__(self) -> Self:
+        self._lock = lock_directory(self._cluster.directory / "run")
+        try:
+            url = self._cluster.get_api_urls()[0]
+            write_file(self._cluster.directory / "run" / "api_url", f"{url}\n".encode())
+            for role in list(Role)[::-1]:
+                nodes = [node for node in self._nodes if node.role is role]
+                if nodes and role in (Role.AGGREGATOR, Role.RECEIVER):
+                    load_role(role)  # Once, here, so that the monitors do not each compile.
+                monitor_count = math.ceil(len(nodes) / NODES_PER_MONITOR)
+                for index in range(monitor_count):
+                    share = nodes[index::monitor_count]
+                    self._monitors.append(fork_child(partial(self._monitor, share)))
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        stop_children(self._monitors, 2 * STOP_TIMEOUT_S)
+        for node in self._nodes:
+            self._cluster.get_pid_path(node).unlink(missing_ok=True)
+        (self._cluster.directory / "run" / "api_url").unlink(missing_ok=True)
+        os.close(self._lock)
+
+    def check_health(self) -> None:
+        if any(map(has_exited, self._monitors)):
+            raise InputError("a node could not start; the log gives the cause")
+
+    def _monitor(self, nodes: Sequence[NodeId]) -> None:
+        os.close(self._lock)
+        run = load_role(nodes[0].role)
+        gc.freeze()  # Otherwise each child's collector would copy every shared page.
+        running: dict[int, NodeId] = {}
+        start_times = dict.fromkeys(nodes, 0.0)
+        restarted: set[NodeId] = set()
+        try:
+            while True:
+                for node in [node for node, at in start_times.items() if at <= time.monotonic()]:
+                    del start_times[node]
+                    pid = fork_child(partial(self._run_node, node, run))
+                    running[pid] = node
+                    write_file(self._cluster.get_pid_path(node), f"{pid}\n".encode())
+                pid, status = (
+                    os.waitpid(-1, os.WNOHANG if start_times else 0) if running else (0, 0)
+                )
+                if pid == 0:
+                    time.sleep(0.01)
+                    continue
+                node, code = running.pop(pid), os.waitstatus_to_exitcode(status)
+                if code == INPUT_ERROR_STATUS and node not in restarted:
+                    return
+                logger.warning("%s exited with status %d; restarting it", node, code)
+                restarted.add(node)
+                start_times[node] = time.monotonic() + RESTART_DELAY_S
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            stop_children(running, STOP_TIMEOUT_S)
+
+    def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
+        if self._prepare_node:
+            self._prepare_node(node)
+        run_node(self._cluster, node, run)

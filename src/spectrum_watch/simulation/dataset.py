@@ -1,0 +1,107 @@
+"""Datasets: a directory of `matrices.npy`, `measurements.npy` and optional `occupancy.npy`."""
+
+import shutil
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+from numpy.lib.format import open_memmap
+from numpy.typing import NDArray
+
+from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.matrix import compute_fingerprint, prepare_matrix
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.simulation.scenarios import RadioArray
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """The arrays are memory-mapped."""
+
+    matrices: NDArray[np.float32]
+    measurements: NDArray[np.float32]
+    occupancy: NDArray[np.bool_] | None
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        """Check types and shapes. `check_matrices` reads the contents."""
+        matrices = _load_array(directory / "matrices.npy", np.float32, ("receivers", "M", "N"))
+        receiver_count, projection_count, channel_count = matrices.shape
+        Shape(projection_count, channel_count)
+        measurements = _load_array(
+            directory / "measurements.npy", np.float32, ("frames", receiver_count, projection_count)
+        )
+        occupancy = None
+        if (path := directory / "occupancy.npy").exists():
+            occupancy = _load_array(path, np.bool_, (len(measurements), channel_count))
+        return cls(matrices, measurements, occupancy)
+
+    def check_matrices(self) -> None:
+        """Refuse a matrix that a receiver would refuse, and two receivers with one matrix."""
+
+        def inspect_matrix(receiver_id: int) -> bytes:
+            try:
+                prepare_matrix(self.matrices[receiver_id])
+            except InputError as error:
+                raise InputError(f"matrices.npy, receiver {receiver_id}: {error}") from None
+            return compute_fingerprint(self.matrices[receiver_id])
+
+        owners: dict[bytes, int] = {}
+        with ThreadPoolExecutor() as pool:
+            for number, fingerprint in enumerate(
+                pool.map(inspect_matrix, range(len(self.matrices)))
+            ):
+                if (owner := owners.setdefault(fingerprint, number)) != number:
+                    raise InputError(
+                        f"matrices.npy: receivers {owner} and {number} have the same matrix; "
+                        "each receiver needs an independent one"
+                    )
+
+
+def write_dataset(
+    directory: Path, radios: RadioArray, frame_count: int, on_progress: Callable[[int], None]
+) -> None:
+    """Write frames 0 to `frame_count`. `directory` appears only when it is complete."""
+    if directory.exists() and any(directory.iterdir()):
+        raise InputError(f"{directory} is not empty; choose another directory")
+    receiver_count, projection_count, channel_count = radios.matrices.shape
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    size = radios.matrices.nbytes + frame_count * (
+        4 * receiver_count * projection_count + channel_count
+    )
+    if size > (free := shutil.disk_usage(directory.parent).free):
+        raise InputError(f"the dataset needs {size:,} bytes, but {free:,} are free")
+    with tempfile.TemporaryDirectory(dir=directory.parent) as temporary:
+        draft = Path(temporary) / "dataset"
+        draft.mkdir()
+        open_memmap(draft / "matrices.npy", "w+", "<f4", radios.matrices.shape)[:] = radios.matrices
+        measurements = open_memmap(
+            draft / "measurements.npy", "w+", "<f4", (frame_count, receiver_count, projection_count)
+        )
+        occupancy = open_memmap(draft / "occupancy.npy", "w+", "?", (frame_count, channel_count))
+        for frame in range(frame_count):
+            measurements[frame] = radios.generate_measurements(frame)
+            occupancy[frame, radios.traffic.get_emitters(frame).channels] = True
+            on_progress(frame + 1)
+        draft.replace(directory)
+
+
+def _load_array(path: Path, dtype: type[np.generic], shape: tuple[int | str, ...]) -> NDArray[Any]:
+    """`shape` has a name for each axis that may have any nonzero size."""
+    try:
+        array = open_memmap(path, "r")
+    except (OSError, ValueError, EOFError) as error:
+        raise InputError(f"cannot read {path} as a .npy array: {error}") from None
+    if array.dtype.type is not dtype:
+        raise InputError(f"{path} has dtype {array.dtype}, expected {np.dtype(dtype)}")
+    if array.ndim != len(shape) or not all(
+        actual > 0 if isinstance(expected, str) else actual == expected
+        for actual, expected in zip(array.shape, shape, strict=True)
+    ):
+        expected_text = ", ".join(map(str, shape))
+        raise InputError(f"{path} has shape {list(array.shape)}, expected [{expected_text}]")
+    return np.asarray(array)

@@ -1,0 +1,123 @@
+"""A whole cluster on this machine with simulated radios, as `demo`, `replay` and `bench` run it."""
+
+import gc
+import itertools
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Self
+
+from spectrum_watch.api import OccupancyMap
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.cluster.provisioning import Location
+from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.simulation.radios import RadioFleet
+from spectrum_watch.simulation.scenarios import compute_positions
+from spectrum_watch.simulation.sources import Source
+
+READY_TIMEOUT_S = 300.0
+MAX_READY_BACKLOG_S = 6.0
+"""Frames from before the radios start are `insufficient`, which can take the outage timeout."""
+START_DELAY_S = 0.2
+UNBOUNDED_FRAME_COUNT = 2**40
+
+
+def create_locations(receiver_ids: range) -> list[Location]:
+    """Return the simulated radios' positions as a square near 0 N, 0 E, in four regions."""
+    return [
+        (
+            round(y, 5),
+            round(x, 5),
+            f"{'north' if y >= 0.5 else 'south'}-{'east' if x >= 0.5 else 'west'}",
+        )
+        for x, y in compute_positions(receiver_ids).tolist()
+    ]
+
+
+def connect_subscriber(cluster: Cluster, retry_timeout_s: float = 60) -> Subscriber:
+    return Subscriber(
+        cluster.get_api_urls(),
+        token=cluster.read_token("read"),
+        authority_path=cluster.authority_path if cluster.configuration.tls else None,
+        retry_timeout_s=retry_timeout_s,
+    )
+
+
+def choose_frames(cluster: Cluster, frame_count: int | None) -> range:
+    first = cluster.configuration.band.get_frame(time.time() + START_DELAY_S)
+    return range(first, first + (frame_count or UNBOUNDED_FRAME_COUNT))
+
+
+def follow_maps(cluster: Cluster, frames: range) -> Iterator[tuple[OccupancyMap, float]]:
+    """Yield each frame's map and the milliseconds from its end to the map's arrival."""
+    band = cluster.configuration.band
+    with connect_subscriber(cluster, float("inf")) as subscriber:
+        gc.freeze()
+        for item in itertools.islice(subscriber.stream_maps(frames.start), len(frames)):
+            yield item, 1000 * (time.time() - band.get_start_time(item.frame + 1))
+
+
+class SimulatedCluster:
+    """A context manager. With `log_path` the nodes log there, debug lines included."""
+
+    def __init__(self, cluster: Cluster, source: Source, log_path: Path | None = None) -> None:
+        self.cluster = cluster
+        self._log_path = log_path
+        self.radios = RadioFleet(cluster, source, range(len(cluster.configuration.receivers)))
+        self._supervisor = Supervisor(
+            cluster, prepare_node=self._redirect_log if log_path else None
+        )
+
+    def __enter__(self) -> Self:
+        with ExitStack() as stack:
+            stack.enter_context(self._supervisor)
+            stack.enter_context(self.radios)
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    def wait_until_ready(self, on_progress: Callable[[int], None] = lambda _: None) -> None:
+        """Wait for every node. `on_progress` gets the number of connected receivers."""
+        configuration = self.cluster.configuration
+        deadline = time.monotonic() + READY_TIMEOUT_S
+        state = "no gateway answered"
+        with connect_subscriber(self.cluster, 0) as subscriber:
+            while time.monotonic() < deadline:
+                self._supervisor.check_health()
+                are_radios_ready = self.radios.is_ready
+                time.sleep(0.05)
+                try:
+                    status = subscriber.get_status()
+                except GatewayUnavailableError:
+                    continue
+                on_progress(status.connected_receiver_count)
+                state = f"{status.connected_receiver_count} receivers connected; {status.problems}"
+                saved_time = configuration.band.get_start_time(
+                    status.last_saved_frame or status.first_frame
+                )
+                if (
+                    are_radios_ready
+                    and status.connected_receiver_count == len(configuration.receivers)
+                    and status.connected_aggregator_count == len(configuration.aggregators)
+                    and all(holder.state == "serving" for holder in status.holders)
+                    and time.time() - saved_time < MAX_READY_BACKLOG_S
+                ):
+                    return
+        raise TimeoutError(f"the cluster was not ready after {READY_TIMEOUT_S:.0f} s: {state}")
+
+    def start_radios(self, frame_count: int | None) -> range:
+        frames = choose_frames(self.cluster, frame_count)
+        self.radios.start(frames)
+        return frames
+
+    def _redirect_log(self, node: NodeId) -> None:
+        assert self._log_path is not None
+        with self._log_path.open("ab") as log:
+            os.dup2(log.fileno(), 2)
+        logging.getLogger("spectrum_watch").setLevel(logging.DEBUG)

@@ -1,0 +1,110 @@
+"""Simulated radios in their own processes, on the public ingest protocol.
+
+Each process drives a few radios. It prepares a frame's measurements in advance and sends them when
+the frame ends, as a front end would.
+"""
+
+import gc
+import multiprocessing
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from multiprocessing.connection import Connection
+from typing import Self
+
+from spectrum_watch.client.radio import Radio
+from spectrum_watch.cluster.nodes import raise_descriptor_limit
+from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
+from spectrum_watch.configuration import Cluster
+from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.sources import Signals, Source
+
+RADIOS_PER_PROCESS = 50
+POLL_FRAME_INTERVAL = 5
+ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
+
+
+class RadioFleet:
+    """A context manager: wait for `is_ready`, call `start`, and optionally `collect_counters`."""
+
+    def __init__(self, cluster: Cluster, source: Source, receiver_ids: Sequence[int]) -> None:
+        self._cluster = cluster
+        self._source = source
+        self._receiver_ids = receiver_ids
+        self._pipes: dict[int, Connection] = {}
+
+    def __enter__(self) -> Self:
+        raise_descriptor_limit()
+        for start in range(0, len(self._receiver_ids), RADIOS_PER_PROCESS):
+            pipe, child_pipe = multiprocessing.Pipe()
+            share = self._receiver_ids[start : start + RADIOS_PER_PROCESS]
+            self._pipes[fork_child(partial(self._run_radios, share, child_pipe))] = pipe
+            child_pipe.close()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        stop_children(self._pipes, 1)
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether every radio's receiver has accepted its matrix."""
+        if any(map(has_exited, self._pipes)):
+            raise InputError("a simulated radio could not start; the log gives the cause")
+        return all(pipe.poll() for pipe in self._pipes.values())
+
+    def start(self, frames: range) -> None:
+        for pipe in self._pipes.values():
+            pipe.send(frames)
+
+    def collect_counters(self) -> Counter[str]:
+        """Wait until the last frame is sent and answered, and sum the radios' counters."""
+        total: Counter[str] = Counter()
+        for pipe in self._pipes.values():
+            while (counters := pipe.recv()) is None:
+                pass
+            total += counters
+        return total
+
+    def _run_radios(self, receiver_ids: Sequence[int], pipe: Connection) -> None:
+        signals = self._source.open_signals(receiver_ids)
+        signals.get_measurements(0)
+        radios = [
+            Radio(self._cluster, receiver_id, matrix)
+            for receiver_id, matrix in zip(receiver_ids, signals.matrices, strict=True)
+        ]
+        _poll_until(radios, lambda: pipe.poll() or all(radio.is_ready for radio in radios))
+        gc.freeze()
+        pipe.send(None)
+        _poll_until(radios, pipe.poll)
+        self._send_frames(radios, signals, pipe.recv())
+        deadline = time.monotonic() + ACKNOWLEDGEMENT_TIMEOUT_S
+        _poll_until(
+            radios,
+            lambda: (
+                time.monotonic() > deadline
+                or not any(radio.unacknowledged_count for radio in radios)
+            ),
+        )
+        pipe.send(sum((radio.counters for radio in radios), Counter[str]()))
+        _poll_until(radios, lambda: False)  # A restarted receiver may still need its matrix.
+
+    def _send_frames(self, radios: list[Radio], signals: Signals, frames: range) -> None:
+        band = self._cluster.configuration.band
+        for frame in frames:
+            index = self._source.get_index(frame, frames.start)
+            measurements = list(signals.get_measurements(index))
+            for radio in radios[frame % POLL_FRAME_INTERVAL :: POLL_FRAME_INTERVAL]:
+                radio.poll()
+            end_time = band.get_start_time(frame + 1)
+            _poll_until(radios, lambda: end_time - time.time() < 0.1)  # noqa: B023
+            time.sleep(max(end_time - time.time(), 0))
+            for radio, values in zip(radios, measurements, strict=True):
+                radio.send(frame, values)
+
+
+def _poll_until(radios: list[Radio], condition: Callable[[], bool]) -> None:
+    while not condition():
+        for radio in radios:
+            radio.poll()
+        time.sleep(0.005)

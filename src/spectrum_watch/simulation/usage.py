@@ -1,0 +1,48 @@
+"""What a local cluster's processes consume: CPU time, memory and traffic, by role."""
+
+import re
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from spectrum_watch.configuration import Cluster
+
+
+def measure_cpu_seconds(cluster: Cluster) -> dict[str, float]:
+    """Return each role's CPU time so far. The scheduler's count is exact, unlike timer samples."""
+    seconds: dict[str, float] = {}
+    for role, process in _list_processes(cluster):
+        with suppress(OSError):
+            counts = [int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")]
+            seconds[role] = seconds.get(role, 0) + sum(counts) / 1e9
+    return seconds
+
+
+def measure_memory_mb(cluster: Cluster) -> dict[str, int]:
+    """Return each role's proportional set size."""
+    kilobytes: Counter[str] = Counter()
+    for role, process in _list_processes(cluster):
+        with suppress(OSError):
+            for size in re.findall(r"^Pss: +(\d+)", (process / "smaps_rollup").read_text(), re.M):
+                kilobytes[role] += int(size)
+    return {role: size // 1000 for role, size in kilobytes.items()}
+
+
+def read_traffic(log_path: Path) -> dict[str, int]:
+    """Sum the totals that nodes log at debug level when they stop, as `ROLE_bytes_to_ROLE`."""
+    totals: Counter[str] = Counter()
+    for line in log_path.read_bytes().splitlines():
+        with suppress(msgspec.DecodeError):
+            entry = msgspec.json.decode(line)
+            for name, count in entry.get("traffic", {}).items():
+                totals[f"{entry['node'].partition('-')[0]}_{name}"] += count
+    return dict(totals)
+
+
+def _list_processes(cluster: Cluster) -> list[tuple[str, Path]]:
+    return [
+        (node.role.value, Path("/proc", cluster.get_pid_path(node).read_text().strip()))
+        for node in cluster.configuration.list_nodes()
+    ]

@@ -1,0 +1,17 @@
+import os
+
+import pytest
+from hypothesis import settings
+
+from tests.live_cluster import LiveCluster
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
+settings.load_profile("seeded")
+
+
+@pytest.fixture(scope="module")
+def live_cluster(tmp_path_factory):
+    """A small cluster of real processes that is publishing `ok` maps."""
+    with LiveCluster(tmp_path_factory.mktemp("live") / "cluster") as cluster:
+        yield cluster
