@@ -5,20 +5,24 @@ versions may add fields, so decoders ignore unknown ones.
 """
 
 from collections.abc import Iterator
-from typing import Literal, cast
+from datetime import datetime
+from typing import Annotated, Literal, cast
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
-from spectrum_watch.configuration import Band
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 FROM_FRAME_HEADER = "spectrum-from-frame"
-"""The response header that names a map stream's first frame."""
+"""The response header that names a stream's first frame."""
 
 MapStatus = Literal["ok", "saturated", "insufficient"]
 ExclusionReason = Literal["offline", "late", "no_measurement", "invalid", "quarantined"]
 ReceiverState = Literal["contributing", "unknown", "retired"] | ExclusionReason
+MeasurementFate = Literal["used", "frame_insufficient", "not_on_roster"] | ExclusionReason
+RosterActionName = Literal["add", "retire", "quarantine", "release"]
+ExportFormat = Literal["csv", "jsonl", "sigmf", "evidence"]
 
 STATUS_NAMES = {status: cast(MapStatus, status.name.lower()) for status in Status}
 REASON_NAMES = {reason: cast(ExclusionReason, reason.name.lower()) for reason in Exclusion}
@@ -172,3 +176,229 @@ class Fleet(Struct):
     quorum_margin: int
     regions: list[RegionCoverage]
     receivers: list[ReceiverReport]
+
+
+class Interval(Struct):
+    """The frames that an answer covers: those requested, clipped to the saved log."""
+
+    from_frame: int
+    to_frame: int
+    from_time: str
+    to_time: str
+
+
+def describe_interval(band: Band, frames: range) -> Interval:
+    start, stop = frames.start, frames.stop
+    return Interval(start, stop, band.format_time(start), band.format_time(stop))
+
+
+class ChannelRange(Struct):
+    """Channels `first_channel` to `last_channel` inclusive, which span `[low_hz, high_hz)`."""
+
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+
+
+def describe_channels(band: Band, channels: range) -> ChannelRange:
+    low_hz, high_hz = (
+        band.start_hz + edge * band.channel_width_hz for edge in (channels.start, channels.stop)
+    )
+    return ChannelRange(channels.start, channels.stop - 1, low_hz, high_hz)
+
+
+class Occupancy(Struct, gc=False):
+    """Counts of samples, a sample being one channel in one frame.
+
+    A sample is observed if its frame is `ok`, or if its `saturated` frame lists it. `occupancy` is
+    occupied / observed, or null if none was observed; `coverage` is observed / all.
+    """
+
+    occupied_count: int
+    observed_count: int
+    occupancy: float | None
+    coverage: float
+
+
+class PeriodOccupancy(Occupancy, gc=False):
+    from_frame: int
+    to_frame: int
+    from_time: str
+
+
+class ChannelOccupancy(Occupancy, gc=False):
+    channel: int
+    centre_hz: float
+
+
+class OccupancyReport(Struct):
+    """`band` is the band occupancy (FBO) of the selected channels, `channels` each one's (FCO).
+
+    `periods` are aligned to UTC and clipped to `interval`. `busy_hour` is the earliest run of 60
+    whole UTC minutes with the most occupied samples, or null if the interval has no occupied one.
+    """
+
+    interval: Interval
+    channel_range: ChannelRange
+    frame_counts: dict[MapStatus, int]
+    detection_rule: str
+    band: Occupancy
+    busy_hour: PeriodOccupancy | None
+    period_minutes: int
+    periods: list[PeriodOccupancy]
+    channels: list[ChannelOccupancy]
+
+
+class Emission(Struct, gc=False):
+    """Adjacent channels that were first listed together, until an `ok` frame listed none of them.
+
+    `id` is `START_FRAME-FIRST_CHANNEL`. `gap_frame_count` frames inside it were not observable.
+    An edge is uncertain if the frame beyond it is not `ok`, or, while `ongoing`, not yet saved.
+    """
+
+    id: str
+    start_frame: int
+    end_frame: int
+    start_time: str
+    end_time: str
+    duration_s: float
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+    bandwidth_hz: float
+    peak_score: float
+    gap_frame_count: int
+    start_uncertain: bool
+    end_uncertain: bool
+    ongoing: bool
+
+
+class EmissionPage(Struct):
+    """Emissions that overlap the query, by start. Only a null `next_cursor` marks the end."""
+
+    interval: Interval
+    emissions: list[Emission]
+    next_cursor: str | None
+
+
+class Licence(Struct):
+    """Permission to transmit in `[low_hz, high_hz)` during `[valid_from, valid_until)`."""
+
+    id: str
+    holder: str
+    low_hz: float
+    high_hz: float
+    valid_from: datetime | None
+    valid_until: datetime | None
+
+
+class LicenceList(Struct):
+    """The licences loaded at `frame`, which is null if none have ever been loaded."""
+
+    frame: int | None
+    licences: list[Licence]
+
+
+class Activity(Struct):
+    """`active`: a map lists one of the channels. `idle`: all frames are `ok`, and none lists one.
+
+    `emissions` are the first few. `licences` cover a channel at the time asked about.
+    """
+
+    verdict: Literal["active", "idle", "unknown"]
+    interval: Interval
+    channel_range: ChannelRange
+    frame_counts: dict[MapStatus, int]
+    samples: Occupancy
+    emissions: list[Emission]
+    licences: list[Licence]
+
+
+class Alert(Struct, gc=False):
+    """The first frame in which an emission was listed while no licence covered all its channels.
+
+    `id` is `FRAME-FIRST_CHANNEL`, the same on every gateway. `score` is the peak score so far.
+    """
+
+    id: str
+    frame: int
+    time: str
+    emission_id: str
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+    unlicensed_channels: list[int]
+    score: float
+
+
+class AlertPage(Struct):
+    """Alerts in order of frame and channel. Only a null `next_cursor` marks the end."""
+
+    interval: Interval
+    alerts: list[Alert]
+    next_cursor: str | None
+
+
+class MeasurementSpan(Interval):
+    fate: MeasurementFate
+
+
+class ReceiverHistory(Struct):
+    """What became of one receiver's measurements. `frame_counts` covers the whole `interval`.
+
+    `frame_insufficient` means that it answered but too few others did. If `spans` is cut short,
+    repeat the query from `next_frame`.
+    """
+
+    receiver_id: int
+    interval: Interval
+    frame_counts: dict[MeasurementFate, int]
+    spans: list[MeasurementSpan]
+    next_frame: int | None
+
+
+class Waterfall(Struct):
+    """A grid with the oldest row first. Row `r` covers `[row_frames[r], row_frames[r + 1])`.
+
+    `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
+    times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
+    in the row's `ok` frames.
+    """
+
+    interval: Interval
+    channel_range: ChannelRange
+    row_duration_ms: int
+    channels_per_column: int
+    row_count: int
+    column_count: int
+    row_frames: list[int]
+    ok_counts: list[int]
+    saturated_counts: list[int]
+    insufficient_counts: list[int]
+    cells: bytes
+
+
+class RosterChange(Struct, forbid_unknown_fields=True):
+    action: RosterActionName
+    receiver_ids: Annotated[
+        list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=MAX_RECEIVER_COUNT)
+    ]
+    reason: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class SavedChange(Struct):
+    """An administrative change that the log carries at `frame`. One of the last two is set."""
+
+    frame: int
+    time: str
+    roster_change: RosterChange | None = None
+    licence_count: int | None = None
+
+
+class ChangeList(Struct):
+    """The latest changes, oldest first."""
+
+    changes: list[SavedChange]

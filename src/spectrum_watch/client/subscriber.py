@@ -12,24 +12,27 @@ import msgspec
 
 from spectrum_watch.api import (
     FROM_FRAME_HEADER,
+    Alert,
     ClusterStatus,
     ErrorBody,
     Fleet,
     MapPage,
     OccupancyMap,
 )
-from spectrum_watch.errors import InputError
+from spectrum_watch.errors import InputError, ProtocolError
 
 MIN_STALL_TIMEOUT_S = 0.5
-"""A stream without data for this long moves to the next gateway. Doubles until a map arrives."""
+"""A stream without data for this long moves to the next gateway. Doubles until an event arrives."""
 MAX_STALL_TIMEOUT_S = 4.0
 READ_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.1
+RECONNECT_DELAY_S = 0.01
 
 T = TypeVar("T")
 Parameters = Mapping[str, Any]
 
 _decode_map = msgspec.json.Decoder(OccupancyMap).decode
+_decode_alert = msgspec.json.Decoder(Alert).decode
 
 
 class GatewayUnavailableError(ConnectionError):
@@ -94,23 +97,40 @@ class Subscriber:
 
     def stream_maps(self, from_frame: int | None = None) -> Iterator[OccupancyMap]:
         """Yield every map from `from_frame` (default: the next one saved), once and in order."""
+        expected_frame = None
+        for data in self._stream_events("/v1/maps/stream", from_frame):
+            occupancy_map = _decode_map(data)
+            if expected_frame not in (None, occupancy_map.frame):
+                raise ProtocolError(f"got frame {occupancy_map.frame}, expected {expected_frame}")
+            expected_frame = occupancy_map.frame + 1
+            yield occupancy_map
+
+    def stream_alerts(
+        self, from_frame: int | None = None, *, after_id: str | None = None
+    ) -> Iterator[Alert]:
+        """Yield each alert once: after `after_id`, else from `from_frame`, else from now."""
+        return map(_decode_alert, self._stream_events("/v1/alerts/stream", from_frame, after_id))
+
+    def _stream_events(
+        self, path: str, from_frame: int | None, last_id: str | None = None
+    ) -> Iterator[bytes]:
         timeout_s = MIN_STALL_TIMEOUT_S
         while True:
-            parameters = {"from_frame": from_frame}
-            response = self.open_response("GET", "/v1/maps/stream", parameters, timeout_s=timeout_s)
+            response = self.open_response(
+                "GET",
+                path,
+                {"from_frame": from_frame},
+                headers={"last-event-id": last_id} if last_id else None,
+                timeout_s=timeout_s,
+            )
             from_frame = int(response.headers[FROM_FRAME_HEADER])
             timeout_s = min(2 * timeout_s, MAX_STALL_TIMEOUT_S)
             with closing(response):
-                for data in _iterate_events(response):
-                    occupancy_map = _decode_map(data)
-                    if occupancy_map.frame != from_frame:
-                        raise GatewayUnavailableError(
-                            f"{response.url} sent frame {occupancy_map.frame}, "
-                            f"expected {from_frame}"
-                        )
-                    from_frame, timeout_s = from_frame + 1, MIN_STALL_TIMEOUT_S
-                    yield occupancy_map
+                for event_id, data in _iterate_events(response):
+                    last_id, timeout_s = event_id, MIN_STALL_TIMEOUT_S
+                    yield data
             self._url_index += 1
+            time.sleep(RECONNECT_DELAY_S)
 
     def get_object(
         self,
@@ -131,6 +151,7 @@ class Subscriber:
         parameters: Parameters | None = None,
         *,
         content: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
         timeout_s: float = READ_TIMEOUT_S,
         stream: bool = True,
     ) -> httpx.Response:
@@ -142,7 +163,12 @@ class Subscriber:
             for _ in self._urls:
                 url = self._urls[self._url_index % len(self._urls)]
                 request = self._client.build_request(
-                    method, url + path, params=query, content=content, timeout=timeout_s
+                    method,
+                    url + path,
+                    params=query,
+                    content=content,
+                    headers=headers,
+                    timeout=timeout_s,
                 )
                 try:
                     response = self._client.send(request, stream=stream)
@@ -171,14 +197,15 @@ def _read_error(response: httpx.Response) -> str:
             return f"HTTP status {response.status_code}"
 
 
-def _iterate_events(response: httpx.Response) -> Iterator[bytes]:
-    """Yield the data of each server-sent event until the connection ends, fails or stalls."""
-    partial_line = b""
+def _iterate_events(response: httpx.Response) -> Iterator[tuple[str, bytes]]:
+    """Yield each event's id and data until the connection ends, fails or stalls."""
+    partial_event = b""
     try:
         for chunk in response.iter_bytes():
-            *lines, partial_line = (partial_line + chunk).split(b"\n")
-            for line in lines:
-                if line.startswith(b"data: "):
-                    yield line[6:]
+            *events, partial_event = (partial_event + chunk).split(b"\n\n")
+            for event in events:
+                id_line, separator, data = event.partition(b"\ndata: ")
+                if separator:
+                    yield id_line.removeprefix(b"id: ").decode(), data
     except httpx.TransportError:
         return

@@ -12,10 +12,10 @@ from starlette.types import Scope
 
 from spectrum_watch.api import ErrorBody
 from spectrum_watch.errors import InputError
-from spectrum_watch.gateway.access import require_read
+from spectrum_watch.gateway.access import require_admin, require_read
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.routes import maps, operations
+from spectrum_watch.gateway.routes import administration, exports, history, maps, operations
 from spectrum_watch.gateway.routes.responses import (
     ERROR_RESPONSES,
     SCHEMA_REFERENCE,
@@ -67,8 +67,10 @@ def create_application(gateway: Gateway) -> FastAPI:
         ),
     )
     application.state.gateway = gateway
-    for router in (maps.router, operations.router):
-        application.include_router(router, dependencies=[Depends(require_read)])
+    for module in (maps, history, exports, operations):
+        application.include_router(module.router, dependencies=[Depends(require_read)])
+    application.include_router(administration.router, dependencies=[Depends(require_admin)])
+    application.include_router(operations.health_router)
     if DASHBOARD_DIRECTORY.is_dir():
         application.mount("/", _Dashboard(directory=DASHBOARD_DIRECTORY, html=True))
     return application

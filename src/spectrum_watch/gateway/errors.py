@@ -1,5 +1,9 @@
-"""The gateway's retryable failure."""
+"""The gateway's retryable failures."""
 
 
 class UnavailableError(Exception):
     """This gateway cannot answer now, but it or another may later. Sent as HTTP status 503."""
+
+
+class CorruptIndexError(UnavailableError):
+    """The derived index is damaged, or belongs to another log, and must be rebuilt."""

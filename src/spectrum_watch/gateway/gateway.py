@@ -1,6 +1,8 @@
 """The state that a gateway's request handlers share."""
 
 from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.gateway.alerts import AlertFeed
+from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerPool
 
@@ -11,12 +13,19 @@ class Gateway:
         self.node = node
         self.log = MapLog(cluster, node)
         self.subscriber_count = 0
-        self.indexed_end_frame = cluster.configuration.first_frame
         directory = cluster.get_data_directory(node)
-        self.map_pool = WorkerPool(self.log, directory, size=2)
+        self.index = Index(self.log, directory)
+        # Separate pools, so that an export cannot block a report, nor a report a stream.
+        self.stream_pool = WorkerPool(self.log, directory, size=3)
+        self.report_pool = WorkerPool(self.log, directory, size=4)
+        self.export_pool = WorkerPool(self.log, directory, size=4)
+        self.alerts = AlertFeed(self.index, self.stream_pool)
 
     def start(self) -> None:
         self.log.start()
+        self.index.start()
 
-    async def stop(self) -> None:
-        self.map_pool.close()
+    def stop(self) -> None:
+        self.index.stop()
+        for pool in (self.stream_pool, self.report_pool, self.export_pool):
+            pool.close()

@@ -85,6 +85,8 @@ class MapLog:
         assert isinstance(result, ChangeResult)
         if result.frame is None:
             raise InputError(f"the coordinator refused the change: {result.error}")
+        with suppress(UnavailableError):
+            await self.wait_for_frame(result.frame)  # The client's next read must see its change.
         return result.frame
 
     async def _wait_for_result(self, request_id: int) -> Result:

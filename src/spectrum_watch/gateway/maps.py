@@ -1,6 +1,7 @@
 """Jobs that encode saved maps as JSON."""
 
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import msgspec
 
@@ -8,7 +9,8 @@ from spectrum_watch.api import MapPage, OccupancyMap, expand_record
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import decode_record, extend_hash
 
-encode_json = msgspec.json.Encoder().encode
+_encoder = msgspec.json.Encoder()
+encode_json = _encoder.encode
 
 
 def iterate_maps(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[OccupancyMap]:
@@ -26,6 +28,12 @@ def encode_events(maps: Iterable[OccupancyMap]) -> bytes:
 
 def read_events(reader: LogReader, from_frame: int, to_frame: int) -> bytes:
     return encode_events(iterate_maps(reader, from_frame, to_frame))
+
+
+def generate_json_lines(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[bytes]:
+    maps = iterate_maps(reader, from_frame, to_frame)
+    while batch := list(islice(maps, 128)):
+        yield _encoder.encode_lines(batch)
 
 
 def read_page(reader: LogReader, from_frame: int, to_frame: int) -> bytes:

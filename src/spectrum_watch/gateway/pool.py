@@ -58,12 +58,15 @@ class _Worker:
                 kind, value = pickle.loads(await reader.readexactly(size))
             except (EOFError, ConnectionError):
                 raise UnavailableError("a worker process failed; see the gateway's log") from None
-            if kind is not Reply.READ:
+            if kind is Reply.GET_END:
+                self._send(self._log.follower.saved_end_frame)
+            elif kind is Reply.READ:
+                try:
+                    self._send(await self._log.read_segment(value))
+                except UnavailableError as error:
+                    self._send(error)
+            else:
                 return kind, value
-            try:
-                self._send(await self._log.read_segment(value))
-            except UnavailableError as error:
-                self._send(error)
 
     def kill(self) -> None:
         self.process.kill()
@@ -98,11 +101,11 @@ class WorkerPool:
 
     async def iterate(
         self,
-        job: Callable[Concatenate[LogReader, P], Iterator[bytes]],
+        job: Callable[Concatenate[LogReader, P], Iterator[T]],
         *arguments: P.args,
         **_: P.kwargs,
-    ) -> AsyncGenerator[bytes]:
-        """Yield the chunks of a generator function. A slow consumer blocks the worker."""
+    ) -> AsyncGenerator[T]:
+        """Yield the items of a generator function. A slow consumer blocks the worker."""
         async with self._acquire() as worker:
             await worker.submit(job, arguments)
             while (reply := await worker.receive())[0] is Reply.CHUNK:

@@ -55,7 +55,7 @@ async def _serve(cluster: Cluster, node: NodeId, listener: socket.socket) -> Non
     try:
         await server.serve([listener])
     finally:
-        await gateway.stop()
+        gateway.stop()
 
 
 def _listen(endpoint: Endpoint) -> socket.socket:

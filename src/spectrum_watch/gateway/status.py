@@ -2,24 +2,21 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.gateway.follower import DISK_SAMPLE_INTERVAL_S, Follower, HolderView
+from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
-
-if TYPE_CHECKING:
-    from spectrum_watch.gateway.gateway import Gateway
 
 SECONDS_PER_DAY = 86_400
 LOW_DISK_DAYS = 7
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
 
-def build_status(gateway: "Gateway", now: float) -> api.ClusterStatus:
+def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     configuration, follower = gateway.log.configuration, gateway.log.follower
     record = follower.tail.get_last_record()
     roster_size = record.get_roster().bit_count() if record else len(configuration.receivers)
@@ -37,7 +34,7 @@ def build_status(gateway: "Gateway", now: float) -> api.ClusterStatus:
         last_saved_frame=last_frame,
         last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
         last_map_status=api.STATUS_NAMES[record.status] if record else None,
-        last_indexed_frame=_get_last_frame(configuration, gateway.indexed_end_frame),
+        last_indexed_frame=_get_last_frame(configuration, gateway.index.end_frame),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
         connected_receiver_count=_count_ids(active.connected),
@@ -57,6 +54,8 @@ def build_status(gateway: "Gateway", now: float) -> api.ClusterStatus:
         problems=[],
     )
     status.problems = _list_problems(configuration, status, record, active)
+    if gateway.index.problem:
+        status.problems.append(f"{gateway.node}: {gateway.index.problem}")
     return status
 
 

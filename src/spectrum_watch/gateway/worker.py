@@ -14,9 +14,10 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
-from functools import reduce
+from functools import partial, reduce
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import InputError
@@ -30,6 +31,7 @@ NICENESS = 10
 
 class Reply(Enum):
     READ = auto()
+    GET_END = auto()
     CHUNK = auto()
     RETURN = auto()
     RAISE = auto()
@@ -42,6 +44,7 @@ class LogReader:
     configuration: Configuration
     data_directory: Path
     read_segment: Callable[[int], Segment]
+    get_end_frame: Callable[[], int]
 
     def iterate_segments(self, from_frame: int, to_frame: int) -> Iterator[Segment]:
         """Yield exactly the records that overlap `[from_frame, to_frame)`."""
@@ -64,16 +67,21 @@ def _trim_segment(segment: Segment, from_frame: int, to_frame: int) -> Segment:
 
 
 def serve_jobs(connection: Connection) -> None:
-    def read_segment(frame: int) -> Segment:
-        connection.send((Reply.READ, frame))
-        result: Segment | UnavailableError = connection.recv()
+    def ask_parent(kind: Reply, frame: int | None = None) -> Any:
+        connection.send((kind, frame))
+        result = connection.recv()
         if isinstance(result, UnavailableError):
             raise result
         return result
 
     configuration, data_directory = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
-    reader = LogReader(configuration, data_directory, read_segment)
+    reader = LogReader(
+        configuration,
+        data_directory,
+        partial(ask_parent, Reply.READ),
+        partial(ask_parent, Reply.GET_END),
+    )
     while True:
         job, arguments = connection.recv()
         try:

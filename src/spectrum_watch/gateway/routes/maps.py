@@ -44,7 +44,7 @@ async def get_maps(
         return JsonResponse(MapPage([], from_frame))
     await log.wait_for_frame(from_frame)
     end_frame = min(end_frame, log.follower.saved_end_frame)
-    return JsonResponse(await gateway.map_pool.call(read_page, from_frame, end_frame))
+    return JsonResponse(await gateway.stream_pool.call(read_page, from_frame, end_frame))
 
 
 @router.get("/v1/maps/stream", responses=describe_responses(OccupancyMap, EVENT_STREAM))
@@ -64,5 +64,5 @@ async def stream_maps(
     elif from_frame is None:
         from_frame = log.follower.saved_end_frame
     from_frame = max(from_frame, log.configuration.first_frame)
-    events = generate_map_events(log, gateway.map_pool, from_frame)
+    events = generate_map_events(log, gateway.stream_pool, from_frame)
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)})

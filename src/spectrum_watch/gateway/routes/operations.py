@@ -1,15 +1,19 @@
-"""Cluster status for operators."""
+"""Cluster status, metrics and health checks."""
 
 import time
 
 from fastapi import APIRouter, Response
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from spectrum_watch.api import ClusterStatus, Fleet
 from spectrum_watch.gateway.access import CurrentGateway
+from spectrum_watch.gateway.metrics import ClusterCollector
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
 from spectrum_watch.gateway.status import build_fleet, build_status
 
 router = APIRouter(tags=["operations"])
+health_router = APIRouter(tags=["operations"])
+"""Needs no token, and reveals nothing about the band."""
 
 
 @router.get("/v1/status", responses=describe_responses(ClusterStatus))
@@ -23,3 +27,22 @@ async def get_fleet(gateway: CurrentGateway) -> Response:
     """Return each receiver's location and state, and the coverage of each region."""
     log = gateway.log
     return JsonResponse(build_fleet(log.configuration, log.follower, time.monotonic()))
+
+
+@router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
+async def get_metrics(gateway: CurrentGateway) -> Response:
+    """Return the cluster's metrics in the Prometheus text format."""
+    return Response(generate_latest(ClusterCollector(gateway)), media_type=CONTENT_TYPE_LATEST)
+
+
+@health_router.get("/healthz")
+async def check_liveness() -> Response:
+    """Succeed if the gateway's process responds."""
+    return Response("ok\n", media_type="text/plain")
+
+
+@health_router.get("/readyz")
+async def check_readiness(gateway: CurrentGateway) -> Response:
+    """Succeed if the gateway reaches a serving holder, and so can serve maps."""
+    gateway.log.require_holder()
+    return Response("ok\n", media_type="text/plain")

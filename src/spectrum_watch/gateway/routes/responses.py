@@ -70,9 +70,15 @@ class ChunkedResponse(Response):
             sender.cancel()
             watcher.cancel()
 
+    async def _get_first_chunk(self) -> bytes:
+        """An error up to here becomes a status code. A later one aborts the connection."""
+        return await anext(self._chunks)
+
     async def _send_chunks(self, send: Send) -> None:
         async with aclosing(self._chunks) as chunks:
+            chunk = await self._get_first_chunk()
             await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
+            await send({"type": "http.response.body", "body": chunk, "more_body": True})
             async for chunk in chunks:
                 await send({"type": "http.response.body", "body": chunk, "more_body": True})
             await send({"type": "http.response.body"})
@@ -96,6 +102,9 @@ class EventResponse(ChunkedResponse):
             await super().__call__(scope, receive, send)
         finally:
             self._gateway.subscriber_count -= 1
+
+    async def _get_first_chunk(self) -> bytes:
+        return b""  # The headers must not wait for an event.
 
 
 async def _wait_for_disconnect(receive: Receive) -> None:

@@ -1,0 +1,40 @@
+"""The alert stream. Like the map stream, a subscriber is a cursor; those at one share a job."""
+
+import asyncio
+from collections.abc import AsyncGenerator
+
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.events import Key, read_alert_events
+from spectrum_watch.gateway.index import Index
+from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.stream import HEARTBEAT
+
+PROGRESS_TIMEOUT_S = 10.0
+"""Longer than the default `insufficient_timeout_ms`, during which no frame is saved."""
+
+
+class AlertFeed:
+    def __init__(self, index: Index, pool: WorkerPool) -> None:
+        self._index = index
+        self._pool = pool
+        self._jobs: dict[Key, asyncio.Task[tuple[bytes, Key]]] = {}
+
+    async def generate_events(self, cursor: Key) -> AsyncGenerator[bytes]:
+        """Yield events from `cursor`, or a comment for progress. Ends if the index stalls."""
+        try:
+            while True:
+                async with asyncio.timeout(PROGRESS_TIMEOUT_S):
+                    while self._index.end_frame <= cursor[0]:
+                        await self._index.changed.wait()
+                events, cursor = await asyncio.shield(self._get_job(cursor))
+                yield events or HEARTBEAT
+        except (UnavailableError, TimeoutError):
+            return
+
+    def _get_job(self, cursor: Key) -> asyncio.Task[tuple[bytes, Key]]:
+        if cursor not in self._jobs:
+            end_frame = self._index.end_frame
+            job = self._index.query(self._pool, end_frame, read_alert_events, cursor, end_frame)
+            self._jobs[cursor] = asyncio.create_task(job)
+            self._jobs[cursor].add_done_callback(lambda _: self._jobs.pop(cursor))
+        return self._jobs[cursor]

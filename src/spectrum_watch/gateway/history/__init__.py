@@ -1,0 +1,7 @@
+"""Data derived from the map log, and the queries over it. All of it runs in worker processes.
+
+- `database`: the index file. `indexer` writes it; everything else reads a snapshot.
+- `counts`: additive counts at several time resolutions, for `occupancy`, `waterfall`, `receivers`.
+- `detector`: emissions and alerts as a function of the log. `events` replays it from checkpoints.
+- `changes`: licences and roster changes, as attachments of log records.
+"""

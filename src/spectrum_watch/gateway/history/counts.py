@@ -1,0 +1,219 @@
+"""Additive counts over the log, stored per UTC-aligned cell at several durations.
+
+Cell `k` of duration `d` holds the frames that start in `[k d, (k + 1) d)`. A range is summed from
+the longest cells that fit inside it and from the records at its edges, so the sum is exact for any
+edges. Cells that count nothing are not stored, and vectors omit their trailing zeros.
+"""
+
+import sqlite3
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import chain
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history.database import compress, decompress
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+
+Vector = NDArray[np.int64]
+
+MINUTE_MS = 60_000
+DURATIONS_MS = (1000, 10_000, MINUTE_MS, 10 * MINUTE_MS, 60 * MINUTE_MS, 360 * MINUTE_MS)
+
+USED, FRAME_INSUFFICIENT = len(Exclusion), len(Exclusion) + 1
+FATE_COUNT = len(Exclusion) + 2
+
+
+def get_cell(band: Band, frame: int, duration_ms: int) -> int:
+    return frame * band.frame_period_ms // duration_ms
+
+
+def get_cell_frame(band: Band, cell: int, duration_ms: int) -> int:
+    """Return the first frame that starts in or after `cell`."""
+    return -(-cell * duration_ms // band.frame_period_ms)
+
+
+def get_inner_cells(band: Band, frames: range, duration_ms: int) -> tuple[range, range]:
+    """Return the cells that lie wholly inside `frames`, and their frames."""
+    first = get_cell(band, frames.start - 1, duration_ms) + 1
+    end = get_cell(band, frames.stop, duration_ms)
+    if first >= end:
+        return range(0), range(frames.start, frames.start)
+    edges = (get_cell_frame(band, cell, duration_ms) for cell in (first, end))
+    return range(first, end), range(*edges)
+
+
+def count_channels(band: Band, records: Iterable[MapRecord]) -> Vector:
+    """Return `[ok frames, saturated frames, *listings in ok, *listings in saturated]`."""
+    listings: dict[Status, list[tuple[int, ...]]] = {status: [] for status in Status}
+    for record in records:
+        listings[record.status].append(record.channels)
+    groups = listings[Status.OK], listings[Status.SATURATED]
+    counts = (
+        np.bincount(np.fromiter(chain.from_iterable(group), np.intp), minlength=band.channel_count)
+        for group in groups
+    )
+    return np.concatenate([[len(group) for group in groups], *counts])
+
+
+def split_listings(band: Band, counts: Vector, channels: range) -> tuple[Vector, Vector]:
+    """Return the listings of `channels` in `ok` frames, and in `saturated` frames."""
+    ok, saturated = counts[2:].reshape(2, band.channel_count)[:, channels.start : channels.stop]
+    return ok, saturated
+
+
+def total_channels(band: Band, counts: NDArray[np.integer], channels: range) -> list[int]:
+    """Reduce `count_channels` to its four totals over `channels`. Accepts a trimmed vector."""
+    totals = [*counts[:2].tolist(), 0, 0][:2]
+    for offset in (2, 2 + band.channel_count):
+        listings = counts[offset + channels.start : offset + channels.stop]
+        totals.append(int(listings.sum()) if len(listings) else 0)
+    return totals
+
+
+def count_fates(records: Iterable[MapRecord], frames: range) -> Vector:
+    """Return frame counts indexed by `receiver id * FATE_COUNT + fate`."""
+    rosters: Counter[tuple[tuple[int, tuple[tuple[int, int], ...]], ...]] = Counter()
+    for record in records:
+        weight = record.frame_count
+        if weight > 1:
+            weight = min(record.end_frame, frames.stop) - max(record.frame, frames.start)
+        fate = FRAME_INSUFFICIENT if record.status is Status.INSUFFICIENT else USED
+        rosters[(fate, record.contributors), *record.excluded] += weight
+    rows = [
+        (first, last + 1, fate, weight)
+        for roster, weight in rosters.items()
+        for fate, ranges in roster
+        for first, last in ranges
+    ]
+    firsts, ends, fates, weights = np.array(rows, np.int64).reshape(-1, 4).T
+    steps = np.zeros((ends.max(initial=0) + 1, FATE_COUNT), np.int64)
+    np.add.at(steps, (firsts, fates), weights)
+    np.subtract.at(steps, (ends, fates), weights)
+    return steps.cumsum(axis=0).ravel()
+
+
+def add_vectors(total: Vector, addend: NDArray[np.integer]) -> Vector:
+    """Add in place if `total` is long enough, and return the sum."""
+    if len(addend) > len(total):
+        total = np.concatenate([total, np.zeros(len(addend) - len(total), np.int64)])
+    total[: len(addend)] += addend
+    return total
+
+
+@dataclass(frozen=True)
+class Series:
+    """One kind of count vector, at each of `durations_ms`."""
+
+    number: int
+    durations_ms: Sequence[int]
+
+    def read_cells(
+        self, database: sqlite3.Connection, duration_ms: int, cells: range
+    ) -> Iterator[tuple[int, NDArray[np.integer]]]:
+        base = self._get_base_key(duration_ms)
+        query = "SELECT key, counts FROM cells WHERE key >= ? AND key < ? ORDER BY key"
+        for key, blob in database.execute(query, (base + cells.start, base + cells.stop)):
+            data = decompress(blob)
+            yield key - base, np.frombuffer(data, _DATA_TYPES[data[0]], offset=data[0])
+
+    def add_cells(self, database: sqlite3.Connection, cells: dict[int, Vector]) -> None:
+        """Add counts, keyed by cell of the shortest duration, to the cells of every duration."""
+        previous_ms = self.durations_ms[0]
+        for duration_ms in self.durations_ms:
+            if duration_ms != previous_ms:
+                merged: dict[int, Vector] = {}
+                for cell, counts in cells.items():
+                    parent = cell * previous_ms // duration_ms
+                    merged[parent] = add_vectors(merged.get(parent, _EMPTY), counts)
+                cells, previous_ms = merged, duration_ms
+            self._add_level(database, duration_ms, cells)
+
+    def add_constant(
+        self, database: sqlite3.Connection, band: Band, frames: range, frame_counts: Vector
+    ) -> None:
+        """Add `frame_counts` for each of `frames`, to its first and last cell of each duration.
+
+        The cells between stay unwritten, so a long outage is cheap; readers count its record.
+        """
+        for duration_ms in self.durations_ms:
+            cells = {}
+            for frame in (frames[0], frames[-1]):
+                cell = get_cell(band, frame, duration_ms)
+                start, stop = (get_cell_frame(band, cell + end, duration_ms) for end in (0, 1))
+                cells[cell] = frame_counts * (min(stop, frames.stop) - max(start, frames.start))
+            self._add_level(database, duration_ms, cells)
+
+    def _add_level(
+        self, database: sqlite3.Connection, duration_ms: int, cells: dict[int, Vector]
+    ) -> None:
+        span = range(min(cells, default=0), max(cells, default=-1) + 1)
+        stored = dict(self.read_cells(database, duration_ms, span))
+        base = self._get_base_key(duration_ms)
+        for cell, counts in cells.items():
+            total = add_vectors(counts.copy(), stored[cell]) if cell in stored else counts
+            if maximum := int(total.max(initial=0)):
+                size = next(size for size in _DATA_TYPES if maximum < 256**size)
+                values = total.astype(_DATA_TYPES[size]).tobytes().rstrip(b"\0")
+                data = bytes([size]) * size + values + bytes(-len(values) % size)
+                statement = "INSERT OR REPLACE INTO cells VALUES (?, ?)"
+                database.execute(statement, (base + cell, compress(data)))
+
+    def _get_base_key(self, duration_ms: int) -> int:
+        return (self.number * len(DURATIONS_MS) + DURATIONS_MS.index(duration_ms)) << 56
+
+
+_EMPTY: Vector = np.zeros(0, np.int64)
+_DATA_TYPES: dict[int, np.dtype[np.integer]] = {
+    1: np.dtype("u1"),
+    2: np.dtype("<u2"),
+    4: np.dtype("<u4"),
+    8: np.dtype("<i8"),
+}
+
+CHANNEL_SERIES = Series(0, DURATIONS_MS)
+FATE_SERIES = Series(1, DURATIONS_MS[1:])
+BAND_SERIES = Series(2, (MINUTE_MS,))
+"""`total_channels` of the whole band, so that its busy hour needs no per-channel vectors."""
+
+
+def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range) -> Vector:
+    size = 2 + 2 * reader.configuration.band.channel_count
+    return _sum_range(reader, database, CHANNEL_SERIES, frames, size)
+
+
+def sum_fates(
+    reader: LogReader, database: sqlite3.Connection, frames: range, receiver_id: int
+) -> Vector:
+    size = (receiver_id + 1) * FATE_COUNT
+    return _sum_range(reader, database, FATE_SERIES, frames, size)[size - FATE_COUNT : size]
+
+
+def _sum_range(
+    reader: LogReader, database: sqlite3.Connection, series: Series, frames: range, size: int
+) -> Vector:
+    band = reader.configuration.band
+    is_fates = series is FATE_SERIES
+    total, remaining, unindexed = np.zeros(size, np.int64), [frames], []
+    for duration_ms in reversed(series.durations_ms):
+        parts, remaining = remaining, []
+        for part in parts:
+            cells, inner = get_inner_cells(band, part, duration_ms)
+            next_frame = inner.start
+            for cell, counts in series.read_cells(database, duration_ms, cells):
+                total = add_vectors(total, counts)
+                unindexed.append(range(next_frame, get_cell_frame(band, cell, duration_ms)))
+                next_frame = get_cell_frame(band, cell + 1, duration_ms)
+            unindexed.append(range(next_frame, inner.stop))
+            edges = range(part.start, inner.start), range(inner.stop, part.stop)
+            remaining += filter(None, edges)
+    # An unwritten cell lies inside one `insufficient` record, which has fates but no channels.
+    for part in filter(None, remaining + unindexed if is_fates else remaining):
+        records = reader.iterate_records(part.start, part.stop)
+        edge = count_fates(records, part) if is_fates else count_channels(band, records)
+        total = add_vectors(total, edge)
+    return total

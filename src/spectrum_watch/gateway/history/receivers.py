@@ -1,0 +1,85 @@
+"""What became of one receiver's measurements, as runs of frames with the same fate."""
+
+import sqlite3
+from collections.abc import Iterator
+from itertools import islice
+
+from spectrum_watch import api
+from spectrum_watch.gateway.history import counts
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.protocol.records import MapRecord, Status
+
+FATES: list[api.MeasurementFate] = [*api.REASON_NAMES.values(), "used", "frame_insufficient"]
+"""In the order of `count_fates`."""
+
+Run = tuple[range, api.MeasurementFate]
+
+
+def read_receiver_history(reader: LogReader, receiver_id: int, frames: range, limit: int) -> bytes:
+    band = reader.configuration.band
+    with open_snapshot(reader, frames.stop) as database:
+        frame_counts = _count_fates(reader, database, receiver_id, frames)
+        _, inner = counts.get_inner_cells(band, frames, counts.FATE_SERIES.durations_ms[0])
+        parts = range(frames.start, inner.start), inner, range(inner.stop, frames.stop)
+        runs = (run for part in parts for run in _iterate_runs(reader, database, receiver_id, part))
+        spans = [
+            api.MeasurementSpan(
+                run.start, run.stop, band.format_time(run.start), band.format_time(run.stop), fate
+            )
+            for run, fate in islice(_merge_runs(runs), limit)
+        ]
+    next_frame = spans[-1].to_frame if spans[-1].to_frame < frames.stop else None
+    interval = api.describe_interval(band, frames)
+    return encode_json(api.ReceiverHistory(receiver_id, interval, frame_counts, spans, next_frame))
+
+
+def _count_fates(
+    reader: LogReader, database: sqlite3.Connection, receiver_id: int, frames: range
+) -> dict[api.MeasurementFate, int]:
+    totals = counts.sum_fates(reader, database, frames, receiver_id).tolist()
+    return {**dict(zip(FATES, totals, strict=True)), "not_on_roster": len(frames) - sum(totals)}
+
+
+def _iterate_runs(
+    reader: LogReader, database: sqlite3.Connection, receiver_id: int, frames: range
+) -> Iterator[Run]:
+    """Bisect at cell boundaries, and read records only in cells where the fate changes."""
+    band, duration_ms = reader.configuration.band, counts.FATE_SERIES.durations_ms[0]
+    cells, _ = counts.get_inner_cells(band, frames, duration_ms)
+    if cells:
+        for fate, count in _count_fates(reader, database, receiver_id, frames).items():
+            if count == len(frames):
+                yield frames, fate
+                return
+    if len(cells) > 1:
+        middle = counts.get_cell_frame(band, cells[len(cells) // 2], duration_ms)
+        for half in range(frames.start, middle), range(middle, frames.stop):
+            yield from _iterate_runs(reader, database, receiver_id, half)
+        return
+    for record in reader.iterate_records(frames.start, frames.stop):
+        run_frames = range(max(record.frame, frames.start), min(record.end_frame, frames.stop))
+        yield run_frames, _get_fate(record, receiver_id)
+
+
+def _merge_runs(runs: Iterator[Run]) -> Iterator[Run]:
+    frames, fate = next(runs)
+    for next_frames, next_fate in runs:
+        if next_fate == fate:
+            frames = range(frames.start, next_frames.stop)
+        else:
+            yield frames, fate
+            frames, fate = next_frames, next_fate
+    yield frames, fate
+
+
+def _get_fate(record: MapRecord, receiver_id: int) -> api.MeasurementFate:
+    def is_member(ranges: Ranges) -> bool:
+        return any(first <= receiver_id <= last for first, last in ranges)
+
+    if is_member(record.contributors):
+        return "frame_insufficient" if record.status is Status.INSUFFICIENT else "used"
+    reasons = (api.REASON_NAMES[reason] for reason, ranges in record.excluded if is_member(ranges))
+    return next(reasons, "not_on_roster")

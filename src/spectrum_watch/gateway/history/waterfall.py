@@ -1,0 +1,82 @@
+"""Waterfalls at any zoom. Cells take the maximum and round up, so no burst is averaged away."""
+
+import sqlite3
+from collections.abc import Iterator
+from itertools import groupby, pairwise
+
+import numpy as np
+
+from spectrum_watch import api
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history import counts
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.worker import LogReader
+
+MAX_SCANNED_FRAMES = 30_000
+"""A longer range gets rows of at least the index's shortest cell."""
+
+
+def read_waterfall(
+    reader: LogReader, frames: range, channels: range, max_rows: int, max_columns: int, end: int
+) -> bytes:
+    """Rows are aligned to their duration, so `frames` grows to whole rows, but not past `end`."""
+    band = reader.configuration.band
+    duration_ms = _choose_row_duration(band, frames, max_rows)
+    first_row, last_row = (counts.get_cell(band, frames[index], duration_ms) for index in (0, -1))
+    edges = [
+        min(
+            max(counts.get_cell_frame(band, row, duration_ms), reader.configuration.first_frame),
+            end,
+        )
+        for row in range(first_row, last_row + 2)
+    ]
+    column_width = -(-len(channels) // max_columns)
+    column_starts = np.arange(0, len(channels), column_width)
+    cells = np.zeros((len(edges) - 1, len(column_starts)), np.uint8)
+    statuses = np.zeros((len(edges) - 1, 2), np.int64)
+    with open_snapshot(reader, edges[-1]) as database:
+        for row, vector in _count_rows(reader, database, edges, duration_ms):
+            in_ok, in_saturated = counts.split_listings(band, vector, channels)
+            shares = np.ceil(255 * (in_ok + in_saturated) / np.maximum(vector[0] + in_saturated, 1))
+            cells[row], statuses[row] = np.maximum.reduceat(shares, column_starts), vector[:2]
+    waterfall = api.Waterfall(
+        api.describe_interval(band, range(edges[0], edges[-1])),
+        api.describe_channels(band, channels),
+        duration_ms,
+        column_width,
+        len(cells),
+        len(column_starts),
+        edges,
+        statuses[:, 0].tolist(),
+        statuses[:, 1].tolist(),
+        (np.diff(edges) - statuses.sum(axis=1)).tolist(),
+        cells.tobytes(),
+    )
+    return encode_json(waterfall)
+
+
+def _choose_row_duration(band: Band, frames: range, max_rows: int) -> int:
+    # Alignment can add one row.
+    row_frames = 1 if len(frames) <= max_rows else -(-len(frames) // (max_rows - 1))
+    duration_ms = row_frames * band.frame_period_ms
+    if len(frames) <= MAX_SCANNED_FRAMES and duration_ms < counts.DURATIONS_MS[0]:
+        return duration_ms
+    unit_ms = max((ms for ms in counts.DURATIONS_MS if ms <= duration_ms), default=1000)
+    return -(-duration_ms // unit_ms) * unit_ms
+
+
+def _count_rows(
+    reader: LogReader, database: sqlite3.Connection, edges: list[int], duration_ms: int
+) -> Iterator[tuple[int, counts.Vector]]:
+    """Yield `count_channels` of every row that may have observed frames."""
+    band = reader.configuration.band
+    if duration_ms >= counts.DURATIONS_MS[0]:
+        for row, (start, stop) in enumerate(pairwise(edges)):
+            yield row, counts.sum_channels(reader, database, range(start, stop))
+        return
+    first_row = counts.get_cell(band, edges[0], duration_ms)
+    records = reader.iterate_records(edges[0], edges[-1])
+    for row, group in groupby(records, lambda item: counts.get_cell(band, item.frame, duration_ms)):
+        if row >= first_row:  # Otherwise an `insufficient` run that began earlier.
+            yield row - first_row, counts.count_channels(band, group)

@@ -1,0 +1,87 @@
+"""The gateway's side of its index: supervises the indexer, and runs queries once it is current."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Concatenate, ParamSpec, TypeVar
+
+from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.history.indexer import follow_log
+from spectrum_watch.gateway.log import LAG_TIMEOUT_S, MapLog, Signal
+from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.worker import LogReader
+
+RESTART_DELAY_S = 1.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class Index:
+    def __init__(self, log: MapLog, data_directory: Path) -> None:
+        self.end_frame = 0
+        """Zero until the indexer has checked the stored index against the log."""
+        self.problem: str | None = None
+        self.changed = Signal()
+        self._log = log
+        self._indexer_pool = WorkerPool(log, data_directory, size=1)
+        self._task: asyncio.Task[None] | None = None
+
+    def start(self, must_rebuild: bool = False) -> None:
+        self.end_frame = 0
+        self._task = asyncio.create_task(self._run_indexer(must_rebuild))
+
+    def stop(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+        self._indexer_pool.close()
+
+    async def wait_for_end(self, end_frame: int) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LAG_TIMEOUT_S):
+                while self.end_frame < end_frame:
+                    await self.changed.wait()
+                return
+        missing_count = end_frame - max(self.end_frame, self._log.configuration.first_frame)
+        cause = self.problem or "it is catching up"
+        raise UnavailableError(f"this gateway's index is {missing_count} frames short: {cause}")
+
+    async def query(
+        self,
+        pool: WorkerPool,
+        end_frame: int,
+        job: Callable[Concatenate[LogReader, P], T],
+        *arguments: P.args,
+        **keywords: P.kwargs,
+    ) -> T:
+        """Run a job that needs the frames before `end_frame`. Damage starts a rebuild."""
+        await self.wait_for_end(end_frame)
+        task = self._task
+        try:
+            return await pool.call(job, *arguments, **keywords)
+        except CorruptIndexError as error:
+            if task is self._task:  # Otherwise another query has started the rebuild.
+                logger.warning("rebuilding the index: %s", error)
+                self.stop()
+                self.start(must_rebuild=True)
+            raise
+
+    async def _run_indexer(self, must_rebuild: bool) -> None:
+        logged_problem = None
+        while True:
+            try:
+                async for end_frame in self._indexer_pool.iterate(follow_log, must_rebuild):
+                    self.end_frame, self.problem, must_rebuild = end_frame, None, False
+                    self.changed.notify()
+            except (UnavailableError, OSError) as error:
+                if str(error) != logged_problem:
+                    logged_problem = str(error)
+                    logger.warning("the indexer stopped: %s", error)
+                self.problem = str(error)
+                if isinstance(error, CorruptIndexError):
+                    self.end_frame, must_rebuild = 0, True
+            await asyncio.sleep(RESTART_DELAY_S)

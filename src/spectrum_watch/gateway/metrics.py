@@ -1,0 +1,83 @@
+"""Prometheus metrics, computed at each scrape from the status and the peers' counters."""
+
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from spectrum_watch.api import STATUS_NAMES, ClusterStatus
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.status import build_fleet, build_status
+
+PREFIX = "spectrum_watch_"
+
+
+class ClusterCollector(Collector):
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+
+    def collect(self) -> Iterator[Metric]:
+        now, log = time.monotonic(), self._gateway.log
+        status = build_status(self._gateway, now)
+        for name, description, value in _list_gauges(status):
+            if value is not None:
+                yield GaugeMetricFamily(PREFIX + name, description, value)
+        statuses = {name: name == status.last_map_status for name in STATUS_NAMES.values()}
+        yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
+        if latency := status.latency:
+            quantiles = {"0.5": latency.p50_ms, "0.99": latency.p99_ms, "1": latency.max_ms}
+            seconds = {quantile: value / 1000 for quantile, value in quantiles.items()}
+            description = "Frame end to this gateway, over the latest records."
+            yield _create_gauge("map_latency_seconds", description, "quantile", seconds)
+        regions = build_fleet(log.configuration, log.follower, now).regions
+        coverage = {item.region: item.coverage for item in regions}
+        yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
+        serving = {item.id: item.state == "serving" for item in status.holders}
+        yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
+        for field in ("used_bytes", "free_bytes", "last_saved_frame"):
+            values = {item.id: getattr(item, field) for item in status.holders}
+            yield _create_gauge(f"holder_{field}", "As the holder reports it.", "holder", values)
+        yield self._collect_events(now)
+
+    def _collect_events(self, now: float) -> Metric:
+        follower = self._gateway.log.follower
+        counters: dict[str, dict[str, int]] = {str(self._gateway.node): follower.counters}
+        for number, coordinator in follower.get_coordinators(now).items():
+            counters[f"coordinator-{number}"] = coordinator.counters
+        for number, holder in enumerate(follower.holders):
+            if holder.status is not None and holder.is_reachable(now):
+                counters[f"holder-{number}"] = holder.status.counters
+        description = "Events since the node started. Coordinators also total their fleet's."
+        family = CounterMetricFamily(PREFIX + "events", description, labels=["node", "event"])
+        for node, events in counters.items():
+            for event, count in events.items():
+                family.add_metric([node, event], count)
+        return family
+
+
+def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
+    saved, indexed = status.last_saved_frame, status.last_indexed_frame or status.first_frame - 1
+    age_s = None if saved is None else time.time() - status.band.get_start_time(saved + 1)
+    return [
+        ("serving", "1 if this gateway reaches a serving holder.", status.serving),
+        ("coordinator_active", "1 if one is active.", status.active_coordinator is not None),
+        ("last_saved_frame", "The latest saved frame.", saved),
+        ("last_map_age_seconds", "Time since the latest saved frame ended.", age_s),
+        ("index_lag_frames", "Saved frames not yet indexed.", saved and saved - indexed),
+        ("roster_size", "Receivers on the roster.", status.roster_size),
+        ("connected_receivers", "Receivers that are connected.", status.connected_receiver_count),
+        ("connected_aggregators", "Aggregators that answer.", status.connected_aggregator_count),
+        ("contributors", "Contributors to the latest map.", status.contributor_count),
+        ("quorum_margin", "Contributors above 60% of the roster.", status.quorum_margin),
+        ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
+    ]
+
+
+def _create_gauge(name: str, description: str, label: str, values: Mapping[Any, Any]) -> Metric:
+    family = GaugeMetricFamily(PREFIX + name, description, labels=[label])
+    for key, value in values.items():
+        if value is not None:
+            family.add_metric([str(key)], value)
+    return family

@@ -1,0 +1,42 @@
+"""Streaming downloads of saved maps."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Response
+
+from spectrum_watch.api import ExportFormat
+from spectrum_watch.gateway.access import CurrentGateway
+from spectrum_watch.gateway.exports import generate_export
+from spectrum_watch.gateway.routes.parameters import END_OF_LOG, IntervalParameters, refuse_future
+from spectrum_watch.gateway.routes.responses import ChunkedResponse
+
+FILE_TYPES: dict[ExportFormat, tuple[str, str]] = {
+    "csv": ("text/csv", "csv"),
+    "jsonl": ("application/jsonl", "jsonl"),
+    "sigmf": ("application/json", "sigmf-meta"),
+    "evidence": ("application/jsonl", "evidence.jsonl"),
+}
+
+router = APIRouter(tags=["exports"])
+
+
+@router.get(
+    "/v1/exports/{export_format}",
+    responses={200: {"content": {media_type: {} for media_type, _ in FILE_TYPES.values()}}},
+)
+async def export_maps(
+    gateway: CurrentGateway,
+    export_format: ExportFormat,
+    query: Annotated[IntervalParameters, Query()],
+) -> Response:
+    """Download an interval. It is never cut short: a failure aborts the connection."""
+    log = gateway.log
+    if (end_frame := query.get_frames(log.configuration.band).stop) != END_OF_LOG:
+        refuse_future(log, end_frame)
+        await log.wait_for_frame(end_frame - 1)
+    frames = await query.get_saved_frames(log)
+    media_type, extension = FILE_TYPES[export_format]
+    file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
+    headers = {"content-disposition": f'attachment; filename="{file_name}"'}
+    chunks = gateway.export_pool.iterate(generate_export, export_format, frames)
+    return ChunkedResponse(chunks, media_type, headers)

@@ -1,0 +1,120 @@
+"""Query parameters that select frames and channels. An unknown parameter is refused."""
+
+import math
+import time
+from datetime import datetime, timedelta
+from typing import Annotated
+
+from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
+
+from spectrum_watch.configuration import UNIX_EPOCH, Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.history.events import Key
+from spectrum_watch.gateway.log import MapLog
+
+KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,5}$"
+END_OF_LOG = 2**48
+
+Frame = Annotated[int, Field(ge=0, le=END_OF_LOG)]
+Hertz = Annotated[float, Field(ge=0, le=1e13)]
+
+
+class Parameters(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    def refuse_both(self, first_name: str, second_name: str) -> None:
+        if getattr(self, first_name) is not None and getattr(self, second_name) is not None:
+            raise InputError(f"give {first_name} or {second_name}, not both")
+
+
+class IntervalParameters(Parameters):
+    from_frame: Frame | None = Field(None, description="Default: the log's first frame.")
+    to_frame: Frame | None = Field(None, description="Exclusive. Default: the log's end.")
+    from_time: AwareDatetime | None = Field(None, description="RFC 3339, instead of from_frame.")
+    to_time: AwareDatetime | None = Field(None, description="RFC 3339, instead of to_frame.")
+
+    def get_frames(self, band: Band) -> range:
+        """Return every frame that overlaps the interval."""
+        self.refuse_both("from_frame", "from_time")
+        self.refuse_both("to_frame", "to_time")
+        start, stop = self.from_frame or 0, END_OF_LOG if self.to_frame is None else self.to_frame
+        if self.from_time is not None:
+            start = convert_to_frame(band, self.from_time)
+        if self.to_time is not None:
+            stop = -((UNIX_EPOCH - self.to_time) // timedelta(milliseconds=band.frame_period_ms))
+        if start >= stop:
+            raise InputError(f"the interval is empty: it starts at frame {start}, ends at {stop}")
+        return range(start, stop)
+
+    async def get_saved_frames(self, log: MapLog) -> range:
+        return await clip_to_log(log, self.get_frames(log.configuration.band))
+
+
+class SpectrumParameters(IntervalParameters):
+    first_channel: int | None = Field(None, description="Default: 0.")
+    last_channel: int | None = Field(None, description="Inclusive. Default: the band's last.")
+    low_hz: Hertz | None = Field(None, description="Instead of first_channel.")
+    high_hz: Hertz | None = Field(None, description="Exclusive, instead of last_channel.")
+
+    def get_channels(self, band: Band) -> range:
+        self.refuse_both("first_channel", "low_hz")
+        self.refuse_both("last_channel", "high_hz")
+        channels = convert_to_channels(
+            band,
+            band.start_hz if self.low_hz is None else self.low_hz,
+            band.start_hz + band.width_hz if self.high_hz is None else self.high_hz,
+        )
+        first = channels[0] if self.first_channel is None else self.first_channel
+        last = channels[-1] if self.last_channel is None else self.last_channel
+        if not 0 <= first <= last < band.channel_count:
+            raise InputError(
+                f"channels {first} to {last} are not a range within 0 to {band.channel_count - 1}"
+            )
+        return range(first, last + 1)
+
+
+def convert_to_frame(band: Band, instant: datetime) -> int:
+    return (instant - UNIX_EPOCH) // timedelta(milliseconds=band.frame_period_ms)
+
+
+def convert_to_channels(band: Band, low_hz: float, high_hz: float) -> range:
+    """Return the channels that overlap `[low_hz, high_hz)`, or hold `low_hz` if they are equal."""
+    # Rounding keeps a channel edge that this API printed from selecting its neighbour too.
+    low, high = (round((hz - band.start_hz) / band.channel_width_hz, 9) for hz in (low_hz, high_hz))
+    end = math.floor(low) + 1 if low == high else math.ceil(high)
+    channels = range(max(math.floor(low), 0), min(end, band.channel_count))
+    if low_hz > high_hz or not channels:
+        raise InputError(
+            f"{low_hz:.12g} to {high_hz:.12g} Hz selects nothing in the band, {band.start_hz:.12g} "
+            f"to {band.start_hz + band.width_hz:.12g} Hz"
+        )
+    return channels
+
+
+async def clip_to_log(log: MapLog, frames: range) -> range:
+    """Return the part of `frames` that is saved, which is never empty."""
+    band, first_frame = log.configuration.band, log.configuration.first_frame
+    if frames.stop <= first_frame:
+        start_time = band.format_time(first_frame)
+        raise InputError(f"the log starts later, at frame {first_frame} ({start_time})")
+    start = max(frames.start, first_frame)
+    refuse_future(log, start)
+    await log.wait_for_frame(start)
+    if frames.stop > log.follower.saved_end_frame:
+        log.require_holder()  # Otherwise this gateway cannot tell where the log ends.
+    return range(start, min(frames.stop, log.follower.saved_end_frame))
+
+
+def refuse_future(log: MapLog, frame: int) -> None:
+    """Refuse a frame for which waiting is pointless."""
+    band, end_frame = log.configuration.band, log.follower.saved_end_frame
+    if frame > max(end_frame, band.get_frame(time.time())) + 60_000 // band.frame_period_ms:
+        raise InputError(
+            f"frame {frame} is in the future; the log ends at frame {end_frame} "
+            f"({band.format_time(end_frame)})"
+        )
+
+
+def parse_key(text: str) -> Key:
+    frame, channel = text.split("-")
+    return int(frame), int(channel)

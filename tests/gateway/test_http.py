@@ -1,0 +1,303 @@
+"""The HTTP API of real gateway processes."""
+
+import json
+import re
+import sqlite3
+from contextlib import closing
+from itertools import islice
+from pathlib import Path
+
+import httpx
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.protocol.control import RosterAction
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until
+
+ADMIN = {"authorization": "Bearer admin-token"}
+READ = {"authorization": "Bearer read-token"}
+LICENCES = "id;holder;low (MHz);high (MHz)\r\nL1;Müller;105;106\r\n".encode("utf-8-sig")
+END_FRAME = FIRST_FRAME + 6000
+
+
+def create_client(url):
+    return httpx.Client(base_url=url, trust_env=False, timeout=30)
+
+
+def get_when_available(client, path, **parameters):
+    def get():
+        response = client.get(path, params=parameters)
+        return response.status_code != 503 and response
+
+    return wait_until(get).raise_for_status().json()
+
+
+def list_children(process):
+    return Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().split()[2] != "Z"
+    except OSError:
+        return False
+
+
+@pytest.fixture(scope="module")
+def mock(tmp_path_factory):
+    """Channel 5 is a carrier, channel 9 bursts at offset 100, and 200 to 299 are insufficient."""
+    with MockCluster(tmp_path_factory.mktemp("cluster")) as mock:
+        while (offset := mock.log.end_frame - FIRST_FRAME) < 6000:
+            if offset == 200:
+                mock.log.append(status=Status.INSUFFICIENT, frame_count=100)
+            else:
+                status = Status.SATURATED if offset == 400 else Status.OK
+                mock.log.append([5, 9] if offset == 100 else [5], status, offline_count=2)
+        mock.start_gateways(0)
+        yield mock
+
+
+@pytest.fixture(scope="module")
+def client(mock):
+    with create_client(mock.urls[0]) as client:
+        get_when_available(client, "/v1/licences")
+        yield client
+
+
+def test_pages_are_half_open_and_expand_insufficient_runs(client):
+    parameters = {"from_frame": FIRST_FRAME + 298, "to_frame": FIRST_FRAME + 301}
+    page = client.get("/v1/maps", params=parameters).json()
+    assert page["next_frame"] == FIRST_FRAME + 301
+    assert [item["channels"] for item in page["maps"]] == [None, None, [5]]
+    assert page["maps"][2] | {"hash": None} == {
+        "frame": FIRST_FRAME + 300,
+        "time": "2027-01-08T04:00:03.170Z",
+        "status": "ok",
+        "channels": [5],
+        "scores": [10.5],
+        "contributors": [[2, 39]],
+        "excluded": {"offline": [[0, 1]]},
+        "iterations": 3,
+        "hash": None,
+        "supporter_counts": [20],
+        "residual_level_db": 0.0,
+    }
+    assert client.get("/v1/maps").json()["next_frame"] == FIRST_FRAME + 1000
+
+
+def test_frame_beyond_the_gateway_is_never_reported_absent(client):
+    assert client.get("/v1/maps", params={"from_frame": END_FRAME}).status_code == 503
+
+
+def test_last_event_id_overrides_from_frame(client):
+    headers = {"last-event-id": str(FIRST_FRAME + 249)}
+    with client.stream("GET", "/v1/maps/stream?from_frame=0", headers=headers) as response:
+        assert response.headers["content-type"].startswith("text/event-stream")
+        assert next(response.iter_lines()) == f"id: {FIRST_FRAME + 250}"
+    wait_until(lambda: client.get("/v1/status").json()["subscriber_count"] == 0)
+
+
+def test_status_fleet_and_metrics_describe_the_cluster(client):
+    status = client.get("/v1/status").json()
+    assert (status["first_frame"], status["last_saved_frame"]) == (FIRST_FRAME, END_FRAME - 1)
+    assert (status["connected_receiver_count"], status["quorum_margin"]) == (39, 14)
+    fleet = client.get("/v1/fleet").json()
+    assert [item["coverage"] for item in fleet["regions"]] == [0.8, 1.0]
+    assert [item["state"] for item in fleet["receivers"][1:3]] == ["offline", "contributing"]
+    assert fleet["receivers"][3]["problem"] == "disk full" and fleet["receivers"][5]["lagging"]
+    samples = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(client.get("/metrics").text)
+        for sample in family.samples
+    }
+    assert samples["spectrum_watch_quorum_margin",] == 14
+    assert samples["spectrum_watch_events_total", "commits", "holder-2"] == 7
+    assert samples["spectrum_watch_events_total", "receiver_refusals", "coordinator-0"] == 2
+
+
+@pytest.mark.parametrize(
+    ("frequency_hz", "offset", "tolerance_s", "verdict"),
+    [
+        (109e6, 100, 0, "active"),
+        (109.999e6, 101, 0.01, "active"),
+        (110e6, 100, 0, "idle"),
+        (109e6, 101, 0, "idle"),
+        (109e6, 199, 0.01, "unknown"),
+        (109e6, 400, 0, "unknown"),
+        (105e6, 400, 0, "active"),
+        (109e6, 0, 0.01, "unknown"),
+    ],
+)
+def test_activity_verdict(client, frequency_hz, offset, tolerance_s, verdict):
+    time = BAND.format_time(FIRST_FRAME + offset)
+    parameters = {"frequency_hz": frequency_hz, "time": time, "tolerance_s": tolerance_s}
+    activity = client.get("/v1/activity", params=parameters).json()
+    assert activity["verdict"] == verdict
+    assert bool(activity["emissions"]) == (verdict == "active")
+
+
+def test_reports_accept_times_and_frequencies(client):
+    parameters = {
+        "from_time": "2027-01-08T05:00:01.175+01:00",
+        "to_time": "2027-01-08T04:00:03.171Z",
+        "low_hz": 105e6,
+        "high_hz": 110e6,
+    }
+    report = client.get("/v1/occupancy", params=parameters).json()
+    assert report["frame_counts"] == {"ok": 101, "saturated": 0, "insufficient": 100}
+    assert [item["occupied_count"] for item in report["channels"]] == [101, 0, 0, 0, 1]
+    carrier, burst = client.get("/v1/emissions", params=parameters).json()["emissions"]
+    assert (carrier["ongoing"], carrier["gap_frame_count"]) == (True, 100)
+    assert (burst["duration_s"], burst["low_hz"], burst["bandwidth_hz"]) == (0.01, 109e6, 1e6)
+    grid = client.get("/v1/waterfall", params=parameters).json()
+    assert (grid["row_count"], grid["column_count"]) == (201, 5)
+    assert client.get("/v1/receivers/1").json()["frame_counts"]["offline"] == 6000
+
+
+@pytest.mark.parametrize(
+    ("path", "cause"),
+    [
+        ("/v1/maps?from_frame=9&to_frame=3", "after to_frame"),
+        ("/v1/maps?from_frame=abc", "from_frame"),
+        ("/v1/occupancy?from=2027-01-08T04:00:00Z", "from: Extra"),
+        ("/v1/occupancy?from_time=2027-01-08T04:00:00", "timezone"),
+        ("/v1/occupancy?from_time=9999-01-08T04:00:00Z", "future"),
+        ("/v1/occupancy?to_time=0001-01-01T00:00:00Z", "empty"),
+        ("/v1/occupancy?to_frame=5", "log starts later"),
+        ("/v1/occupancy?from_frame=1&from_time=2027-01-08T04:00:00Z", "not both"),
+        ("/v1/occupancy?period_minutes=7", "period_minutes"),
+        ("/v1/waterfall?last_channel=64", "0 to 63"),
+        ("/v1/activity?frequency_hz=433.92", "selects nothing"),
+        ("/v1/activity?frequency_hz=nan", "frequency_hz"),
+        ("/v1/emissions?cursor=x", "cursor"),
+        ("/v1/receivers/40", "no receiver 40"),
+        ("/v1/exports/xml", "export_format"),
+        ("/v1/exports/csv?to_time=2999-01-01T00:00:00Z", "future"),
+    ],
+)
+def test_bad_parameter_is_named(client, path, cause):
+    response = client.get(path)
+    assert response.status_code == 400 and cause in response.json()["detail"]
+
+
+def test_exports_hold_the_whole_interval(client, mock, tmp_path):
+    def export(name):
+        parameters = {"from_frame": FIRST_FRAME + 250, "to_frame": END_FRAME}
+        return client.get(f"/v1/exports/{name}", params=parameters).raise_for_status().content
+
+    frames = [json.loads(line)["frame"] for line in export("jsonl").splitlines()]
+    assert frames == list(range(FIRST_FRAME + 250, END_FRAME))
+    assert len(export("csv").splitlines()) == 1 + len(frames)
+    labels = {item["core:label"] for item in json.loads(export("sigmf"))["annotations"]}
+    assert labels == {"emission", "insufficient", "saturated"}
+    (tmp_path / "bundle").write_bytes(export("evidence"))
+    assert verify_bundle(tmp_path / "bundle").summary.final_hash == mock.log.hashes[-1].hex()
+
+
+def test_every_operation_is_described_and_guarded(client):
+    document = client.get("/openapi.json").json()
+    references = set(re.findall(r"#/components/schemas/(\w+)", json.dumps(document)))
+    assert "OccupancyMap" in references and references <= set(document["components"]["schemas"])
+    for path, operations in document["paths"].items():
+        url = path.format(receiver_id=0, export_format="csv")
+        for method in operations:
+            status = client.request(method, url, headers={"host": "rebound.example"}).status_code
+            assert status == (200 if path in ("/healthz", "/readyz") else 401), path
+            if method != "get":
+                assert client.request(method, url).status_code == 401
+                assert client.request(method, url, headers=READ).status_code == 403
+
+
+@pytest.mark.parametrize(
+    ("headers", "status"),
+    [
+        ({"host": "localhost:80"}, 200),
+        ({"host": "[::1]:80"}, 200),
+        ({"host": "127.0.0.1.example"}, 401),
+        ({"x-forwarded-for": "192.0.2.1"}, 401),
+        ({"host": "gateway.example", "authorization": "Bearer wrong"}, 401),
+        ({"host": "gateway.example", **READ}, 200),
+        ({"host": "gateway.example", **ADMIN}, 200),
+    ],
+)
+def test_read_access(client, headers, status):
+    assert client.get("/v1/status", headers=headers).status_code == status
+
+
+def test_refused_change_reaches_no_coordinator(client, mock):
+    for body, status in ((b"id,low\n1,2", 400), (b"", 400), (bytes(5 << 20), 413)):
+        assert client.put("/v1/licences", content=body, headers=ADMIN).status_code == status
+    for body in ({"action": "retire", "receiver_ids": [40]}, {"action": "x", "receiver_ids": [1]}):
+        assert client.post("/v1/roster", json=body, headers=ADMIN).status_code == 400
+    assert not mock.coordinator.changes
+
+
+def test_licences_and_alerts_survive_the_loss_of_a_gateway(tmp_path):
+    with MockCluster(tmp_path) as mock, Subscriber(mock.urls) as subscriber:
+        mock.start_gateways(0)
+        assert subscriber.get_status().last_saved_frame is None
+        with create_client(mock.urls[0]) as client:
+            saved = client.put("/v1/licences", content=LICENCES, headers=ADMIN).json()
+            assert (saved["frame"], saved["licence_count"]) == (FIRST_FRAME, 1)
+            change = {"action": "quarantine", "receiver_ids": [3], "reason": "spur"}
+            client.post("/v1/roster", json=change, headers=ADMIN).raise_for_status()
+        assert mock.coordinator.changes[1].action is RosterAction.QUARANTINE
+        for index in range(600):
+            mock.log.append([5, *range(10 + index % 2, 50, 2)])
+        expected = [
+            f"{FIRST_FRAME + 2 + index}-{channel}"
+            for index in range(600)
+            for channel in range(10 + index % 2, 50, 2)
+        ]
+        alerts = subscriber.stream_alerts(0)
+        ids = [alert.id for alert in islice(alerts, 7)]
+        workers = list_children(mock.gateways[0])
+        mock.gateways[0].kill()
+        wait_until(lambda: not any(map(is_running, workers)))
+        mock.start_gateways(1)
+        mock.log.append([60])
+        ids += [alert.id for alert in islice(alerts, len(expected) - 6)]
+        assert workers and ids == [*expected, f"{mock.log.end_frame - 1}-60"]
+        with create_client(mock.urls[1]) as client:
+            assert get_when_available(client, "/v1/licences")["licences"][0]["holder"] == "Müller"
+            assert (
+                get_when_available(client, "/v1/changes")["changes"][1]["roster_change"] == change
+            )
+
+
+def test_damaged_index_is_rebuilt_and_lost_holders_give_503(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        for index in range(7000):
+            mock.log.append([index % 64])
+        path = tmp_path / "data" / "gateway-0" / "index.sqlite3"
+        path.parent.mkdir(parents=True)
+        path.write_bytes(b"not a database" * 1000)
+        mock.start_gateways(0)
+        report = get_when_available(client, "/v1/occupancy")
+        assert report["band"]["occupied_count"] == 7000
+        with closing(sqlite3.connect(path)) as database, database:
+            database.execute("UPDATE cells SET counts = CAST(substr(counts, 1, 20) AS BLOB)")
+        assert client.get("/v1/occupancy").status_code == 503
+        assert get_when_available(client, "/v1/occupancy") == report
+
+        for holder in mock.holders:
+            holder.is_frozen = True
+        wait_until(lambda: client.get("/readyz").status_code == 503)
+        assert client.get("/v1/maps/stream").status_code == 503
+        assert client.get("/v1/occupancy").status_code == 503
+        assert client.get("/v1/status").json()["serving"] is False
+
+
+def test_subscriber_that_stops_reading_affects_nobody(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        mock.log.append(status=Status.INSUFFICIENT, frame_count=10**9)
+        mock.start_gateways(0)
+        with client.stream("GET", "/v1/maps/stream?from_frame=0") as stalled:
+            with client.stream("GET", "/v1/maps/stream") as live:
+                record = mock.log.append([3])
+                assert next(live.iter_lines()) == f"id: {record.frame}"
+            ids = (line for line in stalled.iter_lines() if line.startswith("id"))
+            assert list(islice(ids, 30_000)) == [f"id: {FIRST_FRAME + n}" for n in range(30_000)]
