@@ -28,13 +28,31 @@ def dataset(
     seed: SeedOption = 0,
     matrix_kind: MatrixKindOption = "gaussian",
     scale: ScaleOption = 1,
+    survey: Annotated[
+        Path | None,
+        typer.Option(
+            help="An rtl_power or hackrf_sweep CSV file. Its sweeps, one per frame, replace the "
+            "scenario's emitters, and its bins become at most --channels channels."
+        ),
+    ] = None,
+    threshold_db: Annotated[
+        float, typer.Option(help="How far above its sweep's median a survey bin is occupied.")
+    ] = 10,
 ) -> None:
     """Write a scenario's matrices, measurements and ground truth to disk."""
     from spectrum_watch.simulation.dataset import write_dataset
     from spectrum_watch.simulation.scenarios import RadioArray, Scenario
+    from spectrum_watch.simulation.survey import read_survey, save_band
 
+    traffic = None
+    if survey is not None:
+        traffic = read_survey(survey, threshold_db, channel_count, projection_count)
+        channel_count = traffic.band.channel_count
+        console.print(traffic.describe(), soft_wrap=True)
     with show_progress("Writing frames", frame_count) as set_completed:
         definition = Scenario(scenario, seed, projection_count, channel_count, matrix_kind, scale)
-        radios = RadioArray(definition, range(receiver_count))
+        radios = RadioArray(definition, range(receiver_count), traffic)
         write_dataset(directory, radios, frame_count, set_completed)
+    if traffic is not None:
+        save_band(directory, traffic.band)
     console.print(f"Wrote {frame_count} frames of {receiver_count} receivers to {directory}.")

@@ -8,7 +8,19 @@ from collections.abc import Callable
 
 import typer
 
-from spectrum_watch.cli import bench, cluster, dataset, demo, monitor, simulate, verify
+from spectrum_watch.cli import (
+    analysis,
+    bench,
+    cluster,
+    dataset,
+    demo,
+    enforcement,
+    export,
+    fleet,
+    monitor,
+    simulate,
+    verify,
+)
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
@@ -22,11 +34,15 @@ app = typer.Typer(
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Try it": (demo.demo, simulate.simulate, dataset.dataset, simulate.replay, bench.bench),
     "Run a cluster": (cluster.init, cluster.up, cluster.node, cluster.provision, monitor.status),
-    "Read maps": (monitor.watch, verify.verify),
+    "Read maps": (monitor.watch, export.export, verify.verify),
+    "Analyse": (analysis.activity, analysis.emissions, analysis.occupancy, enforcement.alerts),
+    "Manage receivers": (fleet.fleet, fleet.receiver),
 }
 for _panel, _commands in _PANELS.items():
     for _command in _commands:
         app.command(rich_help_panel=_panel)(_command)
+app.add_typer(enforcement.licences, name="licences", rich_help_panel="Analyse")
+app.add_typer(fleet.roster, name="roster", rich_help_panel="Manage receivers")
 
 
 def main() -> None:

@@ -19,7 +19,7 @@ from spectrum_watch.cli.options import (
     print_json,
     show_progress,
 )
-from spectrum_watch.configuration import Band, Cluster
+from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
 
 RADIO_READY_TIMEOUT_S = 20
@@ -81,10 +81,11 @@ def replay(
     from spectrum_watch.simulation.dataset import Dataset
     from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
     from spectrum_watch.simulation.sources import DatasetSource
+    from spectrum_watch.simulation.survey import load_band
 
     data = Dataset.load(dataset)
     receiver_count, projection_count, channel_count = data.matrices.shape
-    band = Band(channel_count=channel_count, projection_count=projection_count)
+    band = load_band(dataset, channel_count, projection_count)
     cluster = None
     if (cluster_directory / "cluster.toml").exists():
         cluster = Cluster.load(cluster_directory)

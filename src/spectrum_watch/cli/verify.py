@@ -1,6 +1,7 @@
 """The `verify` command."""
 
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -8,7 +9,18 @@ import msgspec
 import typer
 
 from spectrum_watch.api import OccupancyMap
-from spectrum_watch.cli.options import JsonOption, SampleOption, connect, print_json, show_progress
+from spectrum_watch.cli.export import report_bundle
+from spectrum_watch.cli.options import (
+    AuthorityOption,
+    ClusterOption,
+    JsonOption,
+    SampleOption,
+    TokenOption,
+    UrlOption,
+    connect,
+    print_json,
+    show_progress,
+)
 from spectrum_watch.cli.reporting import complete_summary, print_summary
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
@@ -28,21 +40,37 @@ def verify(
     path: Annotated[
         Path,
         typer.Argument(
-            help="A running cluster's directory after `simulate`, or the output of `replay`.",
+            help="An evidence bundle, a running cluster's directory after `simulate`, or the "
+            "output of `replay`.",
             show_default=False,
         ),
     ],
     dataset: Annotated[Path | None, typer.Option(help="The dataset that was replayed.")] = None,
     sample_count: SampleOption = 500,
+    cluster_directory: ClusterOption = None,
+    url: UrlOption = None,
+    token: TokenOption = None,
+    authority: AuthorityOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Compare saved maps with centralized SOMP and ground truth. Fails under 95% agreement."""
+    """Check an evidence bundle, or compare saved maps with centralized SOMP and ground truth.
+
+    A bundle is checked offline, and against the service too if -C or --url names one. The
+    comparison with SOMP fails under 95% agreement.
+    """
     if dataset is not None:
         summary = _verify_replay(path, dataset, sample_count)
     elif path.is_dir():
         summary = _verify_cluster(path, sample_count)
     else:
-        raise InputError(f"{path} is not a cluster directory; replay output needs --dataset")
+        is_online = cluster_directory or url
+        with (
+            connect(cluster_directory, url, token, authority)
+            if is_online
+            else nullcontext() as client
+        ):
+            report_bundle(path, client, as_json)
+        return
     (print_json if as_json else print_summary)(summary)
     if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:
         raise typer.Exit(1)

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,6 +21,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.traffic import Emitters
 
+BAND_FILE_NAME = "band.json"
 DEFAULT_THRESHOLD_DB = 10.0
 MAX_SNR_DB = 60.0
 MAX_TITLE_ROW_COUNT = 20
@@ -45,6 +47,17 @@ class Survey:
 
     def get_emitters(self, frame: int) -> Emitters:
         return self.sweeps[frame % len(self.sweeps)]
+
+    def describe(self) -> str:
+        band, counts = self.band, [len(sweep.channels) for sweep in self.sweeps]
+        text = (
+            f"The survey has {len(counts)} sweeps of {band.channel_count} channels from "
+            f"{band.start_hz / 1e6:g} to {(band.start_hz + band.width_hz) / 1e6:g} MHz, "
+            f"with {min(counts)} to {max(counts)} occupied."
+        )
+        if max(counts) >= (capacity := 3 * band.projection_count // 4):
+            text += f" A map is `saturated` from {capacity}; a higher threshold keeps fewer."
+        return text
 
 
 def read_survey(
@@ -74,6 +87,20 @@ def read_survey(
     except (OSError, UnicodeDecodeError, csv.Error, InputError) as error:
         raise InputError(f"{path}: {error}") from None
     return Survey(band, sweeps)
+
+
+def save_band(dataset_directory: Path, band: Band) -> None:
+    (dataset_directory / BAND_FILE_NAME).write_bytes(msgspec.json.encode(band))
+
+
+def load_band(dataset_directory: Path, channel_count: int, projection_count: int) -> Band:
+    """Return a dataset's band. Only one made from a survey has its own frequencies."""
+    path = dataset_directory / BAND_FILE_NAME
+    try:
+        band = msgspec.json.decode(path.read_bytes(), type=Band) if path.exists() else Band()
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from None
+    return Band(band.start_hz, band.width_hz, channel_count, projection_count)
 
 
 def _read_rows(path: Path) -> Iterator[_Row]:

@@ -1,0 +1,129 @@
+"""Licences, and alerts for the emissions that they do not cover."""
+
+import sys
+from collections.abc import Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from spectrum_watch.api import Alert, AlertPage, LicenceList, SavedChange
+from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.errors import InputError
+
+DEFAULT_ALERT_LIMIT = 50
+
+licences = typer.Typer(help="Load and list the licences.", no_args_is_help=True)
+
+
+@licences.command("load")
+@inject_subscriber("admin")
+def load_licences(
+    subscriber: Subscriber,
+    path: Annotated[Path, typer.Argument(help="A licence CSV file.", show_default=False)],
+    as_json: JsonOption = False,
+) -> None:
+    """Replace all licences with those of a CSV file. Needs an admin token."""
+    from spectrum_watch.formats.licences import MAX_FILE_BYTES
+
+    with path.open("rb") as file:
+        content = file.read(MAX_FILE_BYTES + 1)
+    if len(content) > MAX_FILE_BYTES:
+        raise InputError(f"{path} exceeds the limit of {MAX_FILE_BYTES} bytes")
+    response = subscriber.open_response(
+        "PUT", "/v1/licences", content=content, timeout_s=QUERY_TIMEOUT_S, stream=False
+    )
+    change = msgspec.json.decode(response.content, type=SavedChange)
+    if as_json:
+        print_json(change)
+    else:
+        print(f"{change.licence_count:,} licences apply from frame {change.frame} ({change.time}).")
+
+
+@licences.command("list")
+@inject_subscriber()
+def list_licences(subscriber: Subscriber, as_json: JsonOption = False) -> None:
+    """List the licences that were loaded last."""
+    table = subscriber.get_object("/v1/licences", LicenceList, timeout_s=QUERY_TIMEOUT_S)
+    if as_json:
+        print_json(table)
+    elif table.licences:
+        tables.print_licences(table.licences)
+    else:
+        print("No licence is loaded.")
+
+
+@inject_subscriber()
+def alerts(
+    subscriber: Subscriber,
+    start: Annotated[
+        str | None,
+        typer.Option(
+            "--from",
+            metavar="TIME",
+            help=f"{queries.TIME_HELP} Default: -1m, or now with --follow.",
+        ),
+    ] = None,
+    end: ToOption = "now",
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Wait for new alerts.")] = False,
+    after: Annotated[
+        str | None, typer.Option(metavar="ID", help="Resume after this alert; implies --follow.")
+    ] = None,
+    limit: Annotated[
+        int | None,
+        typer.Option(min=0, help="The most alerts; 0 for all. Default: 50 unless following."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print one alert per unlicensed emission, in order, without gaps or duplicates."""
+    print_alert = print_json if as_json else _print_alert
+    if after is not None and start is not None:
+        raise InputError("give --after or --from, not both")
+    if follow or after is not None:
+        if end != "now":
+            raise InputError("--to cannot be combined with --follow or --after")
+        for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
+            print_alert(alert)
+        return
+    limit = DEFAULT_ALERT_LIMIT if limit is None else limit
+    parameters = queries.parse_interval(start or "-1m", end)
+    pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters)
+    items = (alert for page in pages for alert in page.alerts)
+    alert_count = 0
+    for alert in islice(items, limit or None):
+        print_alert(alert)
+        alert_count += 1
+    if next(items, None):
+        tables.print_limit_notice(limit)
+    elif not alert_count and not as_json:
+        print("No alert in this interval. Alerts start once licences are loaded.")
+
+
+def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> Iterator[Alert]:
+    """A wrong address fails at once; a later outage is waited out."""
+    from_frame = queries.resolve_frame(subscriber, start)
+    if from_frame is None and after_id is None:
+        status = subscriber.get_status()
+        if not status.serving:
+            raise GatewayUnavailableError(
+                "the gateway reaches no holder, so give --from or --after"
+            )
+        from_frame = (status.last_saved_frame or 0) + 1
+    while True:
+        try:
+            for alert in subscriber.stream_alerts(from_frame, after_id=after_id):
+                after_id = alert.id
+                yield alert
+        except GatewayUnavailableError as error:
+            print(f"retrying: {error}", file=sys.stderr)
+
+
+def _print_alert(alert: Alert) -> None:
+    centre = tables.format_megahertz((alert.low_hz + alert.high_hz) / 2)
+    width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
+    print(f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}", flush=True)

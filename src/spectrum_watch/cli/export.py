@@ -1,0 +1,139 @@
+"""The `export` command, and the part of `verify` that checks an evidence bundle."""
+
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Annotated
+
+import httpx
+import msgspec
+import typer
+
+from spectrum_watch.api import ExportFormat
+from spectrum_watch.cli import queries
+from spectrum_watch.cli.options import JsonOption, error_console, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.evidence import Bundle, verify_bundle
+
+_MAP_PREFIX = b'{"frame":'
+_SUFFIX_FORMATS: dict[str, ExportFormat] = {
+    ".csv": "csv",
+    ".evidence.jsonl": "evidence",
+    ".jsonl": "jsonl",
+    ".sigmf-meta": "sigmf",
+}
+
+
+@inject_subscriber()
+def export(
+    subscriber: Subscriber,
+    path: Annotated[
+        Path,
+        typer.Argument(
+            help="NAME.csv, NAME.jsonl, NAME.sigmf-meta, NAME.evidence.jsonl, or - for stdout.",
+            show_default=False,
+        ),
+    ],
+    start: FromOption,
+    end: ToOption = "now",
+    export_format: Annotated[
+        ExportFormat | None, typer.Option("--format", help="Default: from the file name.")
+    ] = None,
+    overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace the file.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Save an interval's maps as CSV, JSON Lines, SigMF annotations or an evidence bundle."""
+    export_format = export_format or _infer_format(path)
+    chunks = _download(subscriber, export_format, queries.parse_interval(start, end))
+    if str(path) == "-":
+        sys.stdout.buffer.writelines(chunks)
+        return
+    size = _save_file(path, chunks, overwrite)
+    if as_json:
+        print_json({"path": str(path), "format": export_format, "size_bytes": size})
+    else:
+        print(f"Wrote {size:,} bytes of {export_format} to {path}.")
+
+
+def report_bundle(path: Path, subscriber: Subscriber | None, as_json: bool) -> None:
+    """Verify a bundle offline, and against the service if there is a `subscriber`."""
+    with path.open("rb") as file:
+        if file.read(len(_MAP_PREFIX)) == _MAP_PREFIX:
+            raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
+    with error_console.status("Verifying"):
+        manifest, summary = bundle = verify_bundle(path)
+    if subscriber:
+        _compare_with_service(bundle, subscriber)
+    if as_json:
+        fields = {"from_frame": manifest.from_frame, "to_frame": manifest.to_frame}
+        print_json(fields | msgspec.structs.asdict(summary) | {"compared": bool(subscriber)})
+        return
+    start, end = map(manifest.band.format_time, (manifest.from_frame, manifest.to_frame))
+    print(f"The bundle is intact: {summary.record_count:,} records, {start} to {end}.")
+    print(f"Hash of frame {manifest.to_frame - 1}: {summary.final_hash}")
+    if subscriber:
+        print("The service has the same hash, cluster id and band.")
+    else:
+        print("To show that the service saved these maps, repeat with --url or -C.")
+
+
+def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
+    manifest, status = bundle.manifest, subscriber.get_status()
+    for name in ("cluster_id", "first_frame", "band"):
+        if (claimed := getattr(manifest, name)) != (actual := getattr(status, name)):
+            raise InputError(f"the bundle has {name} {claimed!r}, but the service has {actual!r}")
+    frame = manifest.to_frame - 1
+    hashes = [item.hash for item in subscriber.get_maps(frame, frame + 1)]
+    if hashes != [bundle.summary.final_hash]:
+        raise InputError(f"the bundle's hash of frame {frame} differs from the service's")
+
+
+def _infer_format(path: Path) -> ExportFormat:
+    for suffix, export_format in _SUFFIX_FORMATS.items():
+        if path.name.lower().endswith(suffix):
+            return export_format
+    raise InputError(f"give --format, or a file name that ends in {', '.join(_SUFFIX_FORMATS)}")
+
+
+def _download(
+    subscriber: Subscriber, export_format: ExportFormat, interval: dict[str, object]
+) -> Iterator[bytes]:
+    path = f"/v1/exports/{export_format}"
+    with closing(
+        subscriber.open_response("GET", path, interval, timeout_s=QUERY_TIMEOUT_S)
+    ) as body:
+        try:
+            yield from body.iter_bytes()
+        except httpx.TransportError as error:
+            raise ConnectionError(f"the export was interrupted; repeat it: {error}") from None
+
+
+def _save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:
+    """Return the size. `path` appears, or is replaced, only once all of it is on disk."""
+
+    def check_destination() -> None:
+        if not path.parent.is_dir():
+            raise InputError(f"the directory {path.parent} does not exist")
+        if path.exists() and not path.is_file():
+            raise InputError(f"{path} is not a regular file")
+        if path.exists() and not overwrite:
+            raise InputError(f"{path} exists; choose another name, or give --overwrite")
+
+    check_destination()
+    partial_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    try:
+        with partial_path.open("wb") as file, error_console.status("Exporting") as status:
+            for chunk in chunks:
+                file.write(chunk)
+                status.update(f"Exporting: {file.tell() / 1e6:,.0f} MB")
+            file.flush()
+            os.fsync(file.fileno())
+        check_destination()
+        partial_path.replace(path)
+    finally:
+        partial_path.unlink(missing_ok=True)
+    return path.stat().st_size

@@ -1,0 +1,154 @@
+"""Operators' commands: `fleet`, `receiver` and `roster`."""
+
+import re
+from collections import defaultdict
+from typing import Annotated, get_args
+
+import msgspec
+import typer
+
+from spectrum_watch.api import (
+    ChangeList,
+    ReceiverHistory,
+    RosterActionName,
+    RosterChange,
+    SavedChange,
+)
+from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
+from spectrum_watch.cli.tables import format_ids, print_table
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT
+from spectrum_watch.errors import InputError
+
+_ACTION_HELP = {
+    "add": "Put configured receivers on the roster.",
+    "retire": "Take receivers off the roster, which lowers the count that a map needs.",
+    "quarantine": "Exclude receivers from maps. They stay on the roster.",
+    "release": "End receivers' quarantine.",
+}
+
+roster = typer.Typer(help="Change the roster while maps are published.", no_args_is_help=True)
+
+
+@inject_subscriber()
+def fleet(subscriber: Subscriber, as_json: JsonOption = False) -> None:
+    """Show the margin above 60%, coverage per region, and receivers by state."""
+    report = subscriber.get_fleet()
+    if as_json:
+        print_json(report)
+        return
+    print(
+        f"{report.contributor_count} of {report.roster_size} receivers contributed to the latest "
+        f"map. A map needs {report.quorum}, so the margin is {report.quorum_margin}.\n"
+    )
+    print_table(
+        ("Region", ">Roster", ">Contributing", ">Coverage"),
+        (
+            (
+                item.region,
+                item.roster_size,
+                item.contributor_count,
+                "-" if item.coverage is None else f"{item.coverage:.1%}",
+            )
+            for item in report.regions
+        ),
+    )
+    groups = defaultdict(list)
+    for item in report.receivers:
+        link = "lagging" if item.lagging else "connected" if item.connected else "disconnected"
+        groups[item.state, link, item.problem or "-"].append(item.id)
+    print()
+    print_table(
+        ("State", "Link", "Problem", ">Count", "Receivers"),
+        ((*key, len(ids), format_ids(ids)) for key, ids in sorted(groups.items())),
+    )
+
+
+@inject_subscriber()
+def receiver(
+    subscriber: Subscriber,
+    receiver_id: Annotated[int, typer.Argument(min=0, show_default=False)],
+    start: FromOption = "-1h",
+    end: ToOption = "now",
+    limit: Annotated[int, typer.Option(min=1, max=1000, help="The most spans to list.")] = 50,
+    as_json: JsonOption = False,
+) -> None:
+    """Show which of a receiver's measurements were used, and why the others were not."""
+    history = subscriber.get_object(
+        f"/v1/receivers/{receiver_id}",
+        ReceiverHistory,
+        queries.parse_interval(start, end) | {"limit": limit},
+        timeout_s=QUERY_TIMEOUT_S,
+    )
+    if as_json:
+        print_json(history)
+        return
+    print(f"Receiver {receiver_id}, {tables.format_interval(history.interval)}")
+    print(f"Frames: {tables.format_counts(history.frame_counts.items())}\n")
+    print_table(
+        ("From", "To", ">Frames", "Measurements"),
+        (
+            (span.from_time, span.to_time, f"{span.to_frame - span.from_frame:,}", span.fate)
+            for span in history.spans
+        ),
+    )
+    if history.next_frame is not None:
+        print(f"More spans follow; continue with --from frame:{history.next_frame}")
+
+
+@roster.command("log")
+@inject_subscriber()
+def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
+    """List the latest roster and licence changes."""
+    report = subscriber.get_object("/v1/changes", ChangeList, timeout_s=QUERY_TIMEOUT_S)
+    if as_json:
+        print_json(report)
+    elif report.changes:
+        print_table(("Time", "Frame", "Change", "Reason"), map(_describe_change, report.changes))
+    else:
+        print("No change has been made.")
+
+
+def parse_receiver_ids(texts: list[str]) -> list[int]:
+    ids: set[int] = set()
+    for text in " ".join(texts).replace(",", " ").split():
+        match = re.fullmatch(r"(\d{1,5})(?:-(\d{1,5}))?", text)
+        if not match or not int(match[1]) <= int(match[2] or match[1]) < MAX_RECEIVER_COUNT:
+            raise InputError(f"{text!r} is not a receiver id or an ascending range such as 10-19")
+        ids.update(range(int(match[1]), int(match[2] or match[1]) + 1))
+    return sorted(ids)
+
+
+def _describe_change(change: SavedChange) -> tuple[str, int, str, str]:
+    if item := change.roster_change:
+        description, reason = f"{item.action} {format_ids(item.receiver_ids)}", item.reason
+    else:
+        description, reason = f"load {change.licence_count:,} licences", ""
+    return change.time, change.frame, description, reason
+
+
+def _create_roster_command(action: RosterActionName) -> queries.Command:
+    @inject_subscriber("admin")
+    def change_roster(
+        subscriber: Subscriber,
+        ids: Annotated[list[str], typer.Argument(help="Such as 7 10-19.", show_default=False)],
+        reason: Annotated[str, typer.Option(help="Saved in the log with the change.")] = "",
+        as_json: JsonOption = False,
+    ) -> None:
+        content = msgspec.json.encode(RosterChange(action, parse_receiver_ids(ids), reason))
+        response = subscriber.open_response(
+            "POST", "/v1/roster", content=content, timeout_s=QUERY_TIMEOUT_S, stream=False
+        )
+        change = msgspec.json.decode(response.content, type=SavedChange)
+        if as_json:
+            print_json(change)
+        else:
+            print(f"Saved at frame {change.frame} ({change.time}): {_describe_change(change)[2]}")
+
+    return change_roster
+
+
+for _action in get_args(RosterActionName):
+    roster.command(_action, help=_ACTION_HELP[_action])(_create_roster_command(_action))

@@ -1,0 +1,98 @@
+"""Plain-text tables. Rows are never wrapped or cut, so they survive `grep` and narrow windows."""
+
+import sys
+from collections.abc import Iterable, Sequence
+
+from rich.cells import cell_len
+
+from spectrum_watch.api import ChannelRange, Interval, Licence
+from spectrum_watch.cli.options import console
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
+
+
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print nothing if there are no rows. A heading that starts with ">" aligns right."""
+    lines = [[heading.removeprefix(">") for heading in headings]]
+    lines += [[_replace_unprintable(str(cell)) for cell in row] for row in rows]
+    if len(lines) == 1:
+        return
+    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    heading_line, *row_lines = (
+        "  ".join(
+            _pad_cell(cell, width, heading.startswith(">"))
+            for cell, width, heading in zip(line, widths, headings, strict=True)
+        ).rstrip()
+        for line in lines
+    )
+    console.print(heading_line, style="bold", soft_wrap=True)
+    text = "\n".join(row_lines)
+    print(text.encode(sys.stdout.encoding, "backslashreplace").decode(sys.stdout.encoding))
+
+
+def print_licences(licences: Iterable[Licence]) -> None:
+    print_table(
+        ("Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until (exclusive)"),
+        (
+            (
+                item.id,
+                item.holder,
+                f"{item.low_hz / 1e6:.5f}",
+                f"{item.high_hz / 1e6:.5f}",
+                *(
+                    instant.isoformat().replace("+00:00", "Z") if instant else "-"
+                    for instant in (item.valid_from, item.valid_until)
+                ),
+            )
+            for item in licences
+        ),
+    )
+
+
+def print_limit_notice(limit: int) -> None:
+    print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
+
+
+def format_megahertz(frequency_hz: float) -> str:
+    return f"{frequency_hz / 1e6:.3f}"
+
+
+def format_percent(fraction: float | None) -> str:
+    """Never rounds to 0% or 100%, so a single burst or unobserved frame still shows."""
+    if fraction is None:
+        return "unknown"
+    if 0 < fraction < 1e-5:
+        return "<0.001%"
+    return ">99.999%" if 1 - 1e-5 < fraction < 1 else f"{fraction:.3%}"
+
+
+def format_interval(interval: Interval) -> str:
+    return f"{interval.from_time} to {interval.to_time}"
+
+
+def format_channels(channels: ChannelRange) -> str:
+    first, last = channels.first_channel, channels.last_channel
+    numbers = f"channel {first}" if first == last else f"channels {first}-{last}"
+    return (
+        f"{format_megahertz(channels.low_hz)}-{format_megahertz(channels.high_hz)} MHz ({numbers})"
+    )
+
+
+def format_counts(counts: Iterable[tuple[str, int]]) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in counts if count)
+
+
+def format_ids(ids: Iterable[int]) -> str:
+    ranges = convert_to_ranges(sum(1 << number for number in set(ids)))
+    return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
+
+
+def _pad_cell(text: str, width: int, is_right_aligned: bool) -> str:
+    padding = " " * (width - cell_len(text))
+    return padding + text if is_right_aligned else text + padding
+
+
+def _replace_unprintable(text: str) -> str:
+    """Users' and peers' text must not reach the terminal as control codes."""
+    if text.isprintable():
+        return text
+    return "".join(character if character.isprintable() else " " for character in text)
