@@ -1,0 +1,70 @@
+// The present: the gateway's status, its map stream, and how old the latest map is.
+
+import { followEvents, sendRequest, sleep } from "./api.js";
+import { Band } from "./format.js";
+
+const STATUS_PERIOD_MS = 1000;
+const STATUS_TIMEOUT_MS = 3000;
+const MIN_STALE_AGE_MS = 1500;
+
+/** Dispatches "status" after each poll, and "map" for each new `latestMap`. */
+export class LiveState extends EventTarget {
+  band = null;
+  status = null;
+  error = null;
+  latestMap = null;
+  /** The first frame not known to be saved. */
+  endFrame = 0;
+  #advancedAt = performance.now();
+  #clockOffsetMs = Date.now() - performance.now();
+
+  /** Resolve once the gateway has answered. */
+  async start() {
+    while (!(await this.#pollStatus())) await sleep(STATUS_PERIOD_MS);
+    const parameters = { from_frame: this.status.last_saved_frame };
+    followEvents("v1/maps/stream", parameters, (map) => {
+      this.latestMap = map;
+      this.#advance(map.frame + 1);
+      this.dispatchEvent(new Event("map"));
+    });
+    (async () => {
+      for (;;) await sleep(STATUS_PERIOD_MS).then(() => this.#pollStatus());
+    })();
+  }
+
+  /** Unix milliseconds by the gateway's clock, since the browser's may be wrong. */
+  getTime() {
+    return performance.now() + this.#clockOffsetMs;
+  }
+
+  /** Return the latest map's age if it is too old to show the present, else 0. */
+  getStaleAge() {
+    const periodMs = this.band.framePeriodMs;
+    const ageMs = Math.max(
+      performance.now() - this.#advancedAt,
+      this.getTime() - this.endFrame * periodMs,
+    );
+    return ageMs > Math.max(MIN_STALE_AGE_MS, 3 * periodMs) ? ageMs : 0;
+  }
+
+  #advance(endFrame) {
+    if (endFrame > this.endFrame) [this.endFrame, this.#advancedAt] = [endFrame, performance.now()];
+  }
+
+  async #pollStatus() {
+    try {
+      const response = await sendRequest("v1/status", {}, { timeoutMs: STATUS_TIMEOUT_MS });
+      // The header is truncated to seconds, so this clock never makes a fresh map look stale.
+      const gatewayTime = Date.parse(response.headers.get("date"));
+      if (gatewayTime) this.#clockOffsetMs = gatewayTime - performance.now();
+      this.status = await response.json();
+      this.band ??= new Band(this.status.band);
+      this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
+      this.error = null;
+    } catch (error) {
+      this.error = `The gateway does not answer (${error.message}). Retrying.`;
+    }
+    this.dispatchEvent(new Event("status"));
+    return !this.error;
+  }
+}

@@ -1,0 +1,187 @@
+// The occupancy view: a report over an interval, optionally beside an earlier one.
+
+import { getJson } from "./api.js";
+import { createBarChart } from "./charts.js";
+import {
+  createElement,
+  createLegend,
+  createLink,
+  createMeter,
+  createMetric,
+  createPanel,
+  createTable,
+} from "./dom.js";
+import {
+  formatDuration,
+  formatMegahertz,
+  formatPercent,
+  formatTime,
+  listTicks,
+  TIME_STEPS_MS,
+} from "./format.js";
+import * as forms from "./forms.js";
+
+const PERIODS_MINUTES = [1, 5, 15, 60, 1440];
+const MAX_PERIOD_COUNT = 300;
+const TOP_CHANNEL_COUNT = 20;
+const COLORS = { current: "var(--accent)", busyHour: "#ffffff14", unobserved: "#ff6b7a38" };
+
+const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
+
+export function showOccupancy(context) {
+  const { live, root } = context;
+  const fields = [
+    ...forms.listIntervalFields("-24h"),
+    ...forms.EDGE_FIELDS,
+    { name: "offset", label: "Compare with earlier by", hint: "such as 1 d", isShort: true },
+  ];
+  forms.showForm(context, fields, async (values) => {
+    const selection = forms.parseSelection(values, live);
+    const offsetFrames = Math.round(forms.parseDuration(values.offset) / live.band.framePeriodMs);
+    selection.period_minutes = choosePeriod(selection, live);
+    const reports = [await getJson("v1/occupancy", selection)];
+    if (offsetFrames) {
+      const { from_frame, to_frame } = reports[0].interval;
+      const earlier = { from_frame: from_frame - offsetFrames, to_frame: to_frame - offsetFrames };
+      reports.push(
+        await getJson("v1/occupancy", { ...selection, from_time: null, to_time: null, ...earlier }),
+      );
+    }
+    const [report] = reports;
+    const width = root.clientWidth - 54;
+    return [
+      ...reports.map((item, index) =>
+        createPanel(index ? "Comparison" : "Interval", renderTotals(item)),
+      ),
+      createPanel(
+        "Channel occupancy (FCO) by frequency in MHz",
+        renderChannelChart(report, live.band, width),
+      ),
+      createPanel(
+        `Band occupancy (FBO) per ${formatDuration(60_000 * report.period_minutes)}, UTC`,
+        ...renderPeriodChart(report, live.band, width),
+      ),
+      createPanel("Busiest channels", renderBusiestChannels(reports, values)),
+      createElement("p.muted", {}, `Detection rule: ${report.detection_rule}`),
+    ];
+  });
+}
+
+function choosePeriod({ from_time, to_time }, live) {
+  const startMs = Math.max(
+    Date.parse(from_time) || 0,
+    live.status.first_frame * live.band.framePeriodMs,
+  );
+  const endMs = Math.min(Date.parse(to_time) || Infinity, live.endFrame * live.band.framePeriodMs);
+  return (
+    PERIODS_MINUTES.find((minutes) => endMs - startMs <= minutes * 60_000 * MAX_PERIOD_COUNT) ??
+    1440
+  );
+}
+
+function renderTotals({ interval, band, busy_hour: hour }) {
+  return createElement(
+    "div.metrics",
+    {},
+    createMetric("Band occupancy (FBO)", formatPercent(band.occupancy, 3)),
+    createMetric("Coverage", formatPercent(band.coverage, 2)),
+    hour
+      ? createMetric(
+          "Busy hour from (UTC)",
+          formatTime(hour.from_time).slice(0, 16),
+          formatPercent(hour.occupancy, 3),
+        )
+      : createMetric("Busy hour from (UTC)", "–"),
+    createMetric("From (UTC)", formatTime(interval.from_time).slice(0, 19)),
+    createMetric("To (UTC)", formatTime(interval.to_time).slice(0, 19)),
+  );
+}
+
+function renderChannelChart({ channels, channel_range: { low_hz, high_hz } }, band, width) {
+  const bars = channels
+    .filter((item) => item.occupancy)
+    .map(({ channel, occupancy }) => ({
+      low: band.getFrequency(channel),
+      high: band.getFrequency(channel + 1),
+      value: occupancy,
+    }));
+  const ticks = listTicks(low_hz, high_hz, width / 90).map((hz) => [
+    hz,
+    Number((hz / 1e6).toFixed(6)),
+  ]);
+  const layers = [{ bars, color: COLORS.current }];
+  return createBarChart({
+    width,
+    low: low_hz,
+    high: high_hz,
+    ticks,
+    layers,
+    formatValue: formatAxisPercent,
+  });
+}
+
+function renderPeriodChart({ interval, periods, busy_hour }, band, width) {
+  const convertToBar = (item) => ({
+    low: item.from_frame * band.framePeriodMs,
+    high: item.to_frame * band.framePeriodMs,
+    value: item.occupancy,
+  });
+  const { low, high } = convertToBar(interval);
+  const textRange = high - low > 86_400_000 ? [5, 16] : [11, high - low > 900_000 ? 16 : 19];
+  const ticks = listTicks(low, high, width / 110, TIME_STEPS_MS).map((timeMs) => [
+    timeMs,
+    formatTime(new Date(timeMs).toISOString()).slice(...textRange),
+  ]);
+  const layers = [
+    {
+      bars: busy_hour ? [convertToBar(busy_hour)] : [],
+      color: COLORS.busyHour,
+      isFullHeight: true,
+    },
+    { bars: periods.filter((item) => item.occupancy).map(convertToBar), color: COLORS.current },
+    {
+      bars: periods.filter((item) => item.coverage < 0.95).map(convertToBar),
+      color: COLORS.unobserved,
+      isFullHeight: true,
+    },
+  ];
+  return [
+    createBarChart({ width, low, high, ticks, layers, formatValue: formatAxisPercent }),
+    createLegend([
+      ["occupancy", COLORS.current],
+      ["busy hour", COLORS.busyHour],
+      ["coverage under 95%", COLORS.unobserved],
+    ]),
+  ];
+}
+
+function renderBusiestChannels(reports, { from, to }) {
+  const getPeak = (items) => Math.max(...items.map((item) => item.occupancy ?? 0));
+  const rows = reports[0].channels
+    .map((_, index) => reports.map((report) => report.channels[index]))
+    .filter(getPeak)
+    .sort((first, second) => getPeak(second) - getPeak(first))
+    .slice(0, TOP_CHANNEL_COUNT)
+    .map(([item, ...others]) => {
+      const centre = `${item.centre_hz} Hz`;
+      return [
+        createLink(
+          "emissions",
+          { from, to, low: centre, high: centre },
+          formatMegahertz(item.centre_hz),
+        ),
+        item.channel,
+        formatPercent(item.coverage, 2),
+        formatPercent(item.occupancy, 3),
+        createMeter(item.occupancy ?? 0, "active"),
+        ...others.map((other) => formatPercent(other.occupancy, 3)),
+      ];
+    });
+  return createTable(
+    ["Centre MHz", ">Channel", ">Coverage", ">Occupancy", "", ">Comparison"].slice(
+      0,
+      4 + reports.length,
+    ),
+    rows,
+  );
+}

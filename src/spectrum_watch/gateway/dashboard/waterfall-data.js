@@ -1,0 +1,144 @@
+// The data behind the waterfall: single maps for a short span, the gateway's grid for a long one.
+// Both are read as rows, `{fromFrame, toFrame, saturated, insufficient, forEachCell}`, where the
+// two statuses are fractions of the row and a cell's level runs from 1 to 255.
+
+import { getJson } from "./api.js";
+
+export const MAX_SCORE = 1000;
+export const MIN_SCORE = 5;
+const MAX_MAP_SPAN_FRAMES = 3000;
+const MAX_CACHED_MAP_COUNT = 4 * MAX_MAP_SPAN_FRAMES;
+const GRID_REFRESH_MS = 2000;
+const RETRY_DELAY_MS = 1000;
+const REQUEST_OPTIONS = { timeoutMs: 30_000 };
+
+export const showsScores = (view) => view.spanFrames <= MAX_MAP_SPAN_FRAMES;
+
+export function convertScoreToLevel(score) {
+  const fraction =
+    Math.log(Math.max(score, MIN_SCORE) / MIN_SCORE) / Math.log(MAX_SCORE / MIN_SCORE);
+  return 1 + Math.round(254 * Math.min(fraction, 1));
+}
+
+export class WaterfallData {
+  maps = new Map();
+  error = null;
+  #grid = null;
+  #gridKey = null;
+  #gridExpiresAt = 0;
+  #isLoading = false;
+  #retryAt = 0;
+
+  constructor(live, handleLoad) {
+    this.live = live;
+    this.handleLoad = handleLoad;
+  }
+
+  /** Return the saved frames that `view` shows, as [first, end). */
+  getSavedRange(view) {
+    return [
+      Math.max(Math.floor(view.endFrame - view.spanFrames), this.live.status.first_frame),
+      Math.min(Math.ceil(view.endFrame), this.live.endFrame),
+    ];
+  }
+
+  addMap(map, view) {
+    this.maps.set(map.frame, map);
+    if (this.maps.size <= MAX_CACHED_MAP_COUNT) return;
+    const isNear = (frame, endFrame) => Math.abs(frame - endFrame) <= MAX_MAP_SPAN_FRAMES + 1;
+    for (const frame of this.maps.keys()) {
+      if (!isNear(frame, view.endFrame) && !isNear(frame, this.live.endFrame))
+        this.maps.delete(frame);
+    }
+  }
+
+  /** Start at most one request for what `view` lacks. */
+  async loadMissing(view, width, height) {
+    const [fromFrame, toFrame] = this.getSavedRange(view);
+    if (this.#isLoading || fromFrame >= toFrame || performance.now() < this.#retryAt) return;
+    this.#isLoading = true;
+    try {
+      const hasLoaded = showsScores(view)
+        ? await this.#loadMaps(view, fromFrame, toFrame)
+        : await this.#loadGrid(view, fromFrame, toFrame, width, height);
+      if (hasLoaded || this.error) this.handleLoad();
+      this.error = null;
+    } catch (error) {
+      [this.error, this.#retryAt] = [error.message, performance.now() + RETRY_DELAY_MS];
+      this.handleLoad();
+    }
+    this.#isLoading = false;
+  }
+
+  *iterateRows(view) {
+    if (!showsScores(view)) return yield* this.#iterateGridRows();
+    const [fromFrame, toFrame] = this.getSavedRange(view);
+    for (let frame = fromFrame; frame < toFrame; frame++) {
+      const map = this.maps.get(frame);
+      if (!map) continue;
+      map.levels ??= map.scores?.map(convertScoreToLevel) ?? [];
+      yield {
+        fromFrame: frame,
+        toFrame: frame + 1,
+        saturated: Number(map.status === "saturated"),
+        insufficient: Number(map.status === "insufficient"),
+        forEachCell: (visit) =>
+          map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),
+      };
+    }
+  }
+
+  *#iterateGridRows() {
+    const grid = this.#grid;
+    for (let row = 0; row < (grid?.row_count ?? 0); row++) {
+      const [fromFrame, toFrame] = grid.row_frames.slice(row, row + 2);
+      const { first_channel, last_channel } = grid.channel_range;
+      const forEachCell = (visit) => {
+        for (let column = 0; column < grid.column_count; column++) {
+          const level = grid.cells.charCodeAt(row * grid.column_count + column);
+          if (!level) continue;
+          const channel = first_channel + column * grid.channels_per_column;
+          visit(channel, Math.min(channel + grid.channels_per_column, last_channel + 1), level);
+        }
+      };
+      const saturated = grid.saturated_counts[row] / (toFrame - fromFrame);
+      const insufficient = grid.insufficient_counts[row] / (toFrame - fromFrame);
+      if (toFrame > fromFrame) yield { fromFrame, toFrame, saturated, insufficient, forEachCell };
+    }
+  }
+
+  /** The grid holds only the channels that were in view when it was requested. */
+  getLoadedChannels(view) {
+    const range = showsScores(view) ? null : this.#grid?.channel_range;
+    return range ? [range.first_channel, range.last_channel + 1] : [0, this.live.band.channelCount];
+  }
+
+  async #loadMaps(view, fromFrame, toFrame) {
+    while (fromFrame < toFrame && this.maps.has(fromFrame)) fromFrame++;
+    while (fromFrame < toFrame && this.maps.has(toFrame - 1)) toFrame--;
+    if (fromFrame >= toFrame) return false;
+    const parameters = { from_frame: fromFrame, to_frame: toFrame };
+    const page = await getJson("v1/maps", parameters, REQUEST_OPTIONS);
+    for (const map of page.maps) this.addMap(map, view);
+    return true;
+  }
+
+  async #loadGrid(view, fromFrame, toFrame, width, height) {
+    const visibleShare = (toFrame - fromFrame) / view.spanFrames;
+    const parameters = {
+      first_channel: Math.floor(view.lowChannel),
+      last_channel: Math.ceil(view.highChannel) - 1,
+      max_rows: Math.max(2, Math.min(Math.ceil((height * visibleShare) / 2), 1024)),
+      max_columns: Math.min(width, 4096),
+    };
+    const position = view.isLive ? "live" : [fromFrame, toFrame];
+    const key = String([position, view.spanFrames, view.lowChannel, view.highChannel, width]);
+    const hasExpired = view.isLive && performance.now() > this.#gridExpiresAt;
+    if (key === this.#gridKey && !hasExpired) return false;
+    Object.assign(parameters, { from_frame: fromFrame, to_frame: toFrame });
+    const grid = await getJson("v1/waterfall", parameters, REQUEST_OPTIONS);
+    [this.#grid, this.#gridKey] = [{ ...grid, cells: atob(grid.cells) }, key];
+    this.#gridExpiresAt = performance.now() + Math.max(GRID_REFRESH_MS, grid.row_duration_ms);
+    return true;
+  }
+}
