@@ -3,7 +3,7 @@
 import random
 from collections import Counter
 from datetime import UTC, datetime
-from itertools import groupby
+from itertools import combinations, groupby
 
 import msgspec
 import numpy as np
@@ -18,6 +18,7 @@ from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.history import events, indexer, occupancy, receivers, waterfall
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.database import open_writer
+from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.routes.parameters import parse_key
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Status
@@ -29,7 +30,12 @@ examples = settings(max_examples=30, deadline=None, derandomize=True, database=N
 
 
 def create_reader(log, directory):
-    return LogReader(log.configuration, directory, log.read_segment, lambda: log.end_frame)
+    return LogReader(
+        log.configuration,
+        directory,
+        lambda frame, _: log.read_segment(frame),
+        lambda: log.end_frame,
+    )
 
 
 def build_index(log, directory, seed=0):
@@ -171,6 +177,20 @@ def test_waterfall_equals_brute_force(history, data):
         width = grid.channels_per_column
         expected = [max(shares[start : start + width]) for start in range(0, len(shares), width)]
         assert cells[row].tolist() == expected
+
+
+def test_minute_totals_span_strips(tmp_path):
+    band = msgspec.structs.replace(BAND, channel_count=200, frame_period_ms=10_000)
+    log = MemoryLog(create_configuration(band=band, first_frame=600))
+    listed = np.random.default_rng(1).random((250 * 6, 200)) < 0.1
+    for row in listed:
+        log.append(np.flatnonzero(row).tolist())
+    build_index(log, tmp_path)
+    with open_writer(tmp_path) as database:
+        for first, end in combinations([0, 1, 63, 64, 65, 130, 192, 200], 2):
+            totals = total_minutes(database, band, range(100, 350), range(first, end))
+            expected = listed[:, first:end].reshape(250, -1).sum(axis=1)
+            assert totals.tolist() == [[6, 0, count, 0] for count in expected]
 
 
 def test_single_burst_is_visible_fully_zoomed_out(history):

@@ -1,9 +1,12 @@
 """The state that a gateway's request handlers share."""
 
+import asyncio
+
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway.alerts import AlertFeed
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.log import MapLog
+from spectrum_watch.gateway.maps import read_events
 from spectrum_watch.gateway.pool import WorkerPool
 
 
@@ -24,6 +27,8 @@ class Gateway:
     def start(self) -> None:
         self.log.start()
         self.index.start()
+        # An empty job, so that the first request does not wait for a worker's imports.
+        self._warm_up = asyncio.create_task(self.stream_pool.call(read_events, 0, 0))
 
     def stop(self) -> None:
         self.index.stop()

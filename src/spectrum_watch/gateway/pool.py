@@ -17,6 +17,8 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.worker import LogReader, Reply
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import decode_record
 
 QUEUE_TIMEOUT_S = 10.0
 _PROGRAM = "from spectrum_watch.gateway.worker import main; main()"
@@ -33,6 +35,7 @@ class _Worker:
         self._data_directory = data_directory
         self._socket, child_socket = socket.socketpair()
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._read_ahead: dict[int, asyncio.Task[Segment]] = {}
         with child_socket:
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-c", _PROGRAM, str(child_socket.fileno())],
@@ -62,13 +65,27 @@ class _Worker:
                 self._send(self._log.follower.saved_end_frame)
             elif kind is Reply.READ:
                 try:
-                    self._send(await self._log.read_segment(value))
+                    await self._serve_read(*value)
                 except UnavailableError as error:
                     self._send(error)
             else:
                 return kind, value
 
+    async def _serve_read(self, frame: int, to_frame: int) -> None:
+        """Send a segment, then fetch the next one while the worker processes it."""
+        ahead = self._read_ahead.pop(frame, None)
+        self._cancel_read_ahead()
+        segment = await (ahead or self._log.read_segment(frame))
+        self._send(segment)
+        if (end_frame := decode_record(segment.records[-1]).end_frame) < to_frame:
+            self._read_ahead[end_frame] = asyncio.create_task(self._log.read_segment(end_frame))
+
+    def _cancel_read_ahead(self) -> None:
+        while self._read_ahead:
+            self._read_ahead.popitem()[1].cancel()
+
     def kill(self) -> None:
+        self._cancel_read_ahead()
         self.process.kill()
         (self._streams[1] if self._streams else self._socket).close()
         asyncio.get_running_loop().run_in_executor(None, self.process.communicate)

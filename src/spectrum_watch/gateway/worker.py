@@ -5,6 +5,7 @@ per gateway, so records are read through the parent. The only peer is the parent
 socket pair, which makes pickle safe here.
 """
 
+import gc
 import logging
 import os
 import signal
@@ -43,13 +44,14 @@ class LogReader:
 
     configuration: Configuration
     data_directory: Path
-    read_segment: Callable[[int], Segment]
+    read_segment: Callable[[int, int], Segment]
+    """Returns a segment that holds the first frame, and may read ahead up to the second."""
     get_end_frame: Callable[[], int]
 
     def iterate_segments(self, from_frame: int, to_frame: int) -> Iterator[Segment]:
         """Yield exactly the records that overlap `[from_frame, to_frame)`."""
         while from_frame < to_frame:
-            segment = _trim_segment(self.read_segment(from_frame), from_frame, to_frame)
+            segment = _trim_segment(self.read_segment(from_frame, to_frame), from_frame, to_frame)
             from_frame = decode_record(segment.records[-1]).end_frame
             yield segment
 
@@ -67,8 +69,8 @@ def _trim_segment(segment: Segment, from_frame: int, to_frame: int) -> Segment:
 
 
 def serve_jobs(connection: Connection) -> None:
-    def ask_parent(kind: Reply, frame: int | None = None) -> Any:
-        connection.send((kind, frame))
+    def ask_parent(kind: Reply, *arguments: int) -> Any:
+        connection.send((kind, arguments))
         result = connection.recv()
         if isinstance(result, UnavailableError):
             raise result
@@ -103,6 +105,7 @@ def _exit_with_parent() -> None:
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(NICENESS)
+    gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     try:
         serve_jobs(Connection(int(sys.argv[1])))

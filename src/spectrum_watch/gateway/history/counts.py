@@ -177,8 +177,6 @@ _DATA_TYPES: dict[int, np.dtype[np.integer]] = {
 
 CHANNEL_SERIES = Series(0, DURATIONS_MS)
 FATE_SERIES = Series(1, DURATIONS_MS[1:])
-BAND_SERIES = Series(2, (MINUTE_MS,))
-"""`total_channels` of the whole band, so that its busy hour needs no per-channel vectors."""
 
 
 def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range) -> Vector:

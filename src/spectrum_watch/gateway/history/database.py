@@ -22,6 +22,7 @@ PRAGMA journal_mode = WAL;
 BEGIN;
 CREATE TABLE position (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
+CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
 CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, has_alerts INTEGER NOT NULL, starts BLOB NOT NULL);
 CREATE TABLE long_emissions (

@@ -12,7 +12,6 @@ from functools import reduce
 from itertools import groupby
 
 import msgspec
-import numpy as np
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
@@ -28,6 +27,7 @@ from spectrum_watch.gateway.history.database import (
     write_position,
 )
 from spectrum_watch.gateway.history.detector import INITIAL_CHECKPOINT, Detector
+from spectrum_watch.gateway.history.strips import HOUR_MINUTES, write_strips
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.records import (
@@ -43,7 +43,7 @@ BLOCK_FRAMES = 1000
 BATCH_FRAMES = 12_000
 POLL_INTERVAL_S = 0.1
 MAX_BATCH_DURATION_MS = 600_000
-"""Bounds a batch's count vectors when frames are long."""
+"""Bounds a batch's count vectors when frames are long. It touches at most two hours."""
 
 
 def follow_log(reader: LogReader, must_rebuild: bool) -> Iterator[int]:
@@ -114,12 +114,10 @@ def _index_channels(database: sqlite3.Connection, band: Band, records: list[MapR
     groups = groupby(observed, lambda record: counts.get_cell(band, record.frame, duration_ms))
     cells = {cell: counts.count_channels(band, group) for cell, group in groups}
     counts.CHANNEL_SERIES.add_cells(database, cells)
-    minutes: dict[int, counts.Vector] = {}
-    for cell, vector in cells.items():
-        totals = np.array(counts.total_channels(band, vector, range(band.channel_count)))
-        minute = cell * duration_ms // counts.MINUTE_MS
-        minutes[minute] = minutes.get(minute, 0) + totals
-    counts.BAND_SERIES.add_cells(database, minutes)
+    hour_ms = HOUR_MINUTES * counts.MINUTE_MS
+    for hour in {counts.get_cell(band, records[index].frame, hour_ms) for index in (0, -1)}:
+        if hour < counts.get_cell(band, records[-1].end_frame, hour_ms):
+            write_strips(database, band, hour)
 
 
 def _index_fates(database: sqlite3.Connection, band: Band, records: list[MapRecord]) -> None:

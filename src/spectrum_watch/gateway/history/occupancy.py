@@ -11,6 +11,7 @@ from spectrum_watch.gateway.history.changes import describe_licences, load_licen
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.events import find_emissions
+from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 
@@ -92,14 +93,8 @@ class _Minutes:
         self._end = counts.get_cell(band, frames.stop - 1, MINUTE_MS) + 1
         self._whole, _ = counts.get_inner_cells(band, frames, MINUTE_MS)
         totals = np.zeros((self._end - self._first + 1, 4), np.int64)
-        if len(channels) == band.channel_count:
-            for minute, stored in counts.BAND_SERIES.read_cells(database, MINUTE_MS, self._whole):
-                totals[minute - self._first + 1, : len(stored)] = stored
-        else:
-            for minute, stored in counts.CHANNEL_SERIES.read_cells(
-                database, MINUTE_MS, self._whole
-            ):
-                totals[minute - self._first + 1] = counts.total_channels(band, stored, channels)
+        whole_totals = total_minutes(database, band, self._whole, channels)
+        totals[self._whole.start - self._first + 1 :][: len(self._whole)] = whole_totals
         for minute in {self._first, self._end - 1}:
             if minute not in self._whole:
                 vector = counts.sum_channels(reader, database, self._get_frames(minute, minute + 1))

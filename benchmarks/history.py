@@ -1,0 +1,300 @@
+"""Measure history storage and queries through real holders and gateways. See docs/history.md.
+
+    python -m benchmarks.history generate DIRECTORY [--hours 3] [--scenario mixed]
+    python -m benchmarks.history queries DIRECTORY
+    python -m benchmarks.history stream DIRECTORY
+
+The log spans 30 days: one `insufficient` record, then `--hours` of maps. `queries` copies those
+hours' minute cells over the earlier days, so that reports read an index of the full 30-day size.
+"""
+
+import argparse
+import os
+import random
+import selectors
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.cluster.provisioning import Layout, create_cluster
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.gateway.history import counts, database, strips
+from spectrum_watch.holder.history import write_history
+from spectrum_watch.holder.store import DATABASE_NAME
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.simulation.harness import SimulatedCluster, create_locations
+from spectrum_watch.simulation.scenarios import Scenario
+from spectrum_watch.simulation.sources import ScenarioSource
+
+RECEIVER_COUNT = 800
+MONTH_FRAMES = 30 * 86_400 * 100
+LATE_FRAME_SHARE = 0.02
+CHUNK_FRAMES = 10_000
+PHASE_S = 4
+GATEWAY = NodeId(Role.GATEWAY, 0)
+
+
+def generate_records(scenario: str, first_frame: int) -> list[MapRecord]:
+    """Return the scenario's true channels, with 3% noise on scores and supporter counts."""
+    traffic = Scenario(scenario, seed=1).create_traffic()
+    generator = np.random.default_rng(first_frame)
+    roster = (1 << RECEIVER_COUNT) - 1
+    records = []
+    for frame in range(first_frame, first_frame + CHUNK_FRAMES):
+        channels, snr_db, _ = traffic.get_emitters(frame)
+        noise = generator.normal(1, 0.03, (2, len(channels)))
+        power = 10 ** (snr_db / 10)
+        late = 0
+        if generator.random() < LATE_FRAME_SHARE:
+            late = 1 << int(generator.integers(RECEIVER_COUNT))
+        record = MapRecord(
+            frame,
+            1,
+            Status.OK,
+            convert_to_ranges(roster ^ late),
+            ((Exclusion.LATE, convert_to_ranges(late)),) if late else (),
+            tuple(channels.tolist()),
+            tuple((12_000 * power / (power + 44) * noise[0]).astype(int).tolist()),
+            tuple(((280 + 15 * snr_db) * noise[1]).astype(int).tolist()),
+            int(generator.integers(-3, 4)),
+            int(generator.integers(2, 5)),
+        )
+        records.append(record)
+    return records
+
+
+def generate_history(directory: Path, hours: int, scenario: str) -> None:
+    cluster = create_cluster(directory, Layout(create_locations(range(RECEIVER_COUNT))))
+    end_frame = cluster.configuration.first_frame
+    first_frame, maps_frame = end_frame - MONTH_FRAMES, end_frame - hours * 360_000
+    configuration = msgspec.structs.replace(cluster.configuration, first_frame=first_frame)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    (directory / "maps.txt").write_text(f"{maps_frame} {end_frame}")
+
+    def iterate_records() -> Iterator[MapRecord]:
+        offline = ((Exclusion.OFFLINE, ((0, RECEIVER_COUNT - 1),)),)
+        yield MapRecord(first_frame, maps_frame - first_frame, Status.INSUFFICIENT, (), offline)
+        starts = range(maps_frame, end_frame, CHUNK_FRAMES)
+        with ProcessPoolExecutor(10) as pool:
+            for index in range(0, len(starts), 20):
+                for chunk in pool.map(partial(generate_records, scenario), starts[index:][:20]):
+                    yield from chunk
+
+    first, *others = map(cluster.get_data_directory, configuration.list_nodes(Role.HOLDER))
+    write_history(configuration, first, iterate_records())
+    for other in others:
+        shutil.copytree(first, other, dirs_exist_ok=True)
+    size_bytes = (first / DATABASE_NAME).stat().st_size
+    print(f"holder: {size_bytes / (end_frame - maps_frame):.1f} bytes per map")
+
+
+def read_map_frames(cluster: Cluster) -> range:
+    return range(*map(int, (cluster.directory / "maps.txt").read_text().split()))
+
+
+def start_node(cluster: Cluster, node: NodeId) -> subprocess.Popen[bytes]:
+    command = [sys.executable, "-m", "spectrum_watch", "node", str(cluster.directory), str(node)]
+    return subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+
+def measure_wait(condition: Callable[[], object]) -> float:
+    started = time.monotonic()
+    while True:
+        with suppress(GatewayUnavailableError):
+            if condition():
+                return time.monotonic() - started
+        time.sleep(0.01)
+
+
+def download(client: Subscriber, path: str, **parameters: object) -> tuple[float, int]:
+    """Return the seconds and bytes of one request."""
+    started = time.monotonic()
+    with closing(client.open_response("GET", path, parameters, timeout_s=60)) as response:
+        size_bytes = sum(map(len, response.iter_raw()))
+    return time.monotonic() - started, size_bytes
+
+
+def evict_from_page_cache(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def extend_index(cluster: Cluster, frames: range) -> None:
+    band = cluster.configuration.band
+    stored, _ = counts.get_inner_cells(band, frames, counts.MINUTE_MS)
+    earlier = range(cluster.configuration.first_frame, frames.start)
+    missing, _ = counts.get_inner_cells(band, earlier, counts.MINUTE_MS)
+    series = counts.Series(counts.CHANNEL_SERIES.number, counts.DURATIONS_MS[2:])
+    with database.open_writer(cluster.get_data_directory(GATEWAY)) as index:
+        cells = series.read_cells(index, counts.MINUTE_MS, stored)
+        vectors = [vector.astype(np.int64) for _, vector in cells]
+        with index:
+            index.execute("BEGIN IMMEDIATE")
+            for start in missing[:: len(vectors)]:
+                series.add_cells(
+                    index, dict(zip(range(start, missing.stop), vectors, strict=False))
+                )
+            for hour in range(missing.start // 60, missing.stop // 60 + 1):
+                strips.write_strips(index, band, hour)
+
+
+def read_peak_memory_mib(process: subprocess.Popen[bytes]) -> list[int]:
+    """Return the peak resident memory of a gateway, then of each of its workers."""
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    statuses = (Path(f"/proc/{pid}/status").read_text() for pid in [process.pid, *children])
+    return [int(status.split("VmHWM:")[1].split()[0]) // 1024 for status in statuses]
+
+
+def measure_queries(cluster: Cluster) -> None:
+    frames, directory = read_map_frames(cluster), cluster.get_data_directory(GATEWAY)
+    database.delete_index(directory)
+    holders = cluster.configuration.list_nodes(Role.HOLDER)
+    nodes = [*holders, NodeId(Role.COORDINATOR, 0), GATEWAY]
+    processes = {node: start_node(cluster, node) for node in nodes}
+    client = Subscriber(cluster.get_api_urls()[:1])
+    try:
+        measure_wait(lambda: client.get_status().serving)
+        seconds = measure_wait(lambda: (client.get_status().last_indexed_frame or 0) >= frames[-1])
+        with database.open_writer(directory) as index:
+            size_bytes = 4096 * index.execute("PRAGMA page_count").fetchone()[0]
+        print(f"index: {len(frames) / seconds:,.0f} maps/s, {size_bytes / len(frames):.1f} B/map")
+        for _ in range(3):
+            processes[holders[0]].kill()
+            processes[holders[0]].wait()
+            measure_wait(lambda: client.get_status().holders[0].state == "unreachable")
+            processes[holders[0]] = start_node(cluster, holders[0])
+            seconds = measure_wait(lambda: client.get_status().holders[0].state == "serving")
+            print(f"holder restart: {seconds:.2f} s")
+        extend_index(cluster, frames)
+        measure_wait(lambda: not any("index" in item for item in client.get_status().problems))
+        for path in cluster.directory.glob("data/*/*.sqlite*"):
+            evict_from_page_cache(path)
+        report_requests(client, frames, cluster.configuration.first_frame)
+        for count in (100_000, 400_000):
+            for name in ("csv", "jsonl", "sigmf", "evidence"):
+                edges = {"from_frame": frames.start, "to_frame": frames.start + count}
+                seconds, _ = download(client, f"/v1/exports/{name}", **edges)
+                print(f"export {name} of {count:,}: {count / seconds:,.0f} maps/s")
+            print(f"peak MiB: {read_peak_memory_mib(processes[GATEWAY])}")
+    finally:
+        for process in processes.values():
+            process.terminate()
+            process.wait()
+
+
+def report_requests(client: Subscriber, frames: range, first_frame: int) -> None:
+    times_ms = [
+        1000 * download(client, "/v1/maps", from_frame=frame, to_frame=frame + 1)[0]
+        for frame in random.Random(1).sample(frames, 300)
+    ]
+    print(f"single frame, ms (p50, p99, max): {np.percentile(times_ms, [50, 99, 100]).round(1)}")
+    month = {"from_frame": first_frame + 1234, "to_frame": frames.stop - 1234}
+    minute = {"from_frame": frames.stop - 26_000, "to_frame": frames.stop - 20_000}
+    requests: dict[str, tuple[str, dict[str, int]]] = {
+        "occupancy, 30 days, band": ("/v1/occupancy", month),
+        "occupancy, 30 days, 1-minute periods": ("/v1/occupancy", month | {"period_minutes": 1}),
+        "occupancy, 30 days, 3,000 channels": ("/v1/occupancy", month | {"last_channel": 2999}),
+        "waterfall, 30 days": ("/v1/waterfall", month),
+        "waterfall, 1 hour": ("/v1/waterfall", {"from_frame": frames.stop - 360_000}),
+        "waterfall, 1 minute": ("/v1/waterfall", minute),
+        "activity": ("/v1/activity", {"frequency_hz": 10**9, "frame": frames.start + 4321}),
+        "1,000 emissions": ("/v1/emissions", minute),
+        "receiver history": ("/v1/receivers/7", {"from_frame": frames.start}),
+    }
+    for name, (path, parameters) in requests.items():
+        times_ms = [round(1000 * download(client, path, **parameters)[0]) for _ in range(3)]
+        print(f"{name}: {times_ms} ms")
+
+
+def run_heavy_query(cluster: Cluster, path: str) -> None:
+    frames = read_map_frames(cluster)
+    edges = {"from_frame": frames.start, "to_frame": frames.stop}
+    with Subscriber(cluster.get_api_urls()[:1]) as client:
+        while True:
+            download(client, path, **edges)
+
+
+def open_stream(cluster: Cluster, gateway_number: int) -> socket.socket:
+    endpoint = cluster.configuration.gateways[gateway_number]
+    connection = socket.create_connection((endpoint.host, endpoint.port))
+    connection.sendall(b"GET /v1/maps/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    return connection
+
+
+def measure_latencies(cluster: Cluster, subscriber_count: int) -> tuple[float, float]:
+    """Return p99 in ms over every delivery by gateway 0, and the same for unloaded gateway 1."""
+    band = cluster.configuration.band
+    selector = selectors.DefaultSelector()
+    for number in [0] * subscriber_count + [1]:
+        selector.register(open_stream(cluster, number), selectors.EVENT_READ, number)
+    start_time = time.time() + 1
+    chunks = []
+    while time.time() < start_time + PHASE_S:
+        for key, _ in selector.select(1):
+            chunks.append((key.data, os.read(key.fd, 1 << 20), time.time()))
+    for key in list(selector.get_map().values()):
+        key.fileobj.close()  # type: ignore[union-attr]
+    latencies_ms: tuple[list[float], list[float]] = [], []
+    for number, chunk, received_at in chunks:
+        for line in chunk.splitlines() if received_at > start_time else ():
+            if line.startswith(b"id: "):
+                latency_s = received_at - band.get_start_time(int(line[4:]) + 1)
+                latencies_ms[number].append(1000 * latency_s)
+    return np.percentile(latencies_ms[0], 99), np.percentile(latencies_ms[1], 99)
+
+
+def measure_stream(cluster: Cluster) -> None:
+    """Alternate three loads on gateway 0 of a full cluster that is publishing."""
+    heavy_paths = ["/v1/exports/jsonl", "/v1/occupancy", "/v1/waterfall", "/v1/emissions"]
+    loads = {"idle": (1, []), "200 subscribers": (200, []), "queries": (1, heavy_paths)}
+    second = cluster.get_data_directory(NodeId(Role.GATEWAY, 1))
+    shutil.copytree(cluster.get_data_directory(GATEWAY), second, dirs_exist_ok=True)
+    source = ScenarioSource(Scenario("mixed", seed=1))
+    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
+        simulation.wait_until_ready()
+        simulation.start_radios(None)
+        time.sleep(5)
+        for name, (subscriber_count, paths) in 3 * list(loads.items()):
+            create_process = partial(get_context("fork").Process, target=run_heavy_query)
+            clients = [create_process(args=(cluster, path), daemon=True) for path in paths]
+            for client in clients:
+                client.start()
+            loaded_ms, unloaded_ms = measure_latencies(cluster, subscriber_count)
+            assert all(client.is_alive() for client in clients), "a query failed"
+            for client in clients:
+                client.kill()
+                client.join()
+            print(f"{name}: p99 {loaded_ms:.1f} ms; {unloaded_ms:.1f} ms on the other gateway")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=["generate", "queries", "stream"])
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--hours", type=int, default=3)
+    parser.add_argument("--scenario", default="mixed")
+    options = parser.parse_args()
+    if options.step == "generate":
+        generate_history(options.directory, options.hours, options.scenario)
+    elif options.step == "queries":
+        measure_queries(Cluster.load(options.directory))
+    else:
+        measure_stream(Cluster.load(options.directory))
+
+
+if __name__ == "__main__":
+    main()
