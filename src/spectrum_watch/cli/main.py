@@ -10,7 +10,9 @@ import typer
 
 from spectrum_watch.cli import (
     analysis,
+    backup,
     bench,
+    chaos,
     cluster,
     dataset,
     demo,
@@ -36,6 +38,8 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Run a cluster": (cluster.init, cluster.up, cluster.node, cluster.provision, monitor.status),
     "Read maps": (monitor.watch, export.export, verify.verify),
     "Analyse": (analysis.activity, analysis.emissions, analysis.occupancy, enforcement.alerts),
+    "Protect the map log": (backup.backup, backup.restore),
+    "Test under faults": (chaos.chaos,),
     "Manage receivers": (fleet.fleet, fleet.receiver),
 }
 for _panel, _commands in _PANELS.items():

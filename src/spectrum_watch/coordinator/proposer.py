@@ -40,6 +40,8 @@ PREEMPTION_TIMEOUTS = 3
 STABLE_TIMEOUTS = 12
 """A term shorter than this doubles the election timeout; as long without one halves it."""
 MAX_BACKOFF = 16
+RETAINED_COUNT = 512
+"""Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
 MAX_UNSAVED_COUNT = 2048
 MAX_UNSAVED_BYTES = 4 << 20
 
@@ -70,9 +72,6 @@ class Term:
 
 
 class Proposer(StateMachine):
-    RETAINED_COUNT = 512
-    """Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
-
     def __init__(self, configuration: Configuration, node: NodeId, random: Random) -> None:
         super().__init__()
         self.eligible = False
@@ -299,6 +298,6 @@ class Proposer(StateMachine):
         log.commit(accepted[-self._majority])
         self._broadcast(Commit(log.saved))
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
-        log.drop_saved(max(log.saved_count - self.RETAINED_COUNT, 0))
+        log.drop_saved(max(log.saved_count - RETAINED_COUNT, 0))
         while sum(map(len, log.records[: log.saved_count])) > 2 * MAX_UNSAVED_BYTES:
             log.drop_saved((log.saved_count + 1) // 2)

@@ -58,8 +58,6 @@ class Lease:
 
 
 class Holder(StateMachine):
-    BLOCK_RECORD_COUNT = BLOCK_RECORD_COUNT
-
     def __init__(
         self,
         configuration: Configuration,
@@ -75,15 +73,14 @@ class Holder(StateMachine):
         self._random = random
         self._first_frame = configuration.first_frame
         self._holders = configuration.list_nodes(Role.HOLDER)
-        self._stall_threshold_s = configuration.timing.election_timeout_ms / 3000
+        self._max_gap_s = configuration.timing.election_timeout_ms / 1000 / 3
         # Holders compact at different times, so that a majority is always free to commit.
-        self._retained_count = 1 + node.number * self.BLOCK_RECORD_COUNT // len(self._holders)
+        self._retained_count = 1 + node.number * BLOCK_RECORD_COUNT // len(self._holders)
         self._connected: list[NodeId] = []
         self._subscribers: list[NodeId] = []
         self._reads: deque[tuple[NodeId, Read]] = deque()
         self._lease = Lease()
         self._active_at = self._status_time = self._retry_time = -math.inf
-        self._write_error: str | None = None
         self._has_deferred_write = False
         try:
             self._load()
@@ -91,10 +88,11 @@ class Holder(StateMachine):
             self._replace_store(error)
 
     def _load(self) -> None:
-        self.log = HolderLog(self._store, self.BLOCK_RECORD_COUNT)
+        self.log = HolderLog(self._store, BLOCK_RECORD_COUNT)
         self.nonce = self._create_nonce()
         self.recovering = True
         self._is_synchronized = False
+        self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
         self._published_frame = self.log.window.saved.frame
         self._fetcher = Fetcher(self.log, [peer for peer in self._holders if peer != self._node])
@@ -205,12 +203,13 @@ class Holder(StateMachine):
     # Elections.
 
     def _discount_stall(self, now: float) -> None:
-        """Extend the lease by a time without events: a slow fsync here is no fault of the leader.
+        """Limit how much of the lease one gap between events uses up.
 
-        A standby's probes keep this holder active when only the leader is silent.
+        A slow fsync here is no fault of the leader. When only the leader is silent, a standby's
+        probes keep the gaps short.
         """
-        if now - self._active_at > self._stall_threshold_s and self._active_at > -math.inf:
-            self._lease.expires_at += now - self._active_at
+        if self._lease.owner is not None:
+            self._lease.expires_at += max(now - self._active_at - self._max_gap_s, 0)
         self._active_at = now
 
     def _handle_probe(self, peer: NodeId, probe: Probe, now: float) -> None:

@@ -1,0 +1,94 @@
+"""Online backup and restore of a holder's database. Both verify the whole chain of their copy.
+
+A restored database is an old disk, which a holder treats like any other start.
+"""
+
+import os
+import sqlite3
+import tempfile
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from spectrum_watch.errors import InputError
+from spectrum_watch.holder.blocks import DamagedBlockError, decode_block
+from spectrum_watch.holder.store import (
+    DATABASE_NAME,
+    CorruptStoreError,
+    SqliteStore,
+    StoreError,
+)
+from spectrum_watch.protocol.replication import Position
+
+ReportProgress = Callable[[int, int], None]
+"""Called with the verified and the total frame count."""
+
+
+def create_backup(
+    genesis: Position, data_directory: Path, backup_path: Path, report_progress: ReportProgress
+) -> Position:
+    """Copy a running or stopped holder's database, and return the copy's commit index."""
+    return _copy_database(genesis, data_directory / DATABASE_NAME, backup_path, report_progress)
+
+
+def restore_backup(
+    genesis: Position, backup_path: Path, data_directory: Path, report_progress: ReportProgress
+) -> Position:
+    """Copy a backup into a data directory without a database, and return its commit index."""
+    return _copy_database(genesis, backup_path, data_directory / DATABASE_NAME, report_progress)
+
+
+def _copy_database(
+    genesis: Position, source: Path, target: Path, report_progress: ReportProgress
+) -> Position:
+    if not source.is_file() or not source.stat().st_size:
+        raise InputError(f"{source} does not exist or is empty")
+    for path in (target, target.with_name(f"{target.name}-wal")):
+        if path.exists():
+            raise InputError(f"{path} already exists; move it away first")
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".partial-", dir=target.parent) as directory:
+        copy = Path(directory) / DATABASE_NAME
+        try:
+            with (
+                closing(
+                    sqlite3.connect(f"{source.resolve().as_uri()}?mode=ro", uri=True)
+                ) as reader,
+                closing(sqlite3.connect(copy)) as writer,
+            ):
+                reader.backup(writer)  # One step, so one snapshot; it does not block the holder.
+            saved = _verify_database(genesis, copy, report_progress)
+            with closing(sqlite3.connect(copy)) as writer:
+                writer.execute("PRAGMA journal_mode = DELETE")  # One file, readable on any medium.
+        except (sqlite3.Error, CorruptStoreError, StoreError, DamagedBlockError) as error:
+            raise InputError(f"cannot copy {source}: {error}") from None
+        except InputError as error:
+            raise InputError(str(error).replace(str(copy), str(source))) from None
+        _sync_path(copy)
+        copy.rename(target)
+    _sync_path(target.parent)
+    return saved
+
+
+def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> Position:
+    with closing(SqliteStore(path, genesis)) as store:
+        state, _ = store.load()
+        position = genesis
+        while position.frame < state.start.frame:
+            block = store.read_block(position.frame)
+            if block.start != position:
+                break
+            decode_block(block)
+            position = block.end
+            report_progress(position.frame - genesis.frame, state.start.frame - genesis.frame)
+    if position != state.start:
+        raise CorruptStoreError(f"the hash chain breaks at frame {position.frame}")
+    return state.saved
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,164 @@
+"""Elections and the cluster's clock with production timers. All times are simulated."""
+
+import pytest
+
+from spectrum_watch.configuration import Role
+from spectrum_watch.coordinator.proposer import MAX_UNSAVED_COUNT
+from spectrum_watch.protocol.records import MapRecord, Status
+from tests.simulator.checkers.saved_maps import SavedMapChecker
+from tests.simulator.cluster import Settings, SimulatedCluster
+from tests.simulator.world import UNIX_OFFSET_S
+
+
+class LogCluster(SimulatedCluster):
+    def __init__(self, seed=0, **settings):
+        super().__init__(seed, Settings(**settings))
+        self.saved_maps = SavedMapChecker(self)
+        self.holders = self.list_processes(Role.HOLDER)
+        self.coordinators = self.list_processes(Role.COORDINATOR)
+        self.start_processes()
+        self.world.run_for(2)
+
+    def list_leaders(self):
+        return [item for item in self.coordinators if item.machine and item.machine.proposer.epoch]
+
+    def get_leader(self):
+        (leader,) = self.list_leaders()
+        return leader
+
+    def get_epoch(self):
+        return self.get_leader().machine.proposer.epoch
+
+    def count_saved_frames(self, duration_s):
+        end_frame = self.saved_maps.end_frame
+        self.world.run_for(duration_s)
+        return self.saved_maps.end_frame - end_frame
+
+    def disturb(self, process, fault, duration_s):
+        if fault in ("crash", "power loss"):
+            process.stop(is_power_loss=fault == "power loss")
+            self.world.schedule(self.world.now + duration_s, process.start)
+        elif fault == "pause":
+            process.pause(duration_s)
+        else:
+            for holder in self.holders:
+                pair = process.node, holder.node
+                self.world.stall(*(pair if fault == "output" else pair[::-1]), duration_s)
+
+
+FAULTS = "crash", "power loss", "pause", "input", "output"
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_failed_leader_is_replaced_and_its_return_disturbs_nothing(fault, seed):
+    cluster = LogCluster(seed)
+    old_leader = cluster.get_leader()
+    cluster.disturb(old_leader, fault, 1)
+    cluster.world.run_for(0.05 if fault == "crash" else 0.22)
+    (leader,) = [item for item in cluster.list_leaders() if item is not old_leader]
+    epoch = leader.machine.proposer.epoch
+    assert cluster.count_saved_frames(2) > 200
+    assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_failed_standby_disturbs_nothing(fault):
+    cluster = LogCluster()
+    epoch, leader = cluster.get_epoch(), cluster.get_leader()
+    cluster.disturb(next(item for item in cluster.coordinators if item is not leader), fault, 1)
+    cluster.world.run_for(2)
+    assert cluster.get_epoch() == epoch
+
+
+def test_short_pauses_and_a_stall_of_every_disk_cause_no_election():
+    cluster = LogCluster()
+    epoch = cluster.get_epoch()
+    for process in cluster.coordinators + cluster.holders:
+        process.pause(0.05)
+        cluster.world.run_for(0.1)
+    for holder in cluster.holders:
+        holder.pause(0.4)
+    cluster.world.run_for(1)
+    assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"delay_s": 0.025, "jitter_s": 0.005},
+        {"delay_s": 0.05, "jitter_s": 0.02},
+        {"delay_s": 0.15, "jitter_s": 0.02},
+        {"jitter_s": 0.2},
+        {"sync_s": 0.15},
+    ],
+)
+def test_election_settles_on_a_slow_network_or_disk(settings):
+    cluster = LogCluster(**settings)
+    cluster.world.run_for(2)
+    epoch = cluster.get_epoch()
+    assert cluster.count_saved_frames(4) > 400
+    assert cluster.get_epoch() == epoch
+
+
+def test_ineligible_leader_yields_only_to_an_eligible_standby():
+    cluster = LogCluster()
+    epoch, leader = cluster.get_epoch(), cluster.get_leader()
+    for process in cluster.coordinators:
+        process.machine.proposer.eligible = False
+    cluster.world.run_for(2)
+    assert cluster.get_epoch() == epoch
+    standby = next(item for item in cluster.coordinators if item is not leader)
+    standby.machine.proposer.eligible = True
+    cluster.world.run_for(0.6)
+    assert cluster.get_leader() is standby
+
+
+def test_new_leader_knows_the_last_record_of_a_fully_saved_log():
+    cluster = LogCluster(append_interval_s=1e9)
+    leader = cluster.get_leader()
+    expected = leader.machine.proposer.last_record
+    for process in cluster.coordinators:
+        process.machine.advance = process.machine.proposer.advance  # No further appends.
+    leader.stop()
+    cluster.world.run_for(0.2)
+    proposer = cluster.get_leader().machine.proposer
+    assert (proposer.last_record, proposer.saved_end_frame) == (expected, expected.end_frame)
+
+
+def test_unsaved_records_are_bounded():
+    cluster = LogCluster()
+    proposer = cluster.get_leader().machine.proposer
+    frame = proposer.last_record.end_frame
+    proposer.append([MapRecord(frame + i, 1, Status.OK, (), ()) for i in range(MAX_UNSAVED_COUNT)])
+    assert not proposer.has_capacity
+    assert cluster.count_saved_frames(0.1) >= MAX_UNSAVED_COUNT
+    assert proposer.has_capacity
+
+
+def test_restart_with_two_holders_down_stalls_until_they_return():
+    cluster = LogCluster()
+    for holder in cluster.holders[:2]:
+        holder.stop()
+    assert cluster.count_saved_frames(0.5) > 50
+    cluster.disturb(cluster.holders[2], "crash", 0.01)
+    cluster.world.run_for(0.05)
+    assert cluster.count_saved_frames(1) == 0
+    for holder in cluster.holders[:2]:
+        holder.start()
+    assert cluster.count_saved_frames(1) > 50
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+@pytest.mark.parametrize("down_count", [0, 1, 2])
+def test_cluster_time_ignores_one_wrong_clock_and_slow_replies(step_s, down_count):
+    cluster = LogCluster(sync_s=0.01)
+    for holder in cluster.holders[:down_count]:
+        holder.stop()
+    cluster.holders[-1].clock_step_s = step_s
+    proposer, world = cluster.get_leader().machine.proposer, cluster.world
+    for _ in range(60):
+        world.random.choice(cluster.holders).pause(0.05)
+        world.run_for(0.05)
+        error_s = proposer.get_cluster_time(world.now) - UNIX_OFFSET_S - world.now
+        assert abs(error_s) < 0.001

@@ -1,0 +1,38 @@
+"""Generated records and stores for the holder's tests."""
+
+from random import Random
+
+from spectrum_watch.holder.history import write_history
+from spectrum_watch.holder.store import get_genesis
+from spectrum_watch.protocol.records import MapRecord, Status, encode_record
+from tests.simulator.cluster import create_configuration
+
+CONFIGURATION = create_configuration(holder_count=3, coordinator_count=2)
+GENESIS = get_genesis(CONFIGURATION)
+
+
+def generate_records(count, first_frame=GENESIS.frame, seed=0):
+    """Return maps of 20 channels that all hop, with independent scores: the least compressible."""
+    random = Random(seed)
+    return [
+        MapRecord(
+            frame,
+            1,
+            Status.OK,
+            ((0, 799),),
+            (),
+            channels=tuple(sorted(random.sample(range(4096), 20))),
+            score_tenths=tuple(random.randrange(80, 9000) for _ in range(20)),
+            supporter_counts=tuple(random.randrange(100, 800) for _ in range(20)),
+            residual_level_tenths_db=random.randrange(-5, 5),
+            iterations=random.randrange(2, 6),
+        )
+        for frame in range(first_frame, first_frame + count)
+    ]
+
+
+def create_history(directory, count):
+    """Write `count` saved maps into `directory`, and return their bytes."""
+    records = generate_records(count)
+    write_history(CONFIGURATION, directory, records)
+    return [encode_record(record) for record in records]

@@ -1,0 +1,79 @@
+import os
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from spectrum_watch.cli.backup import backup, restore
+from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.errors import InputError
+from spectrum_watch.holder.log import HolderLog
+from spectrum_watch.holder.store import DATABASE_NAME
+from spectrum_watch.protocol.records import encode_record
+from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
+from tests.holder.test_store import open_store, read_all
+
+
+@pytest.fixture
+def directory(tmp_path):
+    directory = tmp_path / "cluster #1?"
+    create_history(directory / "data/holder-0", 1600)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(CONFIGURATION))
+    return directory
+
+
+def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys):
+    with open_store(directory / "data/holder-0") as store:
+        log = HolderLog(store)
+        log.append(map(encode_record, generate_records(5, GENESIS.frame + 1600)))
+        log.window.commit(log.window.end)
+        log.flush()  # Only in the write-ahead log.
+        backup(directory, directory / "backups/maps.backup")
+        expected = read_all(store)
+    assert "1,605 saved frames" in capsys.readouterr().out
+    restore(directory, directory / "backups/maps.backup", 2)
+    assert [path.name for path in (directory / "backups").iterdir()] == ["maps.backup"]
+    with open_store(directory / "data/holder-2") as store:
+        assert read_all(store) == expected
+
+
+def test_nothing_is_overwritten(directory):
+    path = directory / "maps.backup"
+    backup(directory, path)
+    with pytest.raises(InputError, match="already exists"):
+        backup(directory, path)
+    with pytest.raises(InputError, match="already exists"):
+        restore(directory, path, 0)
+    descriptor = lock_directory(directory / "data/holder-1")
+    with pytest.raises(InputError, match="in use"):
+        restore(directory, path, 1)
+    os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    ("statement", "message"),
+    [
+        (f"UPDATE blocks SET data = x'00' WHERE frame = {GENESIS.frame + 512}", "is damaged"),
+        (f"DELETE FROM blocks WHERE frame = {GENESIS.frame + 512}", "no block holds"),
+        ("DELETE FROM records WHERE frame = (SELECT max(frame) FROM records)", "wrong chain hash"),
+        ("PRAGMA user_version = 9", "maps.backup has format version 9"),
+    ],
+)
+def test_damaged_backup_is_not_installed(directory, statement, message):
+    path = directory / "maps.backup"
+    backup(directory, path)
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(statement)
+    with pytest.raises(InputError, match=message):
+        restore(directory, path, 1)
+    assert not list((directory / "data/holder-1").iterdir())
+
+
+def test_wrong_source_is_named(directory):
+    with pytest.raises(InputError, match=f"{DATABASE_NAME} does not exist"):
+        backup(directory, directory / "maps.backup", 1)
+    with pytest.raises(InputError, match="no holder-7"):
+        backup(directory, directory / "maps.backup", 7)
+    with pytest.raises(InputError, match="not a database"):
+        restore(directory, directory / "cluster.toml", 1)

@@ -1,0 +1,57 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from spectrum_watch.holder.blocks import (
+    MAX_BLOCK_BYTES,
+    DamagedBlockError,
+    count_block_records,
+    decode_block,
+    encode_block,
+)
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.records import MapRecord, Status, encode_record
+from tests.holder.logs import GENESIS, generate_records
+
+COLUMNS = st.lists(st.integers(-9, 5000) | st.integers(-(2**63), 2**64 - 1), max_size=4).map(tuple)
+
+
+def create_block(records):
+    return encode_block(GENESIS, LogWindow(GENESIS, records).end, records)
+
+
+@given(st.lists(st.tuples(st.integers(1, 10**6), COLUMNS, COLUMNS, COLUMNS), min_size=1))
+def test_block_reproduces_any_records(rows):
+    records, frame = [], GENESIS.frame
+    for count, *columns in rows:
+        record = MapRecord(frame, count, Status.OK, ((0, 3),), (), *columns, attachments=(b"x",))
+        records.append(encode_record(record))
+        frame += count
+    assert decode_block(create_block(records)) == records
+
+
+def test_block_keeps_a_non_minimal_encoding():
+    record = encode_record([GENESIS.frame, 1, 0, [], []])
+    assert decode_block(create_block([record])) == [record]
+
+
+def test_any_changed_byte_is_detected_or_harmless():
+    records = [encode_record(record) for record in generate_records(3)]
+    block = create_block(records)
+    detected_count = 0
+    for index in range(len(block.data)):
+        data = bytearray(block.data)
+        data[index] ^= 0x55
+        try:
+            assert decode_block(block._replace(data=bytes(data))) == records
+        except DamagedBlockError:
+            detected_count += 1
+    assert detected_count > 0.9 * len(block.data)
+    with pytest.raises(DamagedBlockError):
+        decode_block(block._replace(data=b""))
+
+
+def test_large_records_end_a_block_early():
+    assert count_block_records([bytes(MAX_BLOCK_BYTES // 2)] * 9) == 3
+    assert count_block_records([bytes(2 * MAX_BLOCK_BYTES)] * 2) == 1
+    assert count_block_records([b"x"] * 9) == 9

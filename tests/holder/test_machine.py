@@ -1,0 +1,153 @@
+"""One holder on a real database, driven by messages. tests/simulator covers the protocol."""
+
+import resource
+import sqlite3
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.holder.machine import Holder
+from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.records import encode_record
+from spectrum_watch.protocol.replication import (
+    Accepted,
+    Append,
+    Commit,
+    Prepare,
+    Refused,
+    Synchronize,
+)
+from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
+from tests.simulator.cluster import create_configuration
+
+LEADER, GATEWAY = NodeId(Role.COORDINATOR, 0), NodeId(Role.GATEWAY, 0)
+NODE, PEER = NodeId(Role.HOLDER, 0), NodeId(Role.HOLDER, 1)
+EPOCH = (1, 7)
+LOG = LogWindow(GENESIS, map(encode_record, generate_records(3)))
+
+
+class Driver:
+    def __init__(self, directory, configuration=CONFIGURATION, seed=0):
+        self.store = SqliteStore(directory / DATABASE_NAME, GENESIS)
+        self.holder = Holder(configuration, NODE, self.store, lambda: 0.0, Random(seed))
+        self.now, self.status = 0.0, None
+        for peer in (LEADER, GATEWAY, PEER):
+            self.holder.handle_connect(peer, self.now)
+
+    def exchange(self, peer, *messages):
+        """Deliver `messages` 0.3 s later, and return every reply except the status."""
+        self.now += 0.3
+        for message in messages:
+            self.holder.handle_message(peer, message, self.now)
+        while self.holder.advance(self.now) <= self.now:
+            pass
+        replies = [message for _, message in self.holder.outbox]
+        self.holder.outbox.clear()
+        self.status = next(item for item in replies if type(item) is HolderStatus)
+        return [item for item in replies if item is not self.status]
+
+    def synchronize(self, records=()):
+        promise = self.exchange(LEADER, Prepare(EPOCH, 1, 0, 0.15, False))[0]
+        return self.exchange(LEADER, Synchronize(EPOCH, promise.nonce, promise.saved, [*records]))
+
+
+def test_only_saved_records_are_served(tmp_path):
+    driver = Driver(tmp_path)
+    assert driver.synchronize(LOG.records) == [Accepted(EPOCH, LOG.end)]
+    assert driver.exchange(GATEWAY, Subscribe(), Read(1, GENESIS.frame)) == [Segment(1, b"", [])]
+    pushed = driver.exchange(LEADER, Commit(LOG.positions[2]))
+    assert pushed == [Segment(0, GENESIS.hash, LOG.records[:2])]
+    assert driver.exchange(GATEWAY, Read(2, GENESIS.frame + 1), Read(3, 0)) == [
+        Segment(2, LOG.positions[1].hash, LOG.records[1:2]),
+        Segment(3, b"", []),
+    ]
+
+
+def test_commit_is_pushed_before_the_next_fsync(tmp_path):
+    driver = Driver(tmp_path)
+    driver.synchronize(LOG.records[:1])
+    driver.exchange(GATEWAY, Subscribe())
+    holder = driver.holder
+    holder.handle_message(LEADER, Commit(LOG.positions[1]), driver.now)
+    holder.handle_message(LEADER, Append(EPOCH, LOG.positions[1], LOG.records[1:]), driver.now)
+    assert holder.advance(driver.now) == driver.now
+    assert [type(message) for _, message in holder.outbox] == [Segment]
+    assert driver.store.load()[0].end == LOG.positions[1]
+    holder.advance(driver.now)
+    assert holder.outbox[-1] == (LEADER, Accepted(EPOCH, LOG.end))
+    assert driver.store.load()[0].end == LOG.end
+
+
+def test_restarted_holder_keeps_its_promise_and_waits_for_its_nonce(tmp_path):
+    first = Driver(tmp_path)
+    first.synchronize(LOG.records[:2])
+    first.store.close()
+    driver = Driver(tmp_path, seed=1)
+    assert driver.exchange(LEADER, Prepare((1, 6), 1, 0, 0.15, False)) == [Refused(EPOCH)]
+    assert not driver.exchange(
+        LEADER,
+        Append(EPOCH, LOG.positions[2], LOG.records[2:]),
+        Synchronize(EPOCH, first.holder.nonce, GENESIS, LOG.records),
+        Commit(LOG.positions[1]),
+    )
+    assert driver.exchange(GATEWAY, Subscribe(), Read(1, GENESIS.frame)) == [Segment(1, b"", [])]
+    assert driver.status.recovering
+
+
+def test_file_size_limit_stops_acknowledgements_until_it_is_lifted(tmp_path):
+    driver = Driver(tmp_path)
+    driver.synchronize(LOG.records[:1])
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4096, limits[1]))
+    try:
+        replies = driver.exchange(LEADER, Append(EPOCH, LOG.positions[1], LOG.records[1:2]))
+        replies += driver.exchange(LEADER, Append(EPOCH, LOG.positions[2], LOG.records[2:]))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert replies == []
+    assert driver.status.problem.startswith("cannot write")
+    driver.exchange(LEADER)
+    assert driver.synchronize(LOG.records) == [Accepted(EPOCH, LOG.end)]
+    assert driver.status.problem is None
+    assert driver.store.load()[1].records == LOG.records
+
+
+def test_truncated_database_is_set_aside_and_fetched_again(tmp_path):
+    records = create_history(tmp_path, 600)
+    path = tmp_path / DATABASE_NAME
+    truncated = path.read_bytes()[:20_000]
+    path.write_bytes(truncated)
+    driver = Driver(tmp_path)
+    assert [item.read_bytes() for item in tmp_path.glob("corrupt-*/*.sqlite")] == [truncated]
+    end = LogWindow(GENESIS, records).end
+    assert driver.exchange(LEADER, Commit(end)) == [Read(0, GENESIS.frame)]
+    driver.exchange(PEER, Segment(0, GENESIS.hash, records))
+    assert driver.store.load()[0].saved == end
+
+
+def test_corrupt_database_without_a_second_copy_stays_in_place(tmp_path):
+    (tmp_path / DATABASE_NAME).write_bytes(b"not a database" * 99)
+    with pytest.raises(InputError, match="restore it from a backup"):
+        Driver(tmp_path, create_configuration(holder_count=1, coordinator_count=1))
+    assert not list(tmp_path.glob("corrupt-*"))
+
+
+def test_damaged_block_is_repaired_only_from_matching_records(tmp_path):
+    records = create_history(tmp_path, 600)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection, connection:
+        connection.execute("UPDATE blocks SET data = zeroblob(99)")
+    driver = Driver(tmp_path)
+    driver.synchronize()
+    read = Read(1, GENESIS.frame + 5)
+    assert driver.exchange(GATEWAY, read) == [Segment(1, b"", []), Read(0, GENESIS.frame)]
+    driver.exchange(PEER, Segment(0, bytes(32), records))
+    assert "damaged" in driver.status.problem
+    driver.exchange(PEER, Segment(0, GENESIS.hash, records[:100]))
+    driver.exchange(PEER, Segment(0, LogWindow(GENESIS, records[:90]).end.hash, records[90:]))
+    assert driver.exchange(GATEWAY, read) == [Segment(1, GENESIS.hash, records[:512])]
+    assert driver.status.problem is None

@@ -1,0 +1,101 @@
+import sqlite3
+from contextlib import closing
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.holder.blocks import DamagedBlockError
+from spectrum_watch.holder.log import HolderLog
+from spectrum_watch.holder.store import DATABASE_NAME, CorruptStoreError, SqliteStore, get_genesis
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.records import encode_record
+from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
+from tests.simulator.disks import MemoryStore
+
+
+def open_store(directory, genesis=GENESIS):
+    return closing(SqliteStore(directory / DATABASE_NAME, genesis))
+
+
+def read_all(store):
+    log, records = HolderLog(store), []
+    while segment := log.read_saved(GENESIS.frame + len(records))[1]:
+        records += segment
+    return records
+
+
+def test_history_reads_back_from_at_most_128_bytes_per_map(tmp_path):
+    records = create_history(tmp_path, 10_300)
+    assert (tmp_path / DATABASE_NAME).stat().st_size <= 128 * len(records)
+    with open_store(tmp_path) as store:
+        assert read_all(store) == records
+        assert len(store.load()[1].records) <= 512
+
+
+def test_sqlite_and_the_simulated_store_agree(tmp_path):
+    random, memory = Random(1), MemoryStore(GENESIS)
+    with open_store(tmp_path) as sqlite:
+        logs = HolderLog(sqlite, 4), HolderLog(memory, 4)
+        for step in range(150):
+            window = logs[0].window
+            start = random.choice((window.saved, window.end))
+            count = random.randrange(4)
+            records = [encode_record(item) for item in generate_records(count, start.frame, step)]
+            is_append, index = start == window.end, random.randrange(3)
+            for log in logs:
+                if is_append:
+                    log.append(records)
+                else:
+                    assert log.replace_unsaved(LogWindow(start, records), (step, 0))
+                log.window.commit(log.window.positions[-index:][0])
+                log.compact()
+                log.flush()
+            memory.sync()
+            (state, loaded), (expected_state, expected) = sqlite.load(), memory.load()
+            assert state == expected_state
+            assert loaded.records == expected.records == window.records
+        assert read_all(sqlite) == read_all(memory)
+        assert len(memory.image.blocks) > 10
+
+
+@pytest.mark.parametrize("change", [{"cluster_id": "other"}, {"band": Band(channel_count=128)}])
+def test_database_of_another_cluster_is_refused(tmp_path, change):
+    create_history(tmp_path, 3)
+    genesis = get_genesis(replace(CONFIGURATION, **change))
+    with open_store(tmp_path, genesis) as store, pytest.raises(InputError, match="another cluster"):
+        store.load()
+
+
+def test_newer_format_is_refused(tmp_path):
+    create_history(tmp_path, 3)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with open_store(tmp_path) as store, pytest.raises(InputError, match="format version 2"):
+        store.load()
+
+
+def test_damaged_file_never_yields_a_wrong_record(tmp_path):
+    records = create_history(tmp_path / "original", 530)
+    original, random = (tmp_path / "original" / DATABASE_NAME).read_bytes(), Random(2)
+    variants = [original[:size] for size in (50, 4096, 10_000, len(original) - 4096)]
+    for _ in range(150):
+        data = bytearray(original)
+        page_start = random.randrange(0, len(data), 4096)
+        for _ in range(4):  # Page headers and cells are at the two ends of a page.
+            data[
+                page_start + random.choice((random.randrange(20), 4095 - random.randrange(400)))
+            ] ^= 9
+        variants.append(data)
+    detected_count = 0
+    for index, data in enumerate(variants):
+        (directory := tmp_path / str(index)).mkdir()
+        (directory / DATABASE_NAME).write_bytes(data)
+        with open_store(directory) as store:
+            try:
+                assert read_all(store) == records
+            except (CorruptStoreError, DamagedBlockError):
+                detected_count += 1
+    assert detected_count > 100

@@ -1,0 +1,157 @@
+"""What stands outside the simulated product: radios, a log writer and a log reader."""
+
+import math
+from functools import cache
+
+import numpy as np
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.control import Change, RosterAction
+from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Measurement, Refusal, Setup
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.reads import Read, Segment, Subscribe
+from spectrum_watch.protocol.records import MapRecord, Status, decode_record
+from tests.simulator.world import UNIX_OFFSET_S
+
+RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT = 10, 16, 32
+DATASET_FRAME_COUNT = 61
+
+
+@cache
+def get_dataset():
+    """Return `matrices[L, M, N]` and `measurements[F, L, M]`, with up to two channels a frame."""
+    generator = np.random.default_rng(1)
+    matrices = generator.standard_normal((RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT))
+    spectra = np.zeros((DATASET_FRAME_COUNT, RECEIVER_COUNT, CHANNEL_COUNT))
+    for index, spectrum in enumerate(spectra):
+        channels = generator.choice(CHANNEL_COUNT, min(index % 5, 2), replace=False)
+        for channel, amplitude in zip(channels, (30, 5), strict=False):
+            spectrum[:, channel] = amplitude * generator.choice([-1, 1], RECEIVER_COUNT)
+    measurements = np.einsum("lmn,fln->flm", matrices, spectra)
+    measurements += generator.standard_normal(measurements.shape)
+    return matrices.astype("<f4"), measurements.astype("<f4")
+
+
+def get_measurements(frame):
+    return get_dataset()[1][frame % DATASET_FRAME_COUNT]
+
+
+class Radio(StateMachine):
+    """Resends only what is unacknowledged, so a receiver that loses the rest is exposed."""
+
+    def __init__(self, configuration, number, read_wall_clock):
+        super().__init__()
+        self._band = configuration.band
+        self._receiver = NodeId(Role.RECEIVER, number)
+        self._read_wall_clock = read_wall_clock
+        self._last_frame = self._band.get_frame(read_wall_clock()) - 1
+        self._unacknowledged = {}
+        self._is_ready = False
+        self.skips_frames = False
+
+    def handle_disconnect(self, peer, now):
+        self._is_ready = False
+
+    def handle_message(self, peer, message, now):
+        if type(message) is Setup:
+            if message.matrix_digest is None:
+                self.send(peer, Matrix(get_dataset()[0][peer.number].tobytes()))
+            if not self._is_ready:
+                self.outbox += [(peer, item) for item in self._unacknowledged.values()]
+            self._is_ready = True
+        elif type(message) is Acknowledgement:
+            for frame in message.frames:
+                self._unacknowledged.pop(frame, None)
+        elif type(message) is Refusal:
+            self._unacknowledged.pop(message.frame, None)
+
+    def advance(self, now):
+        time = self._read_wall_clock()
+        frame = self._band.get_frame(time) - 1
+        if frame != self._last_frame and not self.skips_frames:
+            values = get_measurements(frame)[self._receiver.number].tobytes()
+            self._unacknowledged[frame] = Measurement(frame, values)
+            if self._is_ready:
+                self.send(self._receiver, self._unacknowledged[frame])
+        self._last_frame = frame
+        return now + self._band.get_start_time(frame + 2) - time + 1e-4
+
+
+class LogWriter(StateMachine):
+    """Stands in for the coordinator in log mode: while it leads, it appends unique records."""
+
+    def __init__(self, configuration, proposer, random, interval_s):
+        super().__init__()
+        self.proposer = proposer
+        proposer.outbox, proposer.eligible = self.outbox, True
+        self.handle_connect = proposer.handle_connect
+        self.handle_disconnect = proposer.handle_disconnect
+        self._first_frame = configuration.first_frame
+        self._random = random
+        self._interval_s = interval_s
+        self._append_time = 0.0
+
+    def handle_message(self, peer, message, now):
+        self.proposer.handle_message(peer, message, now)
+
+    def advance(self, now):
+        proposer, random = self.proposer, self._random
+        if proposer.epoch is not None and now >= self._append_time:
+            self._append_time = now + random.uniform(0, 2 * self._interval_s)
+            if proposer.has_capacity:
+                last = proposer.last_record
+                frame = last.end_frame if last else self._first_frame
+                frame_count, channels = random.choice((1, 1, 3)), (random.getrandbits(30),)
+                proposer.append([MapRecord(frame, frame_count, Status.OK, (), (), channels)])
+        deadline = proposer.advance(now)
+        return deadline if proposer.epoch is None else min(deadline, self._append_time)
+
+
+class LogReader(StateMachine):
+    """Subscribes at every holder and reads random frames. `start_audit` reads everything."""
+
+    def __init__(self, configuration, random):
+        super().__init__()
+        self._first_frame = self._end_frame = configuration.first_frame
+        self._holders = configuration.list_nodes(Role.HOLDER)
+        self._random = random
+        self._read_time = 0.0
+        self._audit_end_frame = None
+        self.audit_frames = {}
+        """The next frame of each holder that has not served the whole log yet."""
+
+    def start_audit(self, end_frame):
+        self._audit_end_frame = end_frame
+        self.audit_frames = dict.fromkeys(self._holders, self._first_frame)
+
+    def submit_change(self, coordinators):
+        action = self._random.choice(list(RosterAction))
+        change = Change(1, b"change", action, (self._random.randrange(RECEIVER_COUNT),))
+        self.outbox += [(coordinator, change) for coordinator in coordinators]
+
+    def handle_connect(self, peer, now):
+        if peer.role is Role.HOLDER:
+            self.send(peer, Subscribe())
+
+    def handle_message(self, peer, message, now):
+        if type(message) is not Segment or not message.records:
+            return
+        end_frame = decode_record(message.records[-1]).end_frame
+        self._end_frame = max(self._end_frame, end_frame)
+        if message.request_id == self.audit_frames.get(peer):
+            del self.audit_frames[peer]
+            if end_frame < self._audit_end_frame:
+                self.audit_frames[peer] = end_frame
+                self.send(peer, Read(end_frame, end_frame))
+
+    def advance(self, now):
+        if now >= self._read_time:
+            self._read_time = now + 0.1
+            frame = self._random.randint(self._first_frame - 1, self._end_frame + 1)
+            self.send(self._random.choice(self._holders), Read(1, frame))
+            self.outbox += [(peer, Read(frame, frame)) for peer, frame in self.audit_frames.items()]
+        return self._read_time
+
+
+def get_first_frame(band, now):
+    return math.ceil((UNIX_OFFSET_S + now) * 1000 / band.frame_period_ms)

@@ -1,0 +1,126 @@
+"""Deliberately broken rules, as patches of production classes. The checkers must catch each."""
+
+from contextlib import nullcontext
+from dataclasses import replace
+from functools import partialmethod
+from unittest.mock import patch
+
+import msgspec
+
+from spectrum_watch.coordinator import job
+from spectrum_watch.coordinator.pipeline import Pipeline
+from spectrum_watch.coordinator.proposer import Proposer
+from spectrum_watch.holder.machine import Holder
+from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.fusion import Health
+from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
+from spectrum_watch.protocol.replication import NO_EPOCH, Synchronize
+from spectrum_watch.receiver.machine import Receiver
+
+
+def load_without_recovering(holder, original):
+    original(holder)
+    holder.recovering = False
+
+
+def count_first_replies(proposer, original, term, round_number):
+    return [item.promise for item in term.followers.values() if item.promise.round >= round_number]
+
+
+def create_stored_counter(holder, original):
+    store = holder._store
+    store.image = replace(store.image, start_count=store.image.start_count + 1)
+    return store.image.start_count
+
+
+def load_without_promise(holder, original):
+    original(holder)
+    holder.log.promise = NO_EPOCH
+
+
+def allow_any_recovery(proposer, original, term, follower):
+    return True
+
+
+def synchronize_saved_records(proposer, original, term, log, holder, follower):
+    original(proposer, term, log, holder, follower)
+    if follower.promise.recovering and follower.synchronized_round is not None:
+        _, message = proposer.outbox.pop()
+        count = max(log.saved_count - log.find_position(message.previous), 0)
+        records = message.records[:count]
+        proposer.send(holder, Synchronize(message.epoch, message.nonce, message.previous, records))
+
+
+def create_epoch_from_id(proposer, original):
+    """Return the lowest (counter, id) that the holders accept and this process has not used."""
+    counter, owner = proposer._highest_epoch
+    is_unused = owner == proposer._node.number and not proposer.counters["candidacies"]
+    return counter if is_unused and counter else counter + 1, proposer._node.number
+
+
+def add_overlapping_sums(pipeline, original, message, now):
+    """Hide the overlap from both the pipeline's check and that of `ScoreSum.merge`."""
+    entries = pipeline._ticks.get(message.number)
+    for index, bitmap, _ in message.sums if entries else ():
+        current_job, attempt = entries[index]
+        if attempt.total and current_job.attempt is attempt:
+            attempt.total.contributors &= ~decode_bitmap(bitmap)
+    original(pipeline, message, now)
+
+
+def skip_some_fsyncs(holder, original, now):
+    deadline = original(holder, now)
+    store, image = holder._store, holder._store.unsynced_image
+    if image is not None and image.state.end.frame % 7 == 0:
+        store.unsynced_image = None
+    return deadline
+
+
+def publish_without_quorum(current_job, original, *arguments):
+    return msgspec.structs.replace(original(current_job, *arguments), status=job.Status.OK)
+
+
+def drop_channels(current_job, original, *arguments):
+    record = original(current_job, *arguments)
+    return msgspec.structs.replace(record, channels=(), score_tenths=(), supporter_counts=())
+
+
+def acknowledge_on_arrival(receiver, original, peer, message, now):
+    original(receiver, peer, message, now)
+    if type(message) is Measurement:
+        receiver.send(peer, Acknowledgement([message.frame]))
+
+
+def leak_measurement(receiver, original, peer, message, now):
+    original(receiver, peer, message, now)
+    if type(message) is Measurement:
+        for aggregator in receiver._aggregators:
+            receiver.send(aggregator, Health(message.values[:16], None, {}))
+
+
+LOG_MUTANTS = {
+    "plain-paxos": (Holder, "_load", load_without_recovering),
+    "first-round-counts": (Proposer, "_get_counted_replies", count_first_replies),
+    "stored-incarnation": (Holder, "_create_nonce", create_stored_counter),
+    "dropped-promise": (Holder, "_load", load_without_promise),
+    "recovery-without-round": (Proposer, "_may_synchronize", allow_any_recovery),
+    "saved-records-only": (Proposer, "_synchronize", synchronize_saved_records),
+    "reused-epoch": (Proposer, "_create_epoch", create_epoch_from_id),
+    "skipped-fsync": (Holder, "advance", skip_some_fsyncs),
+}
+FULL_MUTANTS = {
+    "no-duplicate-check": (Pipeline, "add_sums", add_overlapping_sums),
+    "guessed-map": (job.Job, "create_record", publish_without_quorum),
+    "early-acknowledgement": (Receiver, "handle_message", acknowledge_on_arrival),
+    "dropped-channels": (job.Job, "create_record", drop_channels),
+    "leaked-measurement": (Receiver, "handle_message", leak_measurement),
+}
+MUTANTS = LOG_MUTANTS | FULL_MUTANTS
+
+
+def apply_mutant(name):
+    """Return a context in which mutant `name`, unless it is None, replaces one method."""
+    if name is None:
+        return nullcontext()
+    owner, attribute, function = MUTANTS[name]
+    return patch.object(owner, attribute, partialmethod(function, getattr(owner, attribute)))

@@ -1,0 +1,92 @@
+"""One seed: a random cluster, a period of faults, and then the liveness checks."""
+
+from contextlib import ExitStack
+from random import Random
+from unittest.mock import patch
+
+from spectrum_watch.coordinator import proposer
+from spectrum_watch.holder import machine as holder
+from tests.simulator.checkers import liveness
+from tests.simulator.checkers.accuracy import AccuracyChecker
+from tests.simulator.checkers.contributors import check_contributors
+from tests.simulator.checkers.measurements import MeasurementChecker
+from tests.simulator.checkers.order import OrderChecker
+from tests.simulator.checkers.privacy import check_privacy
+from tests.simulator.checkers.saved_maps import SavedMapChecker
+from tests.simulator.cluster import Settings, SimulatedCluster
+from tests.simulator.faults import FaultInjector
+
+FAULT_DURATION_S = 3.0
+
+
+def draw_settings(random, is_full):
+    delay_s = random.choice((0.0002, 0.002) if is_full else (0.0002, 0.002, 0.01, 0.04))
+    return Settings(
+        is_full=is_full,
+        holder_count=random.choice((3, 3, 5)),
+        coordinator_count=random.choice((1, 2, 2, 2, 3)),
+        delay_s=delay_s,
+        jitter_s=delay_s * random.choice((0.2, 2)),
+        sync_s=random.choice((0.001, 0.01)),
+        append_interval_s=random.choice((0.02, 0.06, 0.2)),
+    )
+
+
+def draw_constants(random, settings):
+    """Return smaller buffers and other timers, which make rare paths common."""
+    # A holder catches up by one block per round trip, which must outpace the appends.
+    round_trip_count = int(2 * (settings.delay_s + settings.jitter_s) / settings.append_interval_s)
+    return [
+        (holder, "BLOCK_RECORD_COUNT", random.choice((3, 8, 512)) + 3 * round_trip_count),
+        (proposer, "RETAINED_COUNT", random.choice((24, 512))),
+        (proposer, "HEARTBEATS_PER_TIMEOUT", random.choice((2, 3, 3, 6))),
+        (proposer, "RESIGNATION_TIMEOUTS", random.choice((4, 12))),
+        (proposer, "STABLE_TIMEOUTS", random.choice((1, 12))),
+    ]
+
+
+def run_seed(seed, *, is_full, transcript=None):
+    """Return the `SavedMapChecker`, or raise `ViolationError`."""
+    random = Random(f"settings {seed}")
+    settings = draw_settings(random, is_full)
+    constants = draw_constants(random, settings)
+    with ExitStack() as stack:
+        for constant in constants:
+            stack.enter_context(patch.object(*constant))
+        cluster = SimulatedCluster(seed, settings, transcript)
+        cluster.world.log_event(f"{settings} {[constant[1:] for constant in constants]}")
+        saved_maps = SavedMapChecker(cluster)
+        (_run_every_role if is_full else _run_map_log)(cluster, saved_maps)
+    return saved_maps
+
+
+def _inject_faults(cluster, observe=lambda: None):
+    faults = FaultInjector(cluster)
+    faults.start()
+    for _ in range(10):
+        cluster.world.run_for(FAULT_DURATION_S / 10)
+        observe()
+    faults.stop()
+
+
+def _run_map_log(cluster, saved_maps):
+    cluster.start_processes()
+    cluster.world.run_for(0.05)
+    _inject_faults(cluster)
+    liveness.check_log_liveness(cluster, saved_maps)
+
+
+def _run_every_role(cluster, saved_maps):
+    saved_maps.record_observers.append(check_contributors)
+    order = OrderChecker(cluster, saved_maps)
+    MeasurementChecker(cluster, saved_maps)
+    accuracy = AccuracyChecker(cluster, saved_maps)
+    cluster.world.wire_observers.append(check_privacy)
+    cluster.start_processes()
+    accuracy.is_healthy = True
+    cluster.world.run_for(0.8)
+    accuracy.is_healthy = False
+    _inject_faults(cluster, order.check_gateway)
+    liveness.check_log_liveness(cluster, saved_maps)
+    liveness.check_map_liveness(cluster, saved_maps, order, accuracy)
+    accuracy.check_match_rate()
