@@ -27,7 +27,7 @@ from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArra
 HINT_LAG = 3
 HINT_FRAME_COUNT = 4
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Iterations: mean | p99 | max | Bytes per frame |\n"
+    "| Scenario | Match | Saturated (reference) | Mean iterations | p99 | Max | Bytes |\n"
     "|---|---|---|---|---|---|---|"
 )
 

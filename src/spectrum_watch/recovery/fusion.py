@@ -6,25 +6,27 @@ threshold; they form the draft, and SOMP is replayed through a tree of states ov
 many contenders, stepwise iterations replay a few SOMP steps each and pin them.
 
 Invariants: every published channel passed an exact test, a Fusion is immutable, and a frame ends
-within ITERATION_BUDGET + 3M/4 iterations whatever the sums contain. See docs/algorithm.md.
+within REVISION_ITERATION_LIMIT + 3M/4 iterations whatever the sums contain. See docs/algorithm.md.
 """
 
 from __future__ import annotations
 
-import heapq
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from spectrum_watch.recovery.query import MAX_PUSH_COUNT, MAX_QUERY_CHANNEL_COUNT, Query
-from spectrum_watch.recovery.scores import Occupancy, Replay, Scores
+from spectrum_watch.recovery.query import MAX_QUERY_CHANNEL_COUNT, Query
+from spectrum_watch.recovery.scores import Occupancy, Scores
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.tree import build_tree
 from spectrum_watch.recovery.votes import (
     FLOOR_SIGMA,
+    MAX_GAIN,
     ProposalWidth,
     Votes,
     choose_width,
+    compute_gain,
     get_first_width,
     get_widest_width,
 )
@@ -34,26 +36,40 @@ if TYPE_CHECKING:
 
 __all__ = ["Fusion", "Occupancy", "choose_hint", "start_fusion"]
 
-ITERATION_BUDGET = 14
-"""From this iteration on, a crowded frame ends and any other takes plain SOMP steps."""
+CROWDED_ITERATION_LIMIT = 14
+"""A crowded frame ends here, so that it cannot build a backlog."""
 
-_SPECULATION_BUDGET = 8
+REVISION_ITERATION_LIMIT = 40
+"""From here on, each iteration is one irrevocable SOMP step. Only contributors that keep changing
+under channels at the threshold get this far."""
+
+_SPECULATION_ITERATION_LIMIT = 8
+# From this iteration on, a result may differ from the fitted state in draft channels. Its channels
+# are exact; its scores are those of the fitted state. That saves an iteration in the latency tail.
 _NEARBY_FIT_ITERATION = 4
+
+# Margins, as multiples of the scale that `Scores` gives for each effect.
 _ORDER_MARGIN = 3.0
 _STEP_MARGIN = 2.5
-_PLANNING_FACTOR = 1.3
+_MASKING_MARGIN = 0.7
 _ROUNDING_MARGIN = 4.5
-_VOTE_SIGNIFICANCE = 4.5
-_SHORTLIST_SIGMA = FLOOR_SIGMA + 0.25
-_CLEARED_SHARE = 0.45
-_MAX_SHORTLIST_COUNT = 64
+# Plans use wider margins than tests, so that the next iteration passes although scores move.
+_PLANNING_SCALE = 1.3
+_PLANNING_FLOOR_SIGMA = FLOOR_SIGMA + 0.25
+
+_VOTE_SIGNIFICANCE = 4.5  # Votes this many sigma above idle are turned into score estimates.
+_CLEARED_SHARE = 0.45  # A channel under this share of the threshold's excess is not measured again.
+_MAX_SHORTLIST_COUNT = 64  # Beyond it, new proposals cost fewer bytes.
+_MAX_ORDERING_GAIN = 1.5  # Beyond it, estimates are too rough to identify contenders.
 _MAX_CONTENDER_COUNT = 12
-_STEPWISE_DRAFT_COUNT = 24
 _SPECULATIVE_TERM_BUDGET = 400
+_STEPWISE_DRAFT_COUNT = 48
 _STEPWISE_TERM_BUDGET = 1200
-_MAX_STATE_COST = 9.0
+_STEPWISE_DEPTH_COST = 1.0
+
+# Votes show about 0.45 of the scores' crowding at the usual width, and 0.85 at the widest.
 _SUSPECT_CROWDING = 0.4
-_WIDEST_CROWDING = 0.85
+_CERTAIN_CROWDING = 0.85
 
 
 def choose_hint(recent: Sequence[Occupancy]) -> tuple[int, ...]:
@@ -83,7 +99,12 @@ class Fusion:
     cleared: frozenset[int] = frozenset()
     """Channels measured far below the threshold since `votes` were cast."""
     pinned_contributors: int = 0
-    """In a stepwise iteration, the contributors whose SOMP steps led to the base. Otherwise 0."""
+    """In a stepwise iteration, the contributors for which SOMP selects the whole base."""
+
+    @property
+    def is_stepwise(self) -> bool:
+        """Pinned steps are lost if the contributors change, so wait for stragglers."""
+        return self.pinned_contributors != 0
 
     def evaluate(self, total: ScoreSum) -> Fusion | Occupancy:
         """Return the result over `total`'s contributors, or the next iteration. Pure."""
@@ -112,35 +133,42 @@ class _Evaluation:
 
     def decide(self) -> Fusion | Occupancy:
         fusion = self.fusion
-        if fusion.iteration >= ITERATION_BUDGET and fusion.pinned_contributors:
-            return self._force_step()
-        if fusion.pinned_contributors == self.scores.contributors:
-            return self._continue_stepwise()
         support = self.base + [channel for channel, _ in self.replay.steps]
-        if self._is_verified(support) and (occupancy := self._finish(support)):
-            return occupancy
-        return self._speculate()
+        if fusion.is_stepwise and self._is_base_valid():
+            outcome = self._pin_steps()
+        elif not self._is_draft_sufficient(support):
+            outcome = self._speculate()
+        elif not self.replay.is_complete:
+            outcome = self._pin_steps()
+        else:
+            outcome = self._verify(support) or self._speculate()
+        if isinstance(outcome, Fusion) and fusion.iteration >= CROWDED_ITERATION_LIMIT:
+            return self._force_progress() or outcome
+        return outcome
 
     # Speculative iterations
 
-    def _is_verified(self, support: list[int]) -> bool:
-        """Return whether SOMP, started from an empty support, would end at `support`."""
+    def _is_draft_sufficient(self, support: list[int]) -> bool:
+        """Return whether SOMP selects the whole base and none of the shortlist, in any order."""
         scores, query = self.scores, self.fusion.query
-        if not self.replay.is_complete:
-            return False
-        distance = len(scores.fitted.symmetric_difference(support))
-        if distance and self.fusion.iteration < _NEARBY_FIT_ITERATION:
-            return False
         level = self._find_level(self.estimates)
         draft_end = query.base_count + query.draft_count
         if any(scores.terms[channel] < level for channel in self.base):
             return False
         if any(scores.terms[channel] >= level for channel in query.channels[draft_end:]):
             return False
-        draft = query.channels[query.base_count : draft_end]
-        if not set(self._find_contenders(self.estimates, level, 1)).issubset(draft):
-            return False
-        return self._rules_out_others(level, support)
+        # A wrongly predicted draft channel puts every coarse term one step from the true state.
+        mispredicted = dict.fromkeys(scores.fitted.symmetric_difference(support), level)
+        contenders = self._find_contenders(self.estimates | mispredicted, level, 1)
+        return contenders.issubset(query.channels[query.base_count : draft_end])
+
+    def _verify(self, support: list[int]) -> Occupancy | None:
+        """Return `support` as the result if no unmeasured channel can belong to it."""
+        if self.scores.fitted != set(support) and self.fusion.iteration < _NEARBY_FIT_ITERATION:
+            return None
+        if not self._rules_out_others(self._find_level(self.estimates), support):
+            return None
+        return self._finish(support)
 
     def _find_level(self, estimates: dict[int, float]) -> float:
         """Return the mean term that separates members from outsiders in a full support."""
@@ -150,28 +178,33 @@ class _Evaluation:
         terms = sorted(estimates.values(), reverse=True)
         return max(self.scores.threshold, (terms[limit - 1] + terms[limit]) / 2 + 1e-12)
 
-    def _find_contenders(
-        self, estimates: dict[int, float], level: float, factor: float
-    ) -> list[int]:
+    def _find_contenders(self, estimates: dict[int, float], level: float, scale: float) -> set[int]:
         """Return the channels whose membership may depend on SOMP's order or on rounding.
 
-        Each step between two states moves a score by one drift, so the margin grows with the number
-        of members that it contains. Without a member in it, or with a single channel, order is moot.
+        Each step between two states moves a score by one drift, so the margin grows with the
+        number of members inside it. With no member or one channel inside, order has no effect.
         """
         scores = self.scores
         member_count = sum(term >= level for term in estimates.values())
-        unit = factor * _ORDER_MARGIN * scores.get_drift(level, member_count)
-        near_count = 1
+        unit = scale * _ORDER_MARGIN * scores.get_drift(level, member_count)
+        rounding = scale * _ROUNDING_MARGIN * scores.get_rounding_error(level)
+        distances = {
+            channel: term - level - scale * _MASKING_MARGIN * scores.get_masking(channel)
+            if level < term < 2 * level - 1
+            else abs(term - level)
+            for channel, term in estimates.items()
+        }
+        near_member_count = 1
         while True:
-            margin = unit * near_count**0.4
-            near = [channel for channel, term in estimates.items() if abs(term - level) < margin]
-            previous, near_count = near_count, sum(estimates[channel] >= level for channel in near)
-            if near_count <= previous:
+            margin = unit * near_member_count**0.4
+            near = {channel for channel, distance in distances.items() if distance < margin}
+            previous_count = near_member_count
+            near_member_count = sum(estimates[channel] > level - rounding for channel in near)
+            if near_member_count <= previous_count:
                 break
-        if near_count and len(near) > 1:
+        if near_member_count and len(near) > 1:
             return near
-        margin = factor * _ROUNDING_MARGIN * scores.get_rounding_error(level)
-        return [channel for channel in near if abs(estimates[channel] - level) < margin]
+        return {channel for channel in near if abs(estimates[channel] - level) < rounding}
 
     def _rules_out_others(self, level: float, support: Collection[int]) -> bool:
         """Return whether the votes show that no unmeasured channel reaches `level`."""
@@ -182,9 +215,9 @@ class _Evaluation:
     def _finish(self, support: list[int]) -> Occupancy | None:
         """Return the result, unless wider proposals must first tell if the band is crowded."""
         crowding = self.votes.measure_crowding(support)
-        is_crowded = crowding >= _WIDEST_CROWDING
+        is_crowded = crowding >= _CERTAIN_CROWDING
         if (
-            _SUSPECT_CROWDING <= crowding < _WIDEST_CROWDING
+            _SUSPECT_CROWDING <= crowding < _CERTAIN_CROWDING
             and self.votes.width is not get_widest_width(self.shape)
             and len(support) < self.shape.max_support_size
         ):
@@ -199,32 +232,28 @@ class _Evaluation:
         level = self._find_level(estimates)
         ranking = sorted(estimates, key=estimates.__getitem__, reverse=True)
         members = [channel for channel in ranking if estimates[channel] >= level]
-        members = members[: self.shape.max_support_size]
-        contenders = set(self._find_contenders(estimates, level, _PLANNING_FACTOR))
+        limit = self.shape.max_support_size
+        members = members[:limit]
+        contenders = self._find_contenders(estimates, level, _PLANNING_SCALE)
         base = [channel for channel in members if channel not in contenders]
-        is_late = self.fusion.iteration >= _SPECULATION_BUDGET
+        is_late = self.fusion.iteration >= _SPECULATION_ITERATION_LIMIT
         if is_late or len(contenders) > _MAX_CONTENDER_COUNT:
             base = [channel for channel in base if channel in scores.terms]
-            if is_late or self._is_crowded(members, contenders):
+            if is_late or len(estimates) > limit or contenders <= scores.terms.keys():
                 return self._plan_stepwise(base, estimates)
             base, contenders = members, set()
 
-        candidates, width = self._plan_proposals(level, members, estimates, _MAX_SHORTLIST_COUNT)
-        if width is not None and self.votes.compute_gain(self.shape, members, estimates) > 1.5:
-            base, contenders = members, set()  # The estimates are too rough to order.
+        candidates, width = self._plan_proposals(level, members, estimates)
+        gain = compute_gain(self.shape, self.votes.fitted, members, estimates)
+        if gain > _MAX_ORDERING_GAIN:
+            base, contenders = members, set()
         draft = [channel for channel in ranking if channel in contenders]
         drift = scores.get_drift(level, len(members))
         terms = [estimates[channel] for channel in draft]
-        pushes = _build_tree(terms, level, drift, 0.0, _SPECULATIVE_TERM_BUDGET)
+        pushes = build_tree(terms, level, drift, 0.0, _SPECULATIVE_TERM_BUDGET)
         shortlist = ranking + candidates
         query = _build_query(base, draft, len(members) - len(base), pushes, shortlist, width)
         return self._build_next(query, width, 0)
-
-    def _is_crowded(self, members: list[int], contenders: set[int]) -> bool:
-        """Return whether another speculative iteration would leave too many contenders."""
-        return len(members) == self.shape.max_support_size or all(
-            channel in self.scores.terms for channel in contenders
-        )
 
     def _estimate_terms(self) -> dict[int, float]:
         """Predict the leave-one-out mean terms at the result, from exact scores and new votes."""
@@ -250,47 +279,61 @@ class _Evaluation:
         return {channel: term for channel, term in estimates.items() if term > 1}
 
     def _plan_proposals(
-        self, level: float, support: list[int], estimates: dict[int, float], max_count: int
+        self, level: float, support: list[int], estimates: dict[int, float]
     ) -> tuple[list[int], ProposalWidth | None]:
         """Return the unmeasured channels to shortlist, or else the width of new proposals."""
         scores, votes = self.scores, self.votes
         widest = get_widest_width(self.shape)
         if self.needs_widest:
             return [], widest
-        for floor_sigma in (_SHORTLIST_SIGMA, FLOOR_SIGMA):
-            candidates = votes.find_candidates(scores, level, support, estimates, floor_sigma)
-            if candidates is not None:
-                candidates = [c for c in candidates if c not in self.cleared and c not in estimates]
-                if len(candidates) <= max_count:
-                    return candidates, None
         width = choose_width(self.shape, scores.contributor_count)
-        if votes.fitted == set(support) and votes.width.share >= width.share:
-            # The same proposals again would not help: many channels are just under the threshold.
-            if votes.width is widest and votes.contributors == scores.contributors:
-                return candidates or votes.ranking, None
-            width = widest
-        return [], width
+        if compute_gain(self.shape, votes.fitted, support, estimates) > MAX_GAIN:
+            return [], width
+        candidates = votes.find_candidates(scores, level, support, estimates, _PLANNING_FLOOR_SIGMA)
+        if candidates is not None:
+            candidates = [c for c in candidates if c not in self.cleared and c not in estimates]
+            if len(candidates) <= _MAX_SHORTLIST_COUNT:
+                return candidates, None
+        is_repeat = votes.fitted == set(support) and votes.width.share >= width.share
+        if not is_repeat and votes.measure_crowding(support) < _SUSPECT_CROWDING:
+            return [], width
+        # Many channels are just under the threshold, so new proposals would name as many.
+        if candidates is not None:
+            return candidates, None
+        return (votes.ranking, None) if is_repeat and votes.width is widest else ([], widest)
 
     # Stepwise iterations
 
-    def _continue_stepwise(self) -> Fusion | Occupancy:
+    def _is_base_valid(self) -> bool:
+        """Return whether SOMP over this iteration's contributors also selects the whole base."""
+        if self.fusion.pinned_contributors == self.scores.contributors:
+            return True
+        level = self._find_level(self.estimates)
+        is_selected = all(self.scores.terms[channel] >= level for channel in self.base)
+        return is_selected and self._find_contenders(self.estimates, level, 1).isdisjoint(self.base)
+
+    def _pin_steps(self) -> Fusion | Occupancy:
         """Pin each replayed step that no channel outside the draft can have won."""
         scores, query = self.scores, self.fusion.query
         shortlist = query.channels[query.base_count + query.draft_count :]
         runner_up = max(map(scores.terms.__getitem__, shortlist), default=0.0)
         support = list(self.base)
 
-        def is_unrivalled(level: float) -> bool:
-            drift = scores.get_drift(level, len(support)) * math.sqrt(len(support) - len(self.base))
+        def is_best(level: float) -> bool:
+            distance = len(scores.fitted.symmetric_difference(support))
+            drift = scores.get_drift(level, len(support)) * math.sqrt(distance)
             margin = _STEP_MARGIN * math.hypot(drift, scores.get_rounding_error(level))
-            return runner_up + margin < level and self._rules_out_others(level, support)
+            gain = compute_gain(self.shape, scores.fitted, support, scores.terms)
+            return 1 + (runner_up - 1) * gain + margin < level and self._rules_out_others(
+                level, support
+            )
 
         for channel, term in self.replay.steps:
-            if not is_unrivalled(term):
+            if not is_best(term):
                 return self._plan_stepwise(support, self._estimate_stepwise_terms())
             support.append(channel)
         is_full = len(support) == self.shape.max_support_size
-        if self.replay.is_complete and (is_full or is_unrivalled(scores.threshold)):
+        if self.replay.is_complete and (is_full or is_best(scores.threshold)):
             occupancy = self._finish(support)
             if occupancy is not None:
                 return occupancy
@@ -301,16 +344,20 @@ class _Evaluation:
         unmeasured = {c: term for c, term in voted.items() if c not in self.scores.terms}
         return unmeasured | self.estimates | self.replay.remaining
 
-    def _force_step(self) -> Fusion | Occupancy:
-        """End a crowded frame with what has passed the test, or pin the best measured channel."""
+    def _force_progress(self) -> Fusion | Occupancy | None:
+        """End a crowded frame with the channels that pass the test, and bound any other frame."""
         scores = self.scores
         limit = self.shape.max_support_size
         outsiders = self.fusion.query.channels[len(self.base) :]
         passed = [channel for channel in outsiders if scores.terms[channel] >= scores.threshold]
         passed.sort(key=scores.terms.__getitem__, reverse=True)
-        is_crowded = self.votes.measure_crowding(self.base) >= _WIDEST_CROWDING
-        if is_crowded or not passed or len(self.base) + len(passed) >= limit:
-            return scores.build_occupancy((self.base + passed)[:limit], is_crowded)
+        support = (self.base + passed)[:limit]
+        if len(support) == limit or self.votes.measure_crowding(support) >= _CERTAIN_CROWDING:
+            return scores.build_occupancy(support, is_crowded=True)
+        if self.fusion.iteration < REVISION_ITERATION_LIMIT:
+            return None
+        if not passed:
+            return scores.build_occupancy(support, is_crowded=False)
         return self._plan_stepwise([*self.base, passed[0]], self._estimate_stepwise_terms())
 
     def _plan_stepwise(self, base: list[int], estimates: dict[int, float]) -> Fusion:
@@ -323,49 +370,20 @@ class _Evaluation:
         draft = ranking[:_STEPWISE_DRAFT_COUNT]
         terms = [estimates[channel] for channel in draft]
         level = max(scores.threshold, terms[-1]) if terms else scores.threshold
-        candidates, width = self._plan_proposals(level, base, estimates, 4 * _MAX_SHORTLIST_COUNT)
+        candidates, width = self._plan_proposals(level, base, estimates)
         drift = scores.get_drift(max(terms, default=level), len(base))
         max_depth = self.shape.max_support_size - len(base) - 1
-        pushes = _build_tree(terms, scores.threshold, drift, 1.0, _STEPWISE_TERM_BUDGET, max_depth)
+        if not scores.terms.keys() >= set(draft[:2]):
+            max_depth = 0  # Votes are too rough to predict an order.
+        pushes = build_tree(
+            terms, scores.threshold, drift, _STEPWISE_DEPTH_COST, _STEPWISE_TERM_BUDGET, max_depth
+        )
         query = _build_query(base, draft, 0, pushes, ranking + candidates, width)
         return self._build_next(query, width, scores.contributors)
 
     def _build_next(self, query: Query, width: ProposalWidth | None, pinned: int) -> Fusion:
         iteration = self.fusion.iteration + 1
         return Fusion(self.shape, query, iteration, width, self.votes, self.cleared, pinned)
-
-
-def _build_tree(
-    terms: list[float],
-    level: float,
-    drift: float,
-    depth_cost: float,
-    term_budget: int,
-    max_depth: int = MAX_PUSH_COUNT,
-) -> tuple[tuple[int, int], ...]:
-    """Return the pushes for the states that SOMP most likely visits, given descending `terms`.
-
-    A state's cost is how many drifts its members fall short of the best channels, and of `level`.
-    """
-    heap: list[tuple[float, tuple[int, ...], float]] = []
-    states: list[tuple[int, ...]] = []
-
-    def add_state(parent: tuple[int, ...], parent_cost: float, index: int) -> None:
-        if index < len(terms) and len(parent) < min(max_depth, len(terms) - 1):
-            shortfall = terms[len(parent)] - terms[index] + max(level - terms[index], 0)
-            cost = parent_cost + shortfall / drift + depth_cost
-            heapq.heappush(heap, (cost, (*parent, index), parent_cost))
-
-    add_state((), 0, 0)
-    while heap and term_budget > 0 and len(states) < MAX_PUSH_COUNT:
-        cost, state, parent_cost = heapq.heappop(heap)
-        if cost - depth_cost * len(state) > _MAX_STATE_COST:
-            continue
-        states.append(state)
-        term_budget -= len(terms) - len(state)
-        add_state(state, cost, state[-1] + 1)
-        add_state(state[:-1], parent_cost, state[-1] + 1)
-    return tuple([(len(state) - 1, state[-1]) for state in sorted(states)])
 
 
 def _build_query(

@@ -134,18 +134,25 @@ def _validate_query(words: Words, projection_count: int, channel_count: int) -> 
     path = np.empty(MAX_DRAFT_COUNT, np.int64)
     path_length = 0
     for offset in range(push_offset, push_offset + push_count):
-        depth, index = np.int64(words[offset]) >> 8, np.int64(words[offset]) & 255
+        depth, index = _read_push(words[offset])
         if depth > path_length or index >= draft_count or (depth and index <= path[depth - 1]):
             return -1
         path[depth] = index
         path_length = depth + 1
-    return push_offset + push_count
+    return int(push_offset + push_count)
 
 
 @_subroutine
 def _read_counts(words: Words) -> tuple[int, int, int, int, int]:
     """Return the counts of listed, base, draft and fitted channels, and of pushes."""
+    # Adding a literal widens uint16 to int64, so differences of counts stay signed.
     return words[0] + 0, words[1] + 0, words[2] + 0, words[3] + 0, words[4] + 0
+
+
+@_subroutine
+def _read_push(word: int) -> tuple[int, int]:
+    """Return a push's depth and draft index."""
+    return word >> 8, word & 255
 
 
 @_subroutine
@@ -192,7 +199,7 @@ def _answer_query(
     last, projection_count = len(vectors) - 1, vectors.shape[1]
     gram = _compute_gram(vectors)
     floor = RESIDUAL_ENERGY_FLOOR * gram[last, last]
-    size = 2 + listed_count
+    size: int = 2 + listed_count
     _sweep(gram, 0, base_count)
     if draft_count:
         push_offset = HEADER_FIELD_COUNT + listed_count
@@ -213,11 +220,12 @@ def _answer_query(
     for index in range(fitted_count):
         # Leaving a column out adds coefficient^2 / (inverse Gram diagonal) to the energy.
         correlation = gram[last, index] / -gram[index, index] if gram[index, index] else 0.0
-        left_out_energy = energy + gram[last, index] * correlation
-        output[2 + index] = _encode_term(correlation, left_out_energy, floor, MAX_COARSE_CODE)
+        scale = _invert_norm(energy + gram[last, index] * correlation, floor)
+        output[2 + index] = _encode_term(correlation * scale, MAX_COARSE_CODE)
+    scale = _invert_norm(energy, floor)
     for index in range(fitted_count, listed_count):
         correlation = _dot(residual, columns[words[HEADER_FIELD_COUNT + index]])
-        output[2 + index] = _encode_term(correlation, energy, floor, MAX_COARSE_CODE)
+        output[2 + index] = _encode_term(correlation * scale, MAX_COARSE_CODE)
 
     if words[5]:
         correlations = _pursue_residual(
@@ -230,24 +238,39 @@ def _answer_query(
 
 
 @_subroutine
-def _encode_term(correlation: float, energy: float, floor: float, max_code: int) -> int:
-    if not energy > floor:
-        return 0
-    cosine = abs(correlation) / math.sqrt(energy)
-    return int(cosine * max_code + 0.5) if cosine < 1 else max_code
+def _invert_norm(energy: float, floor: float) -> float:
+    return 1 / math.sqrt(energy) if energy > floor else 0.0
+
+
+@_subroutine
+def _encode_term(cosine: float, max_code: int) -> int:
+    """Return the code of the term M * cosine^2."""
+    return int(np.int32((abs(cosine) if abs(cosine) < 1 else 1.0) * max_code + 0.5))
+
+
+@_subroutine
+def _allocate_padded(row_count: int, column_count: int) -> Floats:
+    """Return zeros with rows padded so that a vectorised loop over one has no scalar remainder."""
+    return np.zeros((row_count, (column_count + 31) & ~31))
 
 
 @_subroutine
 def _compute_gram(vectors: Floats) -> Floats:
-    """Return the Gram matrix of the rows. Its rows are zero-padded to whole SIMD vectors."""
     count, projection_count = vectors.shape
-    gram = np.zeros((count, (count + 15) & ~15))
-    for left in range(count):
-        for right in range(left + 1):
-            total = 0.0
+    gram: Floats = _allocate_padded(count, count)
+    # 2 x 2 blocks halve the loads. An odd count repeats the last row.
+    for i in range(0, count, 2):
+        j = min(i + 1, count - 1)
+        for k in range(0, j + 1, 2):
+            m = min(k + 1, count - 1)
+            ik = im = jk = jm = 0.0
             for row in range(projection_count):
-                total += vectors[left, row] * vectors[right, row]
-            gram[left, right] = gram[right, left] = total
+                ik += vectors[i, row] * vectors[k, row]
+                im += vectors[i, row] * vectors[m, row]
+                jk += vectors[j, row] * vectors[k, row]
+                jm += vectors[j, row] * vectors[m, row]
+            gram[i, k], gram[i, m], gram[j, k], gram[j, m] = ik, im, jk, jm
+            gram[k, i], gram[m, i], gram[k, j], gram[m, j] = ik, im, jk, jm
     return gram
 
 
@@ -283,37 +306,40 @@ def _write_precise_terms(
     A push appends one row to a Cholesky factor of the draft, so it costs O(depth * draft size).
     """
     last = len(gram) - 1 - base_count
-    factor = np.empty((last, last + 1))
+    factor = _allocate_padded(last, last + 1)
     # Per depth: each draft channel's correlation with the residual, then the residual's energy.
-    products = np.empty((last + 1, last + 1))
-    members = np.zeros(last + 1, np.int64)
+    products = _allocate_padded(last + 1, last + 1)
+    width = factor.shape[1]
+    members = np.empty(last + 1, np.int64)
+    codes = np.empty(width, np.uint16)
     for index in range(last + 1):
         products[0, index] = gram[base_count + last, base_count + index]
-    size = depth = 0
+    size = depth = members[0] = 0
     for state in range(len(pushes) + 1):
         if state:
-            depth, pivot = np.int64(pushes[state - 1]) >> 8, np.int64(pushes[state - 1]) & 255
+            depth, pivot = _read_push(pushes[state - 1])
+            row, source = factor[depth], gram[base_count + pivot, base_count:]
             for index in range(last + 1):
-                factor[depth, index] = gram[base_count + pivot, base_count + index]
+                row[index] = source[index]
             for earlier in range(depth):
                 overlap = factor[earlier, pivot]
-                for index in range(last + 1):
-                    factor[depth, index] -= overlap * factor[earlier, index]
-            energy = factor[depth, pivot]
-            scale = 1 / math.sqrt(energy) if energy > DEPENDENT_COLUMN_ENERGY else 0.0
-            projection = factor[depth, last] * scale
-            for index in range(last + 1):
-                factor[depth, index] *= scale
-                products[depth + 1, index] = (
-                    products[depth, index] - projection * factor[depth, index]
-                )
+                for index in range(width):
+                    row[index] -= overlap * factor[earlier, index]
+            scale = _invert_norm(row[pivot], DEPENDENT_COLUMN_ENERGY)
+            projection = row[last] * scale
+            for index in range(width):
+                row[index] *= scale
+            for index in range(width):
+                products[depth + 1, index] = products[depth, index] - projection * row[index]
             members[depth + 1] = members[depth] | 1 << pivot
             depth += 1
-        energy, state_members = products[depth, last], members[depth]
+        scale = _invert_norm(products[depth, last], floor)
+        for index in range(width):
+            codes[index] = _encode_term(products[depth, index] * scale, MAX_PRECISE_CODE)
+        state_members = members[depth]
         for index in range(last):
             if not state_members >> index & 1:
-                code = _encode_term(products[depth, index], energy, floor, MAX_PRECISE_CODE)
-                output[size], output[size + 1] = code & 255, code >> 8
+                output[size], output[size + 1] = codes[index] & 255, codes[index] >> 8
                 size += 2
     return size
 
@@ -341,8 +367,8 @@ def _pursue_residual(
     """
     channel_count, projection_count = columns.shape
     residual = vectors[-1]
-    correlations = np.zeros(channel_count, np.int16)
-    picks = np.empty((step_count, 2), np.int64)
+    correlations = np.empty(channel_count, np.int16)
+    picks, pick_values = np.empty(step_count, np.int64), np.empty(step_count, np.int16)
     pick_count = 0
     # The share of the residual's energy that an idle channel exceeds in about 1% of scans.
     min_share = 1 - (0.1 / channel_count) ** (2 / (projection_count - 1))
@@ -359,11 +385,11 @@ def _pursue_residual(
         correlation = _dot(residual, columns[best])
         if correlation * correlation < min_share * energy:
             break
-        picks[step, 0], picks[step, 1] = best, correlations[best]
+        picks[step], pick_values[step] = best, correlations[best]
         pick_count += 1
         _remove_column(vectors, gram, fitted_count, columns[best])
     for step in range(pick_count - 1, -1, -1):
-        correlations[picks[step, 0]] = picks[step, 1]
+        correlations[picks[step]] = pick_values[step]
     return correlations
 
 
@@ -375,7 +401,7 @@ def _correlate(residual: Floats, energy: float, packed: Words, correlations: Cor
     multiplier leaves one shift and one multiply-add per nibble, and no mask.
     """
     scale = _get_residual_norm(len(residual)) / math.sqrt(energy)
-    multipliers = np.zeros(4 * len(packed), np.int16)
+    multipliers = np.empty(4 * len(packed), np.int16)
     total = previous = 0
     for row in range(len(multipliers)):
         value = math.floor(residual[row] * scale + 0.5) if row < len(residual) else 0
@@ -402,15 +428,14 @@ def _find_peak(correlations: Correlations) -> int:
     peak = np.int32(0)
     for channel in range(len(correlations)):
         peak = max(peak, np.int32(np.int32(abs(correlations[channel])) << 15 | channel))
-    return peak & 0x7FFF
+    return int(peak & 0x7FFF)
 
 
 @_subroutine
 def _remove_column(vectors: Floats, gram: Floats, fitted_count: int, column: Columns) -> None:
     """Project the part of `column` outside the fitted span out of the residual."""
     residual = vectors[-1]
-    overlaps = np.empty(fitted_count)
-    direction = np.empty(len(column))
+    overlaps, direction = np.empty(fitted_count), np.empty(len(column))
     for row in range(len(column)):
         direction[row] = column[row]
     for index in range(fitted_count):
@@ -441,7 +466,7 @@ def _write_proposals(
     size = bits = bit_count = 0
     previous = -1
     for index in range(np.int64(count) + 1):
-        channel = np.int64(channels[index])
+        channel = channels[index] + 0
         gap = channel - previous - 1
         previous = channel
         bit_count += gap >> rice_bits

@@ -159,7 +159,8 @@ class _Residuals:
         if supports.size:
             bases = self._bases[: supports.shape[1]]
             _fit_channels(self._columns, self._residuals, bases, frames, supports[:, -1].copy())
-        return _sum_terms(self._columns, self._residuals, self._floors, frames)
+        scores: Floats = _sum_terms(self._columns, self._residuals, self._floors, frames)
+        return scores
 
 
 @njit(cache=True, nogil=True, fastmath={"reassoc", "contract"})

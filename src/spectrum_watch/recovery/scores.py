@@ -83,6 +83,14 @@ class Scores:
         dimension = self.shape.projection_count - fitted_count
         return 2 * term / math.sqrt(self.contributor_count * dimension)
 
+    def get_masking(self, channel: int) -> float:
+        """Return how much an unfitted emitter at the same receivers would lower a mean term.
+
+        It grows with the second moment beyond that of a channel which all receivers hear equally.
+        """
+        concentration = self.mean_squares.get(channel, 0) - 3 * self.terms.get(channel, 0) ** 2
+        return max(concentration, 0) / (self.shape.projection_count - len(self.fitted))
+
     def replay_somp(self) -> Replay:
         """Follow SOMP's choices among the draft, starting from the base."""
         query = self.query

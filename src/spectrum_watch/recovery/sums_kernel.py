@@ -12,7 +12,8 @@ Integers = NDArray[np.int64]
 Moments = NDArray[np.uint64]
 Votes = NDArray[np.uint32]
 
-_subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True)
+# Nothing below allocates. Without reference counting, a slice costs no atomic instruction.
+_subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 
 
 @njit(cache=True)
@@ -91,11 +92,11 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
         excess = trailing_zeros(bits >> rice_bits | 1 << MAX_WEIGHT)
         if MIN_WEIGHT + excess > MAX_WEIGHT:
             return -1
-        votes[channel] += sign * (MIN_WEIGHT + excess)
+        votes[np.uint64(channel)] += sign * (MIN_WEIGHT + excess)
         position += excess + 1
 
 
-@_subroutine
+@njit(forceinline=True, _nrt=False)
 def _peek_bits(data: Bytes, position: int) -> int:
     """Return at least 57 bits from bit `position` onwards, with zeros past the end of `data`."""
     start = np.uint64(position >> 3)
@@ -106,4 +107,4 @@ def _peek_bits(data: Bytes, position: int) -> int:
     else:
         for index in range(len(data) - (position >> 3)):
             bits |= np.uint64(data[start + np.uint64(index)]) << np.uint64(8 * index)
-    return np.int64(bits >> np.uint64(position & 7))
+    return int(np.int64(bits >> np.uint64(position & 7)))

@@ -32,7 +32,7 @@ _SCAN_NOISE = 0.107  # The 4-bit scan's error in a correlation of unit variance.
 _SHARES = [2 ** (-exponent / 4) for exponent in range(36, 11, -1)]  # 1/512 to 1/8 of the channels.
 _FIRST_SHARE = 1 / 64
 _IDLE_CANDIDATE_COUNT = 12  # The width is chosen so that about this many exceed the floor.
-_MAX_GAIN = 1.35
+MAX_GAIN = 1.35
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +127,22 @@ def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
     return width
 
 
+def compute_gain(
+    shape: Shape, fitted: frozenset[int], support: Collection[int], terms: Mapping[int, float]
+) -> float:
+    """Return the factor on a weak channel's (term - 1) if `support` is fitted instead of `fitted`.
+
+    A fitted channel takes one dimension, and term / dimension of the residual's energy.
+    """
+    dimension = shape.projection_count - len(support) + 1
+    gain = (dimension / (shape.projection_count - len(fitted) + 1)) ** 2
+    gain *= (1 - 1 / dimension) ** len(fitted.difference(support))
+    for channel in support:
+        if channel not in fitted:
+            gain /= max(1 - terms[channel] / dimension, 1 / dimension)
+    return gain
+
+
 @dataclass(frozen=True, slots=True)
 class Votes:
     """The most recent votes of a frame. They stay usable while the fit changes little."""
@@ -162,8 +178,8 @@ class Votes:
 
         `terms` estimates the mean terms of `support`. None means that these votes cannot tell.
         """
-        gain = self.compute_gain(scores.shape, support, terms)
-        if gain > _MAX_GAIN:
+        gain = compute_gain(scores.shape, self.fitted, support, terms)
+        if gain > MAX_GAIN:
             return None
         voter_count = self.contributors.bit_count()
         changed_share = (self.contributors ^ scores.contributors).bit_count() / voter_count
@@ -178,21 +194,6 @@ class Votes:
         floor = mean - floor_sigma * math.sqrt(variance + (mean - lower_mean) ** 2)
         count = bisect_right(self.negated_counts, -max(floor, MIN_WEIGHT))
         return self.ranking[:count] if count <= MAX_CANDIDATE_COUNT else None
-
-    def compute_gain(
-        self, shape: Shape, support: Collection[int], terms: Mapping[int, float]
-    ) -> float:
-        """Return the factor by which fitting `support` instead multiplies a weak (term - 1).
-
-        A fitted channel takes term / dimension of the residual's energy, and one dimension.
-        """
-        dimension = shape.projection_count - len(support) + 1
-        gain = (dimension / (shape.projection_count - len(self.fitted) + 1)) ** 2
-        gain *= (1 - 1 / dimension) ** len(self.fitted.difference(support))
-        for channel in support:
-            if channel not in self.fitted:
-                gain /= max(1 - terms[channel] / dimension, 1 / dimension)
-        return gain
 
     def estimate_terms(self, significance: float) -> dict[int, float]:
         """Return the mean terms of channels whose vote is `significance` sigma above idle."""

@@ -1,0 +1,163 @@
+import numpy as np
+import pytest
+
+from benchmarks.fusion import encode_measurements
+from spectrum_watch.recovery.fusion import (
+    CROWDED_ITERATION_LIMIT,
+    REVISION_ITERATION_LIMIT,
+    Fusion,
+    Occupancy,
+    choose_hint,
+    start_fusion,
+)
+from spectrum_watch.recovery.sums import ScoreSum
+from tests.recovery.support import Band, compute_scores
+
+
+def solve_frames(band, frames):
+    """Return the solutions, and the indices of those whose channels differ from the reference's."""
+    solutions = [band.fleet.solve(frame) for frame in frames]
+    expected = band.reference.run(np.array(frames))
+    pairs = enumerate(zip(solutions, expected, strict=True))
+    return solutions, [i for i, (s, e) in pairs if s.occupancy.channels != e.channels]
+
+
+@pytest.mark.parametrize(
+    ("active_count", "snr_db"), [(0, (0, 0)), (8, (20, 20)), (8, (0, 30)), (8, (3, 9))]
+)
+def test_equals_the_reference(band, active_count, snr_db):
+    frames = [band.create_frame(seed, active_count, snr_db)[0] for seed in range(200)]
+    solutions, mismatches = solve_frames(band, frames)
+    assert len(mismatches) <= 1
+    assert not any(solution.occupancy.saturated for solution in solutions)
+    assert np.mean([solution.iteration_count for solution in solutions]) < 4.5
+
+
+@pytest.mark.parametrize(
+    ("sizes", "kind"),
+    [
+        ((10, 32, 256), "gaussian"),
+        ((20, 64, 4096), "gaussian"),
+        ((200, 8, 24), "gaussian"),
+        ((3000, 16, 100), "gaussian"),
+        ((64, 32, 256), "signs"),
+        ((64, 32, 256), "binary"),
+        ((64, 32, 256), "filtered"),
+    ],
+    ids=str,
+)
+def test_equals_the_reference_for_other_fleets(sizes, kind):
+    band = Band(*sizes, kind)
+    frames = [band.create_frame(seed, 4, (-5, 25))[0] for seed in range(20)]
+    solutions, mismatches = solve_frames(band, frames)
+    assert mismatches == []
+    assert any(solution.occupancy.channels for solution in solutions)
+
+
+@pytest.mark.parametrize("scale", [1e-30, 1, 1e30])
+def test_noiseless_frames_give_the_true_channels(band, scale):
+    for seed in range(10):
+        frame, truth = band.create_frame(seed, 1 + seed, (0, 40), noise=0)
+        occupancy = band.fleet.solve(frame * np.float32(scale), hint=(0, 1)).occupancy
+        assert (occupancy.channels, occupancy.saturated) == (truth, False)
+
+
+def test_spur_needs_several_receivers_and_reports_their_count(large_band):
+    frame, truth = large_band.create_frame(0, 4, (10, 10))
+    frame[0] += 1e3 * large_band.matrices[0, :, 1000]
+    frame[10:30] += 1e3 * large_band.matrices[10:30, :, 1023]
+    occupancy = large_band.fleet.solve(frame).occupancy
+    assert occupancy.channels == (*truth, 1023)
+    assert 15 <= occupancy.supporter_counts[-1] <= 25
+    assert min(occupancy.supporter_counts[:-1]) > 90
+
+
+def test_scores_are_leave_one_out(band):
+    frame, truth = band.create_frame(0, 5, (10, 25))
+    occupancy = band.fleet.solve(frame).occupancy
+    sums = [compute_scores(band.matrices, frame, set(truth) - {c})[c] for c in truth]
+    expected = (np.array(sums) - 64) / np.sqrt(64 * band.shape.term_variance)
+    np.testing.assert_allclose(occupancy.scores, expected, atol=0.2)
+    assert occupancy.residual_level_db == pytest.approx(0, abs=0.7)
+
+
+@pytest.mark.parametrize(
+    ("active_count", "snr_db", "is_exact"),
+    [(27, (15, 35), True), (40, (20, 20), False), (70, (20, 20), True), (130, (20, 20), True)],
+)
+def test_overfull_band_is_saturated_in_bounded_time(large_band, active_count, snr_db, is_exact):
+    cases = [large_band.create_frame(seed, active_count, snr_db) for seed in range(6)]
+    solutions, mismatches = solve_frames(large_band, [frame for frame, _ in cases])
+    assert mismatches == [] or not is_exact
+    for solution, (_, truth) in zip(solutions, cases, strict=True):
+        assert solution.occupancy.saturated
+        assert set(solution.occupancy.channels) <= set(truth)
+        assert solution.iteration_count <= CROWDED_ITERATION_LIMIT
+
+
+def test_hint_changes_only_the_iteration_count(band):
+    frame, truth = band.create_frame(0, 8, (10, 40))
+    hints = [truth, (), (*truth[:4], 0, 0, 255), range(100)]
+    solutions = [band.fleet.solve(frame, hint) for hint in hints]
+    assert {solution.occupancy.channels for solution in solutions} == {truth}
+    assert solutions[0].iteration_count < solutions[1].iteration_count
+
+
+def test_hint_holds_the_channels_that_persist():
+    recent = [Occupancy(False, channels, (), (), 0) for channels in [(1,), (1, 2, 3), (2, 3, 4)]]
+    assert choose_hint([]) == ()
+    assert choose_hint(recent) == (2, 3)
+    assert choose_hint([*recent, Occupancy(True, (2, 3), (), (), 0)]) == ()
+
+
+def test_result_equals_the_reference_over_the_last_contributors(band):
+    generator = np.random.default_rng(0)
+    frames = np.array([band.create_frame(seed, 6, (2, 25))[0] for seed in range(200)])
+    mask = np.zeros(frames.shape[:2], bool)
+    actual = []
+    for frame, frame_mask in zip(frames, mask, strict=True):
+        measurements = encode_measurements(frame)
+        outcome = start_fusion(band.shape, ())
+        while isinstance(outcome, Fusion):
+            receivers = generator.permutation(64)[: generator.integers(39, 65)].tolist()
+            total, _ = band.fleet.collect(outcome.query, {r: measurements[r] for r in receivers})
+            outcome = outcome.evaluate(total)
+        frame_mask[receivers] = True
+        actual.append(outcome.channels)
+    expected = [result.channels for result in band.reference.run(frames, mask)]
+    assert sum(map(tuple.__ne__, actual, expected)) <= 1
+
+
+def test_evaluating_a_partial_sum_has_no_effect(band):
+    frame, _ = band.create_frame(0, 8, (0, 30))
+    measurements = encode_measurements(frame)
+    outcome = start_fusion(band.shape, ())
+    while isinstance(outcome, Fusion):
+        outcome.evaluate(
+            band.fleet.collect(outcome.query, dict(list(measurements.items())[:40]))[0]
+        )
+        outcome = outcome.evaluate(band.fleet.collect(outcome.query, measurements)[0])
+    assert outcome == band.fleet.solve(frame).occupancy
+
+
+@pytest.mark.parametrize("max_term", [0, 2, 4, 32])
+def test_terminates_whatever_the_sums_contain(band, max_term):
+    generator = np.random.default_rng(max_term)
+    measurement = np.ones(32, "<f4").tobytes()
+    for _ in range(40):
+        outcome = start_fusion(band.shape, generator.choice(256, 5).tolist())
+        while isinstance(outcome, Fusion):
+            assert outcome.iteration <= REVISION_ITERATION_LIMIT + band.shape.max_support_size
+            query = outcome.query
+            band.fleet.pursuits[0].answer(query.encoded, 1, measurement)  # The query is valid.
+            count, listed_count = int(generator.integers(39, 65)), len(query.channels)
+            maxima = np.repeat(
+                [65535, 255**2, 255**4, 65535**2],
+                [1, listed_count, listed_count, query.precise_term_count],
+            )
+            moments = maxima * count * generator.uniform(0, max_term / 32, len(maxima))
+            votes = generator.poisson(max_term, 256 if query.proposal_threshold else 0)
+            votes[:12] *= generator.integers(1, 20)
+            total = ScoreSum((1 << count) - 1, moments.astype(np.uint64), votes.astype(np.uint32))
+            outcome = outcome.evaluate(total)
+        assert len(outcome.channels) <= band.shape.max_support_size
