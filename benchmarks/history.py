@@ -1,6 +1,6 @@
 """Measure history storage and queries through real holders and gateways. See docs/history.md.
 
-    python -m benchmarks.history generate DIRECTORY [--hours 3] [--scenario mixed]
+    python -m benchmarks.history generate DIRECTORY [--hours N] [--scenario NAME] [--receivers N]
     python -m benchmarks.history queries DIRECTORY
     python -m benchmarks.history stream DIRECTORY
 
@@ -11,6 +11,7 @@ hours' minute cells over the earlier days, so that reports read an index of the 
 import argparse
 import os
 import random
+import re
 import selectors
 import shutil
 import socket
@@ -39,7 +40,6 @@ from spectrum_watch.simulation.harness import SimulatedCluster, create_locations
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
-RECEIVER_COUNT = 800
 MONTH_FRAMES = 30 * 86_400 * 100
 LATE_FRAME_SHARE = 0.02
 CHUNK_FRAMES = 10_000
@@ -47,11 +47,11 @@ PHASE_S = 4
 GATEWAY = NodeId(Role.GATEWAY, 0)
 
 
-def generate_records(scenario: str, first_frame: int) -> list[MapRecord]:
+def generate_records(scenario: str, receiver_count: int, first_frame: int) -> list[MapRecord]:
     """Return the scenario's true channels, with 3% noise on scores and supporter counts."""
     traffic = Scenario(scenario, seed=1).create_traffic()
     generator = np.random.default_rng(first_frame)
-    roster = (1 << RECEIVER_COUNT) - 1
+    roster = (1 << receiver_count) - 1
     records = []
     for frame in range(first_frame, first_frame + CHUNK_FRAMES):
         channels, snr_db, _ = traffic.get_emitters(frame)
@@ -59,7 +59,7 @@ def generate_records(scenario: str, first_frame: int) -> list[MapRecord]:
         power = 10 ** (snr_db / 10)
         late = 0
         if generator.random() < LATE_FRAME_SHARE:
-            late = 1 << int(generator.integers(RECEIVER_COUNT))
+            late = 1 << int(generator.integers(receiver_count))
         record = MapRecord(
             frame,
             1,
@@ -76,8 +76,8 @@ def generate_records(scenario: str, first_frame: int) -> list[MapRecord]:
     return records
 
 
-def generate_history(directory: Path, hours: int, scenario: str) -> None:
-    cluster = create_cluster(directory, Layout(create_locations(range(RECEIVER_COUNT))))
+def generate_history(directory: Path, hours: int, scenario: str, receiver_count: int) -> None:
+    cluster = create_cluster(directory, Layout(create_locations(range(receiver_count))))
     end_frame = cluster.configuration.first_frame
     first_frame, maps_frame = end_frame - MONTH_FRAMES, end_frame - hours * 360_000
     configuration = msgspec.structs.replace(cluster.configuration, first_frame=first_frame)
@@ -85,12 +85,13 @@ def generate_history(directory: Path, hours: int, scenario: str) -> None:
     (directory / "maps.txt").write_text(f"{maps_frame} {end_frame}")
 
     def iterate_records() -> Iterator[MapRecord]:
-        offline = ((Exclusion.OFFLINE, ((0, RECEIVER_COUNT - 1),)),)
+        offline = ((Exclusion.OFFLINE, ((0, receiver_count - 1),)),)
         yield MapRecord(first_frame, maps_frame - first_frame, Status.INSUFFICIENT, (), offline)
         starts = range(maps_frame, end_frame, CHUNK_FRAMES)
+        generate = partial(generate_records, scenario, receiver_count)
         with ProcessPoolExecutor(10) as pool:
             for index in range(0, len(starts), 20):
-                for chunk in pool.map(partial(generate_records, scenario), starts[index:][:20]):
+                for chunk in pool.map(generate, starts[index:][:20]):
                     yield from chunk
 
     first, *others = map(cluster.get_data_directory, configuration.list_nodes(Role.HOLDER))
@@ -235,37 +236,39 @@ def open_stream(cluster: Cluster, gateway_number: int) -> socket.socket:
     return connection
 
 
-def measure_latencies(cluster: Cluster, subscriber_count: int) -> tuple[float, float]:
-    """Return p99 in ms over every delivery by gateway 0, and the same for unloaded gateway 1."""
+def measure_p99_ms(cluster: Cluster, gateway_number: int, subscriber_count: int) -> float:
+    """Return p99 from frame end over every delivery to new subscribers, read by one process."""
     band = cluster.configuration.band
+    connections = [open_stream(cluster, gateway_number) for _ in range(subscriber_count)]
     selector = selectors.DefaultSelector()
-    for number in [0] * subscriber_count + [1]:
-        selector.register(open_stream(cluster, number), selectors.EVENT_READ, number)
+    for connection in connections:
+        selector.register(connection, selectors.EVENT_READ)
     start_time = time.time() + 1
-    chunks = []
+    chunks, arrival_times = [], []
     while time.time() < start_time + PHASE_S:
         for key, _ in selector.select(1):
-            chunks.append((key.data, os.read(key.fd, 1 << 20), time.time()))
-    for key in list(selector.get_map().values()):
-        key.fileobj.close()  # type: ignore[union-attr]
-    latencies_ms: tuple[list[float], list[float]] = [], []
-    for number, chunk, received_at in chunks:
-        for line in chunk.splitlines() if received_at > start_time else ():
-            if line.startswith(b"id: "):
-                latency_s = received_at - band.get_start_time(int(line[4:]) + 1)
-                latencies_ms[number].append(1000 * latency_s)
-    return np.percentile(latencies_ms[0], 99), np.percentile(latencies_ms[1], 99)
+            chunks.append(os.read(key.fd, 1 << 16))
+            arrival_times.append(time.time())
+    for connection in connections:
+        connection.close()
+    latencies_s = [
+        arrival_time - band.get_start_time(int(frame) + 1)
+        for chunk, arrival_time in zip(chunks, arrival_times, strict=True)
+        if arrival_time > start_time
+        for frame in re.findall(rb"\nid: (\d+)\n", chunk)
+    ]
+    return 1000 * float(np.percentile(latencies_s, 99))
 
 
 def measure_stream(cluster: Cluster) -> None:
     """Alternate three loads on gateway 0 of a full cluster that is publishing."""
     heavy_paths = ["/v1/exports/jsonl", "/v1/occupancy", "/v1/waterfall", "/v1/emissions"]
     loads = {"idle": (1, []), "200 subscribers": (200, []), "queries": (1, heavy_paths)}
-    second = cluster.get_data_directory(NodeId(Role.GATEWAY, 1))
-    shutil.copytree(cluster.get_data_directory(GATEWAY), second, dirs_exist_ok=True)
     source = ScenarioSource(Scenario("mixed", seed=1))
     with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
         simulation.wait_until_ready()
+        for url in cluster.get_api_urls():
+            Subscriber([url], retry_timeout_s=3600).open_response("GET", "/v1/changes").close()
         simulation.start_radios(None)
         time.sleep(5)
         for name, (subscriber_count, paths) in 3 * list(loads.items()):
@@ -273,7 +276,9 @@ def measure_stream(cluster: Cluster) -> None:
             clients = [create_process(args=(cluster, path), daemon=True) for path in paths]
             for client in clients:
                 client.start()
-            loaded_ms, unloaded_ms = measure_latencies(cluster, subscriber_count)
+            with ProcessPoolExecutor(2) as pool:
+                measure = partial(measure_p99_ms, cluster)
+                loaded_ms, unloaded_ms = pool.map(measure, (0, 1), (subscriber_count, 1))
             assert all(client.is_alive() for client in clients), "a query failed"
             for client in clients:
                 client.kill()
@@ -287,9 +292,10 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--hours", type=int, default=3)
     parser.add_argument("--scenario", default="mixed")
+    parser.add_argument("--receivers", type=int, default=800)
     options = parser.parse_args()
     if options.step == "generate":
-        generate_history(options.directory, options.hours, options.scenario)
+        generate_history(options.directory, options.hours, options.scenario, options.receivers)
     elif options.step == "queries":
         measure_queries(Cluster.load(options.directory))
     else:
