@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Self
 
 from spectrum_watch.api import OccupancyMap
+from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.cluster.supervisor import Supervisor
@@ -64,13 +65,20 @@ def follow_maps(cluster: Cluster, frames: range) -> Iterator[tuple[OccupancyMap,
 class SimulatedCluster:
     """A context manager. With `log_path` the nodes log there, debug lines included."""
 
-    def __init__(self, cluster: Cluster, source: Source, log_path: Path | None = None) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        source: Source,
+        log_path: Path | None = None,
+        prepare_node: Callable[[NodeId], None] = lambda _: None,
+        create_radio: Callable[..., Radio] = Radio,
+    ) -> None:
         self.cluster = cluster
         self._log_path = log_path
-        self.radios = RadioFleet(cluster, source, range(len(cluster.configuration.receivers)))
-        self._supervisor = Supervisor(
-            cluster, prepare_node=self._redirect_log if log_path else None
-        )
+        self._prepare_node = prepare_node
+        roster = range(len(cluster.configuration.receivers))
+        self.radios = RadioFleet(cluster, source, roster, create_radio)
+        self._supervisor = Supervisor(cluster, prepare_node=self._start_node)
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
@@ -116,8 +124,9 @@ class SimulatedCluster:
         self.radios.start(frames)
         return frames
 
-    def _redirect_log(self, node: NodeId) -> None:
-        assert self._log_path is not None
-        with self._log_path.open("ab") as log:
-            os.dup2(log.fileno(), 2)
-        logging.getLogger("spectrum_watch").setLevel(logging.DEBUG)
+    def _start_node(self, node: NodeId) -> None:
+        if self._log_path is not None:
+            with self._log_path.open("ab") as log:
+                os.dup2(log.fileno(), 2)
+            logging.getLogger("spectrum_watch").setLevel(logging.DEBUG)
+        self._prepare_node(node)

@@ -21,14 +21,21 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.sources import Signals, Source
 
 RADIOS_PER_PROCESS = 50
-POLL_FRAME_INTERVAL = 5
+POLL_FRAME_INTERVAL = 25
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
 
 
 class RadioFleet:
     """A context manager: wait for `is_ready`, call `start`, and optionally `collect_counters`."""
 
-    def __init__(self, cluster: Cluster, source: Source, receiver_ids: Sequence[int]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        source: Source,
+        receiver_ids: Sequence[int],
+        create_radio: Callable[..., Radio] = Radio,
+    ) -> None:
+        self._create_radio = create_radio
         self._cluster = cluster
         self._source = source
         self._receiver_ids = receiver_ids
@@ -70,7 +77,7 @@ class RadioFleet:
         signals = self._source.open_signals(receiver_ids)
         signals.get_measurements(0)
         radios = [
-            Radio(self._cluster, receiver_id, matrix)
+            self._create_radio(self._cluster, receiver_id, matrix)
             for receiver_id, matrix in zip(receiver_ids, signals.matrices, strict=True)
         ]
         _poll_until(radios, lambda: pipe.poll() or all(radio.is_ready for radio in radios))

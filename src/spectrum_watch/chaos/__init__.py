@@ -1,0 +1,1 @@
+"""Fault injection against real processes, and an independent check of the recorded history."""

@@ -1,0 +1,134 @@
+"""Checks a history against the promises in docs/guarantees.md. It shares no code with any role.
+
+`accuracy.py` checks the two promises that need the measurements' values.
+"""
+
+from collections.abc import Iterator
+from enum import StrEnum
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.chaos.history import (
+    ACKNOWLEDGED,
+    DELAY_UNIT_S,
+    PUNCTUAL,
+    SENT,
+    VALID,
+    History,
+    SavedMap,
+)
+
+REASONS = ("offline", "late", "no_measurement", "invalid", "quarantined")
+
+CLOCK_SKEW_S = 0.5
+"""How far the recording machine's clock may be behind the cluster's."""
+PROMPT_ACKNOWLEDGEMENT_S = 0.6
+"""A later acknowledgement means that the receiver or its link was down or paused meanwhile."""
+
+
+class Promise(StrEnum):
+    IMMUTABLE = "a saved map never changes or disappears"
+    ORDERED = "every client gets every map once, in frame order"
+    NOT_EARLY = "no frame is closed before it ends"
+    PARTITION = "contributors and excluded partition the roster"
+    QUORUM = "a map is insufficient exactly when under 60% contribute"
+    CONTRIBUTORS = "every contributor's radio sent a valid measurement"
+    REASONS = "an excluded measurement has a true reason"
+    ACKNOWLEDGEMENTS = "only a correctly stamped measurement is acknowledged"
+
+
+class Violation(NamedTuple):
+    promise: Promise
+    frame: int
+    detail: str
+
+
+def check_history(history: History) -> Iterator[Violation]:
+    for client, rows in history.deliveries.items():
+        yield from _check_order(history, client, rows)
+    yield from _check_agreement(history)
+    expected_frame = history.frames.start
+    for item in history.iterate_maps(history.frames):
+        if item.frame != expected_frame:
+            yield Violation(Promise.IMMUTABLE, expected_frame, "the log lacks this map")
+        expected_frame = item.frame + 1
+        if problem := _find_partition_problem(item, history.roster_size):
+            yield Violation(Promise.PARTITION, item.frame, problem)
+        else:
+            yield from _check_quorum(item, history.roster_size)
+            yield from _check_measurements(item, history)
+    if expected_frame != history.frames.stop:
+        yield Violation(Promise.IMMUTABLE, expected_frame, "the log ends before this map")
+    for index in np.flatnonzero(history.radios.stray_results[:, 1]):
+        detail = f"receiver-{history.radios.receiver_ids[index]} acknowledged an unsent frame"
+        yield Violation(Promise.ACKNOWLEDGEMENTS, history.frames.start, detail)
+
+
+def _check_order(history: History, client: str, rows: NDArray[Any]) -> Iterator[Violation]:
+    frames = np.concatenate(([history.frames.start - 1], rows["frame"]))
+    for index in np.flatnonzero(np.diff(frames) != 1):
+        detail = f"{client} got frame {frames[index + 1]} in its place"
+        yield Violation(Promise.ORDERED, int(frames[index]) + 1, detail)
+    if frames[-1] + 1 < history.frames.stop:
+        yield Violation(Promise.ORDERED, int(frames[-1]) + 1, f"{client} stopped before this map")
+    is_early = rows["time"] < (rows["frame"] + 1) * history.frame_period_s - CLOCK_SKEW_S
+    for frame in rows["frame"][is_early]:
+        yield Violation(Promise.NOT_EARLY, int(frame), f"{client} got its map early")
+
+
+def _check_agreement(history: History) -> Iterator[Violation]:
+    first_seen: dict[int, tuple[int, str]] = {}
+    for client, rows in history.deliveries.items():
+        for frame, digest in zip(rows["frame"].tolist(), rows["digest"].tolist(), strict=True):
+            expected, other = first_seen.setdefault(frame, (digest, client))
+            if digest != expected:
+                yield Violation(Promise.IMMUTABLE, frame, f"{client} and {other} differ")
+
+
+def _find_partition_problem(item: SavedMap, roster_size: int) -> str | None:
+    if unknown := item.excluded.keys() - set(REASONS):
+        return f"unknown reasons {sorted(unknown)}"
+    next_id = 0
+    for first, last in sorted(sum(item.excluded.values(), item.contributors)):
+        if first != next_id or last < first:
+            return f"receiver-{min(first, next_id)} is missing or listed twice"
+        next_id = last + 1
+    return None if next_id == roster_size else f"{next_id} receivers, expected {roster_size}"
+
+
+def _check_quorum(item: SavedMap, roster_size: int) -> Iterator[Violation]:
+    count = sum(last - first + 1 for first, last in item.contributors)
+    is_short = 100 * count < 60 * roster_size
+    if {item.status == "insufficient", item.channels is None, item.scores is None} != {is_short}:
+        detail = f"status {item.status}, channels {item.channels}, {count} contributors"
+        yield Violation(Promise.QUORUM, item.frame, detail)
+
+
+def _check_measurements(item: SavedMap, history: History) -> Iterator[Violation]:
+    radios = history.radios
+    row = item.frame - radios.base_frame
+    flags = radios.flags[row]
+
+    def select(ranges: tuple[tuple[int, int], ...], condition: NDArray[np.bool_]) -> list[int]:
+        """Return the recorded radios that are in `ranges` and meet `condition`."""
+        candidates = (np.flatnonzero(condition) + radios.receiver_ids.start).tolist()
+        return [n for n in candidates if any(first <= n <= last for first, last in ranges)]
+
+    if ids := select(item.contributors, flags & VALID == 0):
+        yield Violation(Promise.CONTRIBUTORS, item.frame, f"receivers {ids[:8]} contribute")
+    for reason, ranges in item.excluded.items():
+        if reason == "invalid":
+            is_false = flags & (SENT | VALID) != SENT
+        elif reason == "no_measurement":
+            # Any other measurement may have reached its receiver after the map was decided.
+            required = VALID | PUNCTUAL | ACKNOWLEDGED
+            delays_s = radios.acknowledgement_delays[row] * DELAY_UNIT_S
+            is_false = (flags & required == required) & (delays_s <= PROMPT_ACKNOWLEDGEMENT_S)
+        elif reason == "quarantined":
+            is_false = np.ones(len(flags), bool)  # No schedule changes the roster.
+        else:
+            continue
+        if ids := select(ranges, is_false):
+            yield Violation(Promise.REASONS, item.frame, f"receivers {ids[:8]} are {reason}")

@@ -1,0 +1,123 @@
+"""What clients sent and received during a run. It imports no other part of the system.
+
+The arrays are shared memory of fixed capacity, so forked radios and subscribers record without
+locks or messages. A measurement takes 3 bytes, and a page takes memory only once it is written.
+"""
+
+import math
+import mmap
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+# The flags of one measurement.
+SENT = 1
+VALID = 2
+"""Finite and not all zero."""
+PUNCTUAL = 4
+"""Written to an open link within `PUNCTUAL_DELAY_S` of its frame's end."""
+ACKNOWLEDGED = 8
+REFUSED = 16
+
+PUNCTUAL_DELAY_S = 0.01
+DELAY_UNIT_S = 0.002
+MAX_DELAY = np.iinfo(np.uint16).max
+
+DELIVERY = np.dtype([("frame", np.int64), ("time", np.float64), ("digest", np.uint64)])
+"""One map that a client received. `digest` covers every field of the map."""
+
+
+class SavedMap(msgspec.Struct, array_like=True, gc=False):
+    frame: int
+    status: str
+    channels: list[int] | None
+    scores: list[float] | None
+    contributors: tuple[tuple[int, int], ...]
+    excluded: dict[str, tuple[tuple[int, int], ...]]
+
+    def list_contributors(self) -> list[int]:
+        return expand_ranges(self.contributors)
+
+
+_decode_map = msgspec.msgpack.Decoder(SavedMap).decode
+
+
+def expand_ranges(ranges: tuple[tuple[int, int], ...]) -> list[int]:
+    return [number for first, last in ranges for number in range(first, last + 1)]
+
+
+def allocate_shared(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Return zeros that stay shared with processes forked later."""
+    memory = mmap.mmap(-1, math.prod(shape) * np.dtype(dtype).itemsize)
+    return np.frombuffer(memory, dtype).reshape(shape)
+
+
+@dataclass
+class RadioHistory:
+    """The measurements of the radios in `receiver_ids`, indexed [frame - base_frame, radio]."""
+
+    receiver_ids: range
+    base_frame: int
+    flags: NDArray[np.uint8]
+    acknowledgement_delays: NDArray[np.uint16]
+    """From frame end to the first acknowledgement, in `DELAY_UNIT_S`, up to `MAX_DELAY`."""
+    stray_results: NDArray[np.int64]
+    """[radio, (refused, acknowledged)]: answers for frames that a correct clock never stamped."""
+
+    @classmethod
+    def allocate(cls, receiver_ids: range, frames: range) -> Self:
+        shape = (len(frames), len(receiver_ids))
+        return cls(
+            receiver_ids,
+            frames.start,
+            allocate_shared(shape, np.uint8),
+            allocate_shared(shape, np.uint16),
+            allocate_shared((len(receiver_ids), 2), np.int64),
+        )
+
+    def get_rows(self, frames: range) -> slice:
+        return slice(frames.start - self.base_frame, frames.stop - self.base_frame)
+
+
+@dataclass
+class History:
+    """A finished run over `frames`."""
+
+    roster_size: int
+    frame_period_s: float
+    frames: range
+    radios: RadioHistory
+    deliveries: dict[str, NDArray[Any]] = field(default_factory=dict)
+    """For each subscriber and each re-read of the log, its `DELIVERY` rows in arrival order."""
+    _encoded_maps: dict[int, bytes] = field(default_factory=dict)
+
+    def add_map(self, item: SavedMap) -> None:
+        self._encoded_maps[item.frame] = msgspec.msgpack.encode(item)
+
+    def iterate_maps(self, frames: range) -> Iterator[SavedMap]:
+        """Yield those maps of `frames` that the re-read of the log returned."""
+        for frame in frames:
+            if data := self._encoded_maps.get(frame):
+                yield _decode_map(data)
+
+    def get_end_times(self, frames: range) -> NDArray[np.float64]:
+        return (np.arange(frames.start, frames.stop, dtype=np.float64) + 1) * self.frame_period_s
+
+    def get_arrival_times(self, client: str, frames: range) -> NDArray[np.float64]:
+        """Return when `client` received each frame's map, or infinity if it never did."""
+        rows = self.deliveries[client]
+        rows = rows[(rows["frame"] >= frames.start) & (rows["frame"] < frames.stop)]
+        times = np.full(len(frames), np.inf)
+        times[rows["frame"] - frames.start] = rows["time"]
+        return times
+
+    def get_acknowledgement_times(self, frames: range) -> NDArray[np.float64]:
+        """Return shape [frames, radios], with infinity where there was no acknowledgement."""
+        rows = self.radios.get_rows(frames)
+        delays = self.radios.acknowledgement_delays[rows] * DELAY_UNIT_S
+        times = self.get_end_times(frames)[:, None] + delays
+        return np.where(self.radios.flags[rows] & ACKNOWLEDGED, times, np.inf)

@@ -1,0 +1,210 @@
+"""Faults for the nodes of a cluster on this machine. Each context manager undoes its fault.
+
+No role has a fault switch. `prepare_node` runs in each node's process before the role starts, and
+ties that process's wall clock and sockets to a row of shared memory that the injector writes.
+"""
+
+import os
+import resource
+import shutil
+import signal
+import socket
+import ssl
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from random import Random
+from typing import Any, Literal
+
+import numpy as np
+
+from spectrum_watch.chaos.history import allocate_shared
+from spectrum_watch.configuration import Cluster, NodeId, Role
+
+Direction = Literal["outbound", "inbound"]
+DiskDamage = Literal["old", "empty", "truncated", "corrupted"]
+
+_CONTROL = np.dtype(
+    [
+        ("pid", np.int64),
+        ("start_count", np.int64),
+        ("started_at", np.float64),
+        ("is_held", np.bool_),
+        ("clock_offset_s", np.float64),
+        ("outbound", np.bool_),
+        ("inbound", np.bool_),
+        ("corrupts_answers", np.bool_),
+    ],
+    align=True,
+)
+_SOCKET_METHODS = {"outbound": ("send",), "inbound": ("recv", "recv_into")}
+EXIT_TIMEOUT_S = 10.0
+CORRUPTED_BYTE_COUNT = 64
+
+
+class Injector:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        nodes = cluster.configuration.list_nodes()
+        rows = allocate_shared((len(nodes),), _CONTROL)
+        self._controls = dict(zip(nodes, rows, strict=True))
+        self._kill_counts: Counter[NodeId] = Counter()
+
+    def prepare_node(self, node: NodeId) -> None:
+        control, read_clock = self._controls[node], time.time
+        while control["is_held"]:
+            time.sleep(0.05)
+        time.time = lambda: read_clock() + float(control["clock_offset_s"])
+        if node.role is Role.COORDINATOR:
+            _intercept_sockets(control)
+        if control["corrupts_answers"]:
+            _corrupt_answers()
+        control["started_at"] = read_clock()
+        control["start_count"] += 1
+        control["pid"] = os.getpid()
+
+    def get_start_time(self, node: NodeId) -> float:
+        return float(self._controls[node]["started_at"])
+
+    def list_crashed_nodes(self) -> list[NodeId]:
+        """Return the nodes that restarted more often than they were killed."""
+        return [
+            node
+            for node, control in self._controls.items()
+            if control["start_count"] > 1 + self._kill_counts[node]
+        ]
+
+    def kill(self, node: NodeId) -> None:
+        """Send SIGKILL, unless the node is already down. The supervisor restarts it."""
+        if self._send_signal(node, signal.SIGKILL):
+            self._controls[node]["pid"] = 0
+            self._kill_counts[node] += 1
+
+    @contextmanager
+    def keep_down(self, nodes: Sequence[NodeId]) -> Iterator[None]:
+        """Kill the nodes, and hold back their restart."""
+        with self._set_control(nodes, "is_held", True):
+            for node in nodes:
+                self.kill(node)
+            yield
+
+    @contextmanager
+    def freeze(self, nodes: Sequence[NodeId]) -> Iterator[None]:
+        try:
+            for node in nodes:
+                self._send_signal(node, signal.SIGSTOP)
+            yield
+        finally:
+            for node in nodes:
+                self._send_signal(node, signal.SIGCONT)
+
+    @contextmanager
+    def step_clock(self, node: NodeId, offset_s: float) -> Iterator[None]:
+        with self._set_control([node], "clock_offset_s", offset_s):
+            yield
+
+    @contextmanager
+    def cut_links(self, coordinator: NodeId, direction: Direction) -> Iterator[None]:
+        """Block one direction. As with TCP, the bytes arrive afterwards if the link survives."""
+        with self._set_control([coordinator], direction, True):
+            yield
+
+    @contextmanager
+    def corrupt_answers(self, receiver: NodeId) -> Iterator[None]:
+        """Restart `receiver` as one whose answers are well framed but out of range."""
+        with self._set_control([receiver], "corrupts_answers", True):
+            self.kill(receiver)
+            yield
+        self.kill(receiver)
+
+    @contextmanager
+    def fill_disk(self, node: NodeId) -> Iterator[None]:
+        """Make every file write of the running process fail."""
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        try:
+            self._limit_file_size(node, (0, limits[1]))
+            yield
+        finally:
+            self._limit_file_size(node, limits)
+
+    def save_disk(self, node: NodeId) -> None:
+        """Restart `node`, and keep a copy of its data directory for the damage `old`."""
+        with self._open_disk(node) as directory:
+            shutil.rmtree(self._get_copy_path(node), ignore_errors=True)
+            shutil.copytree(directory, self._get_copy_path(node))
+
+    @contextmanager
+    def damage_disk(self, node: NodeId, damage: DiskDamage, random: Random) -> Iterator[None]:
+        """Keep `node` down, and let it restart from a damaged data directory."""
+        with self._open_disk(node) as directory:
+            for path in list(directory.iterdir()):
+                if damage in ("old", "empty"):
+                    shutil.rmtree(path) if path.is_dir() else path.unlink()
+                elif path.is_file() and (size := path.stat().st_size):
+                    if damage == "truncated":
+                        os.truncate(path, random.randrange(size))
+                    else:
+                        offsets = [random.randrange(size) for _ in range(CORRUPTED_BYTE_COUNT)]
+                        np.memmap(path, np.uint8)[offsets] ^= 0xFF
+            if damage == "old":
+                shutil.copytree(self._get_copy_path(node), directory, dirs_exist_ok=True)
+            yield
+
+    @contextmanager
+    def _open_disk(self, node: NodeId) -> Iterator[Path]:
+        pid = self._controls[node]["pid"]
+        with self.keep_down([node]):
+            deadline = time.monotonic() + EXIT_TIMEOUT_S
+            while Path(f"/proc/{pid}").exists() and time.monotonic() < deadline:
+                time.sleep(0.01)
+            yield self._cluster.get_data_directory(node)
+
+    def _get_copy_path(self, node: NodeId) -> Path:
+        return self._cluster.directory / "copies" / str(node)
+
+    @contextmanager
+    def _set_control(self, nodes: Sequence[NodeId], name: str, value: float) -> Iterator[None]:
+        try:
+            for node in nodes:
+                self._controls[node][name] = value
+            yield
+        finally:
+            for node in nodes:
+                self._controls[node][name] = 0
+
+    def _send_signal(self, node: NodeId, number: signal.Signals) -> bool:
+        if pid := int(self._controls[node]["pid"]):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+                return True
+        return False
+
+    def _limit_file_size(self, node: NodeId, limits: tuple[int, int]) -> None:
+        if pid := int(self._controls[node]["pid"]):
+            with suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+
+
+def _intercept_sockets(control: Any) -> None:
+    def wrap_method(method: Callable[..., Any], direction: str) -> Callable[..., Any]:
+        def call_unless_cut(*arguments: Any) -> Any:
+            if control[direction]:
+                time.sleep(1e-4)  # epoll still reports the socket ready, so the caller spins.
+                raise BlockingIOError
+            return method(*arguments)
+
+        return call_unless_cut
+
+    for socket_type in (socket.socket, ssl.SSLSocket):
+        for direction, names in _SOCKET_METHODS.items():
+            for name in names:
+                setattr(socket_type, name, wrap_method(getattr(socket_type, name), direction))
+
+
+def _corrupt_answers() -> None:
+    from spectrum_watch.recovery.pursuit import LocalPursuit
+
+    answer = LocalPursuit.answer
+    LocalPursuit.answer = lambda *arguments: b"\xff" * len(answer(*arguments))  # type: ignore[method-assign]

@@ -1,0 +1,135 @@
+"""Runs schedules under load, and returns the history that radios and subscribers recorded."""
+
+import logging
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from random import Random
+
+import msgspec
+import numpy as np
+
+from spectrum_watch.chaos.history import DELIVERY, History, RadioHistory, SavedMap, allocate_shared
+from spectrum_watch.chaos.injection import Injector
+from spectrum_watch.chaos.recording import (
+    RecordingRadio,
+    Subscribers,
+    connect_gateways,
+    describe_delivery,
+)
+from spectrum_watch.chaos.requirements import Phase
+from spectrum_watch.chaos.schedules import SCHEDULES
+from spectrum_watch.chaos.testbed import RECOVERY_TIMEOUT_S, RecoveryError, Testbed, wait_until
+from spectrum_watch.client.subscriber import GatewayUnavailableError
+from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Cluster, Role
+from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames
+from spectrum_watch.simulation.radios import RadioFleet
+from spectrum_watch.simulation.sources import ScenarioSource
+
+SPARE_CAPACITY_S = 1800
+"""Covers start-up, the schedules' fixed parts and their recoveries."""
+ACKNOWLEDGEMENT_WAIT_S = 1.0
+READ_TIMEOUT_S = 15.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Run:
+    history: History
+    phases: list[Phase]
+    failures: list[str] = field(default_factory=list)
+    """What went wrong outside the history: a crash, or a cluster that did not recover."""
+
+
+def run_schedules(
+    cluster: Cluster,
+    source: ScenarioSource,
+    names: Sequence[str],
+    duration_s: float | None,
+    external_radios: range | None = None,
+) -> Run:
+    """Start `cluster` and inject faults, or with `external_radios` only feed a running one."""
+    band = cluster.configuration.band
+    roster = range(len(cluster.configuration.receivers))
+    capacity_s = SPARE_CAPACITY_S + 4 * len(names) * (duration_s or 0)
+    capacity = range(band.get_frame(time.time()), band.get_frame(time.time() + capacity_s))
+    radios = RadioHistory.allocate(external_radios or roster, capacity)
+    frame_offsets = allocate_shared((len(radios.receiver_ids),), np.int64)
+    create_radio = partial(RecordingRadio, radios, frame_offsets)
+    injector = Injector(cluster)
+    logging.getLogger(Supervisor.__module__).setLevel(logging.ERROR)  # It warns of every kill.
+    with ExitStack() as stack:
+        if external_radios:
+            fleet = stack.enter_context(RadioFleet(cluster, source, external_radios, create_radio))
+            if not wait_until(lambda: fleet.is_ready, RECOVERY_TIMEOUT_S):
+                logger.warning("some receivers do not answer; starting without them")
+        else:
+            log_path = cluster.directory / "nodes.log"
+            simulation = stack.enter_context(
+                SimulatedCluster(cluster, source, log_path, injector.prepare_node, create_radio)
+            )
+            simulation.wait_until_ready()
+            fleet = simulation.radios
+        frames = range(choose_frames(cluster, None).start, capacity.stop)
+        fleet.start(frames)
+        subscribers = stack.enter_context(Subscribers(cluster, frames))
+        client = stack.enter_context(connect_gateways(cluster, cluster.get_api_urls(), 5))
+        testbed = Testbed(
+            cluster, source, injector, client, subscribers, radios, frame_offsets, duration_s
+        )
+        failures = _inject_faults(testbed, names, is_external=bool(external_radios))
+        frames = range(frames.start, band.get_frame(time.time()))
+        time.sleep(ACKNOWLEDGEMENT_WAIT_S)
+        wait_until(partial(subscribers.have_received, frames.stop), RECOVERY_TIMEOUT_S)
+        history = History(len(roster), band.frame_period_ms / 1000, frames, radios)
+        history.deliveries |= subscribers.collect_deliveries()
+        failures += [f"{node} exited by itself" for node in injector.list_crashed_nodes()]
+        for number, url in enumerate(cluster.get_api_urls()):
+            _read_log(cluster, url, history, f"re-read through gateway-{number}")
+        if not external_radios:
+            _read_each_holder(testbed, history)
+    return Run(history, testbed.phases, failures)
+
+
+def _inject_faults(testbed: Testbed, names: Sequence[str], *, is_external: bool) -> list[str]:
+    try:
+        time.sleep(1)
+        if not is_external:
+            testbed.wait_for_recovery()
+        for name in names:
+            # A schedule draws the same faults alone as after other schedules.
+            testbed.schedule, testbed.random = name, Random(f"{testbed.source.scenario.seed}{name}")
+            SCHEDULES[name](testbed)
+    except (RecoveryError, GatewayUnavailableError) as error:
+        return [f"{testbed.schedule or 'start'}: {error}; the remaining faults were not run"]
+    return []
+
+
+def _read_each_holder(testbed: Testbed, history: History) -> None:
+    """Read the whole log from one holder at a time, through a gateway without a cache."""
+    holders, injector = testbed.list_nodes(Role.HOLDER), testbed.injector
+    gateway, url = testbed.list_nodes(Role.GATEWAY)[0], testbed.cluster.get_api_urls()[0]
+    for holder in holders:
+        with injector.freeze([node for node in holders if node != holder]):
+            injector.kill(gateway)
+            _read_log(testbed.cluster, url, history, f"re-read from {holder}")
+
+
+def _read_log(cluster: Cluster, url: str, history: History, name: str) -> None:
+    """Add one complete read of the log. The first read also supplies the maps' contents."""
+    logger.info("%s", name)
+    is_first = not any(client.startswith("re-read") for client in history.deliveries)
+    rows = []
+    with connect_gateways(cluster, [url], READ_TIMEOUT_S) as client:
+        try:
+            for item in client.iterate_maps(history.frames.start, history.frames.stop):
+                rows.append(describe_delivery(item))
+                if is_first:
+                    history.add_map(msgspec.convert(item, SavedMap, from_attributes=True))
+        except GatewayUnavailableError as error:
+            logger.error("%s: %s", name, error)  # The checker reports the missing maps.
+    history.deliveries[name] = np.array(rows, DELIVERY)

@@ -1,0 +1,136 @@
+"""What a schedule works with: the injector, the cluster's public status, and the phases so far."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+from prometheus_client.parser import text_string_to_metric_families
+
+from spectrum_watch.chaos.history import RadioHistory
+from spectrum_watch.chaos.injection import Injector
+from spectrum_watch.chaos.recording import Subscribers
+from spectrum_watch.chaos.requirements import Figure, Phase, Requirement
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.simulation.sources import ScenarioSource
+
+RECOVERY_TIMEOUT_S = 60.0
+MAX_RECOVERED_LAG_S = 0.2
+SETTLING_TIME_S = 0.5
+FULL_ROSTER_SIZE = 800
+
+logger = logging.getLogger(__name__)
+
+
+class RecoveryError(Exception):
+    """The cluster did not return to health, so no further fault can be judged."""
+
+
+@dataclass
+class Testbed:
+    cluster: Cluster
+    source: ScenarioSource
+    injector: Injector
+    client: Subscriber
+    subscribers: Subscribers
+    radios: RadioHistory
+    radio_frame_offsets: NDArray[np.int64]
+    duration_s: float | None
+    """Replaces the default duration of each sustained fault."""
+    random: Random = field(default_factory=Random)
+    schedule: str = ""
+    phases: list[Phase] = field(default_factory=list)
+
+    def list_nodes(self, role: Role) -> list[NodeId]:
+        return self.cluster.configuration.list_nodes(role)
+
+    def choose_nodes(self, role: Role, count: int) -> list[NodeId]:
+        return self.random.sample(self.list_nodes(role), count)
+
+    def choose_node(self, role: Role) -> NodeId:
+        """Return a random node of `role`, but the active one among coordinators."""
+        number = self.client.get_status().active_coordinator if role is Role.COORDINATOR else None
+        return self.choose_nodes(role, 1)[0] if number is None else NodeId(role, number)
+
+    def get_duration(self, default_s: float) -> float:
+        return self.duration_s or default_s
+
+    @contextmanager
+    def record_phase(
+        self, name: str, *requirements: Requirement, recovers: bool = True
+    ) -> Iterator[Phase]:
+        """Record the block, and with `recovers` the unaided recovery after it, as one phase."""
+        logger.info("%s: %s", self.schedule, name)
+        phase = Phase(self.schedule, name, self.subscribers.failing_over, time.time())
+        phase.requirements += requirements
+        self.phases.append(phase)
+        # The frames in flight when the fault starts must all belong to this phase.
+        frame = self.cluster.configuration.band.get_frame(phase.started_at)
+        wait_until(lambda: self.subscribers.have_received(frame), RECOVERY_TIMEOUT_S)
+        yield phase
+        if recovers:
+            released_at = time.time()
+            self.wait_for_recovery()
+            phase.figures.append(Figure("recovered in s", round(time.time() - released_at, 1)))
+            time.sleep(SETTLING_TIME_S)
+        phase.ended_at = time.time()
+
+    def wait_for_recovery(self) -> None:
+        started_at = time.time()
+        if not wait_until(lambda: not self._list_problems(started_at), RECOVERY_TIMEOUT_S):
+            problems = "; ".join(self._list_problems(started_at)[:8])
+            raise RecoveryError(f"not healthy {RECOVERY_TIMEOUT_S} s after the fault: {problems}")
+
+    def read_counters(self) -> Counter[str]:
+        """Return the events in `/metrics`, as `ROLE_EVENT` totals."""
+        text = self.client.open_response("GET", "/metrics", stream=False).text
+        counters: Counter[str] = Counter()
+        for family in text_string_to_metric_families(text):
+            for sample in family.samples if family.name.endswith("_events") else ():
+                role, event = sample.labels["node"].split("-")[0], sample.labels["event"]
+                if role != Role.COORDINATOR:
+                    counters[f"{role}_{event}"] += int(sample.value)
+                elif event.startswith(role):
+                    counters[event] += int(sample.value)
+                else:  # Every coordinator reports the same totals of the fleet.
+                    counters[event] = max(counters[event], int(sample.value))
+        return counters
+
+    def _list_problems(self, since: float) -> list[str]:
+        configuration = self.cluster.configuration
+        band = configuration.band
+        frame = band.get_frame(max(since, time.time() - MAX_RECOVERED_LAG_S)) - 1
+        try:
+            status, fleet = self.client.get_status(), self.client.get_fleet()
+        except GatewayUnavailableError as error:
+            return [str(error)]
+        problems = [problem for problem in status.problems if "disk is full in" not in problem]
+        if not self.subscribers.have_received(frame) or (fleet.frame or 0) < frame:
+            problems.append("maps are late")
+        problems += [
+            f"holder-{holder.id} lags"
+            for holder in status.holders
+            if (holder.last_saved_frame or 0) < band.get_frame(since)
+        ]
+        return problems + [
+            f"receiver-{receiver.id} is {receiver.state} ({receiver.problem})"
+            for receiver in fleet.receivers
+            if receiver.state not in ("contributing", "invalid") or receiver.problem
+        ]
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
+    """Return whether `condition` became true in time."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with suppress(GatewayUnavailableError):
+            if condition():
+                return True
+        time.sleep(0.1)
+    return False

@@ -1,0 +1,103 @@
+"""The `chaos` command."""
+
+import re
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from spectrum_watch.cli.options import (
+    ChannelCountOption,
+    ReceiverCountOption,
+    ScenarioOption,
+    count_frames,
+)
+from spectrum_watch.configuration import Band, Cluster
+from spectrum_watch.errors import InputError
+
+
+def chaos(
+    fault: Annotated[
+        str,
+        typer.Option(
+            help="all, or a comma-separated list of: none, pauses, receivers, servers, "
+            "coordinator, quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, "
+            "bad-peers, holder-disks, receiver-restart, pauses-and-churn, random."
+        ),
+    ] = "all",
+    duration: Annotated[
+        float | None, typer.Option(help="Seconds of each sustained fault. Default: its own.")
+    ] = None,
+    receiver_count: ReceiverCountOption = 800,
+    channel_count: ChannelCountOption = 4096,
+    frame_period_ms: Annotated[int, typer.Option(min=1, max=1000)] = 10,
+    scenario: ScenarioOption = "mixed",
+    seed: Annotated[int, typer.Option(min=0, help="Determines the data and the faults.")] = 0,
+    tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS on every link.")] = False,
+    sample_count: Annotated[
+        int,
+        typer.Option("--sample", min=1, help="Maps to recompute, per schedule and two minutes."),
+    ] = 300,
+    safety_only: Annotated[
+        bool, typer.Option("--safety-only", help="Show latencies, but do not judge them.")
+    ] = False,
+    cluster_directory: Annotated[
+        Path | None,
+        typer.Option(
+            help="A running cluster to record and check, with `--fault none`. If the directory "
+            "holds no cluster, one is created there and kept, with its nodes.log."
+        ),
+    ] = None,
+    radios: Annotated[
+        str | None, typer.Option(help="FIRST-LAST: feed only these receivers of a running cluster.")
+    ] = None,
+) -> None:
+    """Inject faults under load, and check what radios and subscribers saw. Fails on a violation."""
+    from spectrum_watch.chaos.report import Report
+    from spectrum_watch.chaos.runner import run_schedules
+    from spectrum_watch.chaos.schedules import SCHEDULES
+    from spectrum_watch.cluster.provisioning import Layout, create_cluster
+    from spectrum_watch.simulation.harness import create_locations
+    from spectrum_watch.simulation.scenarios import Scenario
+    from spectrum_watch.simulation.sources import ScenarioSource
+
+    names = list(SCHEDULES) if fault == "all" else fault.split(",")
+    if unknown := [name for name in names if name not in SCHEDULES]:
+        raise InputError(f"unknown fault {unknown[0]!r}; choose from all, {', '.join(SCHEDULES)}")
+    cluster = external_radios = None
+    if cluster_directory and (cluster_directory / "cluster.toml").exists():
+        if names != ["none"]:
+            raise InputError(f"{cluster_directory} holds a cluster, which needs --fault none")
+        cluster = Cluster.load(cluster_directory)
+        external_radios = _parse_radios(radios, len(cluster.configuration.receivers))
+        band = cluster.configuration.band
+    elif radios:
+        raise InputError("--radios needs the --cluster-directory of a running cluster")
+    else:
+        band = Band(channel_count=channel_count, frame_period_ms=frame_period_ms)
+    if duration is not None:
+        count_frames(duration, band)
+    source = ScenarioSource(Scenario(scenario, seed, band.projection_count, band.channel_count))
+    with ExitStack() as stack:
+        if cluster is None:
+            directory = cluster_directory or Path(
+                stack.enter_context(tempfile.TemporaryDirectory(prefix=".chaos-", dir="."))
+            )
+            layout = Layout(create_locations(range(receiver_count)), band, tls=tls)
+            cluster = create_cluster(directory, layout)
+        run = run_schedules(cluster, source, names, duration, external_radios)
+    report = Report(run, source, sample_count, checks_timing=not safety_only)
+    print("\n".join(report.lines))
+    if report.failures:
+        raise typer.Exit(1)
+
+
+def _parse_radios(text: str | None, roster_size: int) -> range:
+    if text is None:
+        return range(roster_size)
+    match = re.fullmatch(r"(\d{1,9})-(\d{1,9})", text)
+    if not match or not int(match[1]) <= int(match[2]) < roster_size:
+        raise InputError(f"--radios must be FIRST-LAST within 0-{roster_size - 1}, got {text!r}")
+    return range(int(match[1]), int(match[2]) + 1)
