@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from itertools import islice
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -31,7 +32,9 @@ import numpy as np
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.formats.licences import Licence
 from spectrum_watch.gateway.history import counts, database, strips
+from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.history import write_history
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
@@ -86,7 +89,11 @@ def generate_history(directory: Path, hours: int, scenario: str, receiver_count:
 
     def iterate_records() -> Iterator[MapRecord]:
         offline = ((Exclusion.OFFLINE, ((0, receiver_count - 1),)),)
-        yield MapRecord(first_frame, maps_frame - first_frame, Status.INSUFFICIENT, (), offline)
+        licences = encode_attachment(licences=[Licence("1", "", 0, 1e8)])
+        count = maps_frame - first_frame
+        yield MapRecord(
+            first_frame, count, Status.INSUFFICIENT, (), offline, attachments=(licences,)
+        )
         starts = range(maps_frame, end_frame, CHUNK_FRAMES)
         generate = partial(generate_records, scenario, receiver_count)
         with ProcessPoolExecutor(10) as pool:
@@ -181,11 +188,11 @@ def measure_queries(cluster: Cluster) -> None:
             seconds = measure_wait(lambda: client.get_status().holders[0].state == "serving")
             print(f"holder restart: {seconds:.2f} s")
         extend_index(cluster, frames)
-        measure_wait(lambda: not any("index" in item for item in client.get_status().problems))
+        download(client, "/v1/changes")  # The indexer may have timed out on the write lock.
         for path in cluster.directory.glob("data/*/*.sqlite*"):
             evict_from_page_cache(path)
         report_requests(client, frames, cluster.configuration.first_frame)
-        for count in (100_000, 400_000):
+        for count in (50_000, 200_000, 200_000):
             for name in ("csv", "jsonl", "sigmf", "evidence"):
                 edges = {"from_frame": frames.start, "to_frame": frames.start + count}
                 seconds, _ = download(client, f"/v1/exports/{name}", **edges)
@@ -219,6 +226,9 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
     for name, (path, parameters) in requests.items():
         times_ms = [round(1000 * download(client, path, **parameters)[0]) for _ in range(3)]
         print(f"{name}: {times_ms} ms")
+    started = time.monotonic()
+    count = sum(1 for _ in islice(client.stream_alerts(frames.start), 100_000))
+    print(f"alert stream: {count / (time.monotonic() - started):,.0f} alerts/s")
 
 
 def run_heavy_query(cluster: Cluster, path: str) -> None:

@@ -58,6 +58,11 @@ def test_malformed_urls_are_refused(urls):
         Subscriber(urls)
 
 
+def test_token_is_not_sent_unencrypted():
+    with pytest.raises(InputError, match="https"):
+        Subscriber(["http://gateway.invalid:1"], token="secret")
+
+
 def test_import_loads_no_server_library():
     program = (
         "import sys, spectrum_watch.client.subscriber\n"

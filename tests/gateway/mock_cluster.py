@@ -164,7 +164,7 @@ class MockCluster:
         self.cluster = Cluster.load(directory)
         (directory / "tokens").mkdir()
         for access in ("read", "admin"):
-            self.cluster.get_token_path(access).write_text(f"{access}-token\n")
+            self.cluster.get_token_path(access).write_text(f"# revoked\n{access}-token  # note\n")
         self.urls = self.cluster.get_api_urls()
         self.log = MemoryLog(configuration)
         self.gateways = {}

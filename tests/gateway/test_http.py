@@ -219,6 +219,8 @@ def test_every_operation_is_described_and_guarded(client):
         ({"host": "127.0.0.1.example"}, 401),
         ({"x-forwarded-for": "192.0.2.1"}, 401),
         ({"host": "gateway.example", "authorization": "Bearer wrong"}, 401),
+        ({"host": "gateway.example", "authorization": "Bearer revoked"}, 401),
+        ({"host": "gateway.example", "authorization": "Bearer # revoked"}, 401),
         ({"host": "gateway.example", **READ}, 200),
         ({"host": "gateway.example", **ADMIN}, 200),
     ],

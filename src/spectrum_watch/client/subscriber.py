@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any, Self, TypeVar
+from urllib.parse import urlsplit
 
 import httpx
 import msgspec
@@ -19,6 +20,7 @@ from spectrum_watch.api import (
     MapPage,
     OccupancyMap,
 )
+from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError, ProtocolError
 
 MIN_STALL_TIMEOUT_S = 0.5
@@ -57,6 +59,9 @@ class Subscriber:
             raise InputError(f"urls must be a list of http:// or https:// URLs, got {urls!r}")
         if token and not (token.isascii() and token.isprintable()):
             raise InputError("token must be one line of printable ASCII")
+        for url in map(urlsplit, urls if token else ()):
+            if url.scheme == "http" and not Endpoint(url.hostname or "", 80).is_loopback:
+                raise InputError(f"{url.geturl()} would get the token unencrypted; use https://")
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._retry_timeout_s = retry_timeout_s

@@ -1,6 +1,7 @@
 """Bearer tokens. Every change needs an admin token, and every read from off the host a token.
 
-Token files are read on each request, so removing a line revokes its token at once.
+Token files have one token per line, and `#` starts a comment. They are read on each request, so
+removing a line revokes its token at once.
 """
 
 import hmac
@@ -67,9 +68,10 @@ def _get_access(
         return None
     for access in ("admin", "read"):
         try:
-            tokens = cluster.get_token_path(access).read_text(encoding="utf-8-sig").split()
+            text = cluster.get_token_path(access).read_text(encoding="utf-8-sig")
         except FileNotFoundError:
             continue
+        tokens = filter(None, (line.partition("#")[0].strip() for line in text.splitlines()))
         offered = credentials.credentials.encode()
         if any(hmac.compare_digest(offered, token.encode()) for token in tokens):
             return access

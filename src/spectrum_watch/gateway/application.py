@@ -73,6 +73,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     application.include_router(operations.health_router)
     if DASHBOARD_DIRECTORY.is_dir():
         application.mount("/", _Dashboard(directory=DASHBOARD_DIRECTORY, html=True))
+    application.openapi()  # Now, because building it at the first request would pause the stream.
     return application
 
 

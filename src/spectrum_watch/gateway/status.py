@@ -13,6 +13,7 @@ from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
 
 SECONDS_PER_DAY = 86_400
 LOW_DISK_DAYS = 7
+MAX_INDEX_LAG = 6000
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
 
@@ -56,6 +57,10 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     status.problems = _list_problems(configuration, status, record, active)
     if gateway.index.problem:
         status.problems.append(f"{gateway.node}: {gateway.index.problem}")
+    elif (
+        follower.saved_end_frame > max(gateway.index.end_frame, status.first_frame) + MAX_INDEX_LAG
+    ):
+        status.problems.append(f"{gateway.node}: the index is catching up")
     return status
 
 

@@ -48,7 +48,10 @@ async def change_roster(gateway: CurrentGateway, request: Request) -> Response:
         raise InputError(f"malformed roster change: {error}") from None
     configuration = gateway.log.configuration
     if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
-        raise InputError(f"no receiver {highest_id}: the configuration has {count} receivers")
+        raise InputError(
+            f"no receiver {highest_id}: {gateway.node} started with {count} receivers in its "
+            "configuration; provision the receiver and restart the gateway"
+        )
     action, ids = RosterAction[change.action.upper()], tuple(change.receiver_ids)
     frame = await gateway.log.save_change(encode_attachment(roster_change=change), action, ids)
     return JsonResponse(SavedChange(frame, configuration.band.format_time(frame), change))
