@@ -151,3 +151,19 @@ def test_damaged_block_is_repaired_only_from_matching_records(tmp_path):
     driver.exchange(PEER, Segment(0, LogWindow(GENESIS, records[:90]).end.hash, records[90:]))
     assert driver.exchange(GATEWAY, read) == [Segment(1, GENESIS.hash, records[:512])]
     assert driver.status.problem is None
+
+
+def test_damaged_block_is_repaired_without_a_reader(tmp_path):
+    records = create_history(tmp_path, 1100)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection, connection:
+        connection.execute("UPDATE blocks SET data = zeroblob(99) WHERE frame > ?", [GENESIS.frame])
+    start = LogWindow(GENESIS, records[:512]).end
+    driver = Driver(tmp_path)
+    driver.synchronize()
+    assert Read(0, start.frame) in [reply for _ in range(3) for reply in driver.exchange(LEADER)]
+    assert not driver.holder.counters["completed_scrubs"]
+    driver.exchange(PEER, Segment(0, start.hash, records[512:]))
+    for _ in range(3):
+        assert not driver.exchange(LEADER)
+    assert driver.status.counters["completed_scrubs"] == 1
+    assert driver.status.problem is None

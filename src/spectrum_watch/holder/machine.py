@@ -25,6 +25,7 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
     NO_EPOCH,
     Accepted,
@@ -43,6 +44,8 @@ STATUS_INTERVAL_S = 0.25
 WRITE_RETRY_INTERVAL_S = 0.1
 MAX_QUEUED_READ_COUNT = 256
 """A further `Read` gets an empty segment."""
+SCRUB_BLOCK_INTERVAL_S = 0.02
+SCRUB_PASS_INTERVAL_S = 86_400
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +98,7 @@ class Holder(StateMachine):
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
         self._published_frame = self.log.window.saved.frame
+        self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
         self._fetcher = Fetcher(self.log, [peer for peer in self._holders if peer != self._node])
 
     def _create_nonce(self) -> int:
@@ -165,7 +169,7 @@ class Holder(StateMachine):
                 if not self._has_deferred_write:
                     self._write(now)
             elif not (has_published or self._replies):
-                self._do_background_step()
+                self._do_background_step(now)
         except CorruptStoreError as error:
             self._replace_store(error)
         deadline = now if self._reads else self._status_time
@@ -191,7 +195,7 @@ class Holder(StateMachine):
                 logger.info("writing again")
             self._write_error = None
 
-    def _do_background_step(self) -> None:
+    def _do_background_step(self, now: float) -> None:
         if self._write_error is None and self.log.compact(self._retained_count):
             return
         if self._reads:
@@ -199,6 +203,17 @@ class Holder(StateMachine):
             segment = Segment(read.request_id, *self._read_saved(peer, read.frame))
             self._reads.popleft()
             self.send(peer, segment)
+        elif now >= self._scrub_time and not (self.recovering or self._fetcher.damaged_block):
+            self._scrub_block(now)
+
+    def _scrub_block(self, now: float) -> None:
+        """Verify the next block. Damage that nobody reads would pile up until every copy has it."""
+        self._scrub_time = now + SCRUB_BLOCK_INTERVAL_S
+        if self._scrub_frame >= self.log.window.start.frame:
+            self.counters["completed_scrubs"] += 1
+            self._scrub_frame, self._scrub_time = self._first_frame, now + SCRUB_PASS_INTERVAL_S
+        elif records := self._read_saved(self._node, self._scrub_frame)[1]:
+            self._scrub_frame = decode_record(records[-1]).end_frame
 
     # Elections.
 
