@@ -13,6 +13,9 @@ from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.fusion import Health, Membership
 
+GATHERING_TIMEOUT_S = 0.6
+"""Longer than the longest delay between a running receiver's attempts to connect."""
+
 
 @dataclass(slots=True)
 class _AggregatorView:
@@ -34,6 +37,10 @@ class Fleet:
         self._fingerprints: dict[int, bytes] = {}
         self._roster: Roster | None = None
         self._is_stale = False
+        self._peak_count = 0
+        self._gathering_deadline = math.inf
+        self.has_gathered = False
+        """Whether the receivers have finished connecting since this coordinator started."""
         self.assignments: dict[NodeId, int] = {}
         self.connected = 0
         """Every receiver that a responsive aggregator reaches, in the roster or not."""
@@ -98,6 +105,17 @@ class Fleet:
         for node in previous.keys() | views.keys():
             rerouted |= previous.get(node, 0) ^ self.assignments.get(node, 0)
         return rerouted
+
+    def update_gathering(self, roster: Roster, now: float) -> None:
+        """Set `has_gathered` once the roster is connected, or a quorum has stopped growing."""
+        count = self.usable.bit_count()
+        if count > self._peak_count:
+            self._peak_count, self._gathering_deadline = count, now + GATHERING_TIMEOUT_S
+        is_complete = self.usable == roster.enabled and not any(
+            assigned & ~self._views[node].primaries for node, assigned in self.assignments.items()
+        )
+        if is_complete or (count >= roster.quorum and now >= self._gathering_deadline):
+            self.has_gathered = True
 
     def collect_health(self) -> tuple[dict[int, str], Counter[str]]:
         """Return the receivers' problems, and the receivers' and aggregators' event totals."""

@@ -79,7 +79,9 @@ class Coordinator(StateMachine):
             self.outbox += [(aggregator, poll) for aggregator in self._fleet.start_poll(now)]
         rerouted = self._fleet.update_assignments(self._roster)
         self._proposer.eligible = self._fleet.usable.bit_count() >= self._roster.quorum
-        if self._pipeline:
+        if self._proposer.eligible and not self._fleet.has_gathered:
+            self._wait_for_fleet(now)
+        elif self._pipeline:
             if rerouted:
                 self._pipeline.forget_routes(rerouted)
             self._run_pipeline(self._pipeline, now)
@@ -89,6 +91,13 @@ class Coordinator(StateMachine):
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
         return min(deadline, self._poll_time, self._tick_time if self._pipeline else math.inf)
+
+    def _wait_for_fleet(self, now: float) -> None:
+        """After a power loss, the backlog must not close with the first 60% that reconnect."""
+        self._tick_time = now + POLL_PERIOD_S
+        self._fleet.update_gathering(self._roster, now)
+        if self._fleet.has_gathered and self._pipeline:
+            self._start_pipeline(self._roster, now)
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:
