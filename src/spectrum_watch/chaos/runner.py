@@ -104,6 +104,8 @@ def _inject_faults(testbed: Testbed, names: Sequence[str], *, is_external: bool)
             # A schedule draws the same faults alone as after other schedules.
             testbed.schedule, testbed.random = name, Random(f"{testbed.source.scenario.seed}{name}")
             SCHEDULES[name](testbed)
+        if not is_external:
+            testbed.wait_for_scrubs()
     except (RecoveryError, GatewayUnavailableError) as error:
         return [f"{testbed.schedule or 'start'}: {error}; the remaining faults were not run"]
     return []

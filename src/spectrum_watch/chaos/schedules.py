@@ -293,7 +293,7 @@ def run_receiver_restarts(testbed: Testbed) -> None:
 def run_random_faults(testbed: Testbed) -> None:
     """Run rounds of overlapping faults, with pauses and churn throughout.
 
-    A round damages at most one holder's disk, and ends only when the cluster has recovered.
+    A round damages at most one holder's disk, and ends only when every disk is verified.
     """
     random, injector = testbed.random, testbed.injector
     holders = testbed.list_nodes(Role.HOLDER)
@@ -315,6 +315,7 @@ def run_random_faults(testbed: Testbed) -> None:
                     _disturb_receivers(testbed, random.uniform(0, 1.5), pauses=True, kills=True)
                     stack.close()
             testbed.wait_for_recovery()
+            testbed.wait_for_scrubs()
             round_count += 1
         phase.figures.append(Figure("rounds", round_count))
 

@@ -87,6 +87,15 @@ class Testbed:
             problems = "; ".join(self._list_problems(started_at)[:8])
             raise RecoveryError(f"not healthy {RECOVERY_TIMEOUT_S} s after the fault: {problems}")
 
+    def wait_for_scrubs(self) -> None:
+        """Wait until each holder has verified its disk since it last started."""
+        holder_count = len(self.list_nodes(Role.HOLDER))
+        if not wait_until(
+            lambda: self.read_counters()["holder_completed_scrubs"] >= holder_count,
+            RECOVERY_TIMEOUT_S,
+        ):
+            raise RecoveryError(f"a holder has not verified its disk in {RECOVERY_TIMEOUT_S} s")
+
     def read_counters(self) -> Counter[str]:
         """Return the events in `/metrics`, as `ROLE_EVENT` totals."""
         text = self.client.open_response("GET", "/metrics", stream=False).text

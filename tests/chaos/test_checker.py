@@ -1,0 +1,179 @@
+"""A correct history passes, and each deliberate corruption breaks the promise that it should."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.chaos import requirements
+from spectrum_watch.chaos.checker import Promise, check_history
+from spectrum_watch.chaos.history import (
+    ACKNOWLEDGED,
+    DELAY_UNIT_S,
+    DELIVERY,
+    PUNCTUAL,
+    SENT,
+    VALID,
+    History,
+    RadioHistory,
+    SavedMap,
+)
+
+FRAMES = range(1000, 2000)
+FRAME = 1500
+ROSTER = range(10)
+PERIOD_S = 0.01
+
+
+def create_map(frame):
+    return SavedMap(frame, "ok", [3], [9.0], ((0, 9),), {})
+
+
+def create_history(receiver_ids=ROSTER, missing_frame=None):
+    radios = RadioHistory.allocate(receiver_ids, FRAMES)
+    radios.flags[:] = SENT | VALID | PUNCTUAL | ACKNOWLEDGED
+    radios.acknowledgement_delays[:] = 0.1 / DELAY_UNIT_S
+    history = History(len(ROSTER), PERIOD_S, FRAMES, radios)
+    rows = [(frame, (frame + 1) * PERIOD_S + 0.05, frame) for frame in FRAMES]
+    history.deliveries = {name: np.array(rows, DELIVERY) for name in ("subscriber", "re-read")}
+    for frame in set(FRAMES) - {missing_frame}:
+        history.add_map(create_map(frame))
+    return history
+
+
+def list_violations(history):
+    return {(violation.promise, violation.frame) for violation in check_history(history)}
+
+
+def exclude_last(reason):
+    return {"contributors": ((0, 8),), "excluded": {reason: ((9, 9),)}}
+
+
+def test_correct_history_passes():
+    assert not list_violations(create_history())
+
+
+@pytest.mark.parametrize(
+    ("indices", "frame"),
+    [
+        pytest.param(np.r_[0:500, 501:1000], 1500, id="skipped"),
+        pytest.param(np.r_[0:500, 499:1000], 1500, id="duplicated"),
+        pytest.param(np.r_[0:500, 501, 500, 502:1000], 1500, id="reordered"),
+        pytest.param(np.r_[1:1000], 1000, id="first lost"),
+        pytest.param(np.r_[0:999], 1999, id="last lost"),
+        pytest.param(np.r_[0:0], 1000, id="all lost"),
+    ],
+)
+def test_wrong_delivery_order(indices, frame):
+    history = create_history()
+    history.deliveries["subscriber"] = history.deliveries["subscriber"][indices]
+    assert (Promise.ORDERED, frame) in list_violations(history)
+
+
+@pytest.mark.parametrize(
+    ("field", "promise"), [("digest", Promise.IMMUTABLE), ("time", Promise.NOT_EARLY)]
+)
+def test_changed_or_early_map(field, promise):
+    history = create_history()
+    history.deliveries["subscriber"][field][500] -= 1
+    assert list_violations(history) == {(promise, FRAME)}
+
+
+@pytest.mark.parametrize("frame", [FRAMES[0], FRAME, FRAMES[-1]])
+def test_map_lost_from_log(frame):
+    assert list_violations(create_history(missing_frame=frame)) == {(Promise.IMMUTABLE, frame)}
+
+
+INSUFFICIENT = {"status": "insufficient", "channels": None, "scores": None}
+HALF = {"contributors": ((0, 4),), "excluded": {"offline": ((5, 9),)}}
+QUORUM = {"contributors": ((0, 5),), "excluded": {"offline": ((6, 9),)}}
+
+
+@pytest.mark.parametrize(
+    ("changes", "promise"),
+    [
+        ({"contributors": ((0, 8),)}, Promise.PARTITION),
+        ({"contributors": ((0, 10),)}, Promise.PARTITION),
+        ({"contributors": ((0, 4), (4, 9))}, Promise.PARTITION),
+        ({"contributors": ((0, 3), (5, 9))}, Promise.PARTITION),
+        ({"excluded": {"late": ((9, 9),)}}, Promise.PARTITION),
+        (exclude_last("unknown"), Promise.PARTITION),
+        (HALF, Promise.QUORUM),
+        (HALF | {"status": "insufficient"}, Promise.QUORUM),
+        (QUORUM | INSUFFICIENT, Promise.QUORUM),
+        (HALF | INSUFFICIENT, None),
+        (QUORUM, None),
+        (exclude_last("late"), None),
+        (exclude_last("invalid"), Promise.REASONS),
+        (exclude_last("no_measurement"), Promise.REASONS),
+        (exclude_last("quarantined"), Promise.REASONS),
+    ],
+)
+@pytest.mark.parametrize("receiver_ids", [ROSTER, ROSTER[7:]])
+def test_map_contents(changes, promise, receiver_ids):
+    history = create_history(receiver_ids)
+    history.add_map(replace(create_map(FRAME), **changes))
+    assert list_violations(history) == ({(promise, FRAME)} if promise else set())
+
+
+@pytest.mark.parametrize(
+    ("flags", "delay_s", "changes", "promise"),
+    [
+        (0, 0, {}, Promise.CONTRIBUTORS),
+        (SENT | ACKNOWLEDGED, 0.1, {}, Promise.CONTRIBUTORS),
+        (SENT | ACKNOWLEDGED, 0.1, exclude_last("invalid"), None),
+        (0, 0, exclude_last("invalid"), Promise.REASONS),
+        (0, 0, exclude_last("no_measurement"), None),
+        (SENT | VALID | ACKNOWLEDGED, 0.1, exclude_last("no_measurement"), None),
+        (SENT | VALID | PUNCTUAL | ACKNOWLEDGED, 5, exclude_last("no_measurement"), None),
+    ],
+)
+def test_map_against_what_the_radio_sent(flags, delay_s, changes, promise):
+    history = create_history()
+    history.radios.flags[500, 9] = flags
+    history.radios.acknowledgement_delays[500, 9] = delay_s / DELAY_UNIT_S
+    history.add_map(replace(create_map(FRAME), **changes))
+    assert list_violations(history) == ({(promise, FRAME)} if promise else set())
+
+
+def test_acknowledged_future_frame():
+    history = create_history()
+    history.radios.stray_results[4, 1] = 1
+    assert list_violations(history) == {(Promise.ACKNOWLEDGEMENTS, FRAMES.start)}
+
+
+def create_outage(drain_rate):
+    """Return a window in which no map arrives from 11 s to 13 s."""
+    history = create_history()
+    times = history.deliveries["subscriber"]["time"]
+    times[100:] = np.maximum(times[100:], 13.001 + np.arange(900) * PERIOD_S / drain_rate)
+    return requirements.Window(history, ["subscriber"], 10, 20)
+
+
+@pytest.mark.parametrize(("drain_rate", "is_met"), [(1.9, False), (2.1, True)])
+def test_drain_rate(drain_rate, is_met):
+    assert requirements.require_drain_rate(13, create_outage(drain_rate)).is_met == is_met
+
+
+def test_outage_requirements():
+    window = create_outage(10)
+    assert requirements.require_silence(11, 13, window).is_met
+    assert not requirements.require_silence(11, 13.1, window).is_met
+    assert not requirements.require_p99(window).is_met
+    assert not requirements.require_settling([11], window).is_met
+    assert requirements.require_settling([11, 12.5], window).is_met
+    assert requirements.require_no_backlog(window).is_met
+    assert not requirements.require_no_backlog(create_outage(0.9)).is_met
+    assert not requirements.require_only_insufficient(11, 15, window).is_met
+
+
+def test_acknowledged_measurement_of_unsaved_frame_must_be_used():
+    window = create_outage(10)
+    requirement = requirements.require_acknowledged_used
+    assert requirement(11, 13, window).is_met
+    window.history.add_map(replace(create_map(1150), **exclude_last("offline")))
+    assert not requirement(11, 13, window).is_met
+    unacknowledged = dataclasses.replace(window.history, radios=create_history().radios)
+    unacknowledged.radios.flags[150, 9] = SENT | VALID
+    assert requirement(11, 13, requirements.Window(unacknowledged, [], 10, 20)).is_met

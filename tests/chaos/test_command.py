@@ -1,0 +1,46 @@
+"""`spectrum-watch chaos` on real processes. Only safety is judged, never latency."""
+
+import pytest
+
+from tests.live_cluster import SMALL_CLUSTER, run_command, start_command, stop_command
+
+
+def run_chaos(*arguments):
+    result = run_command("chaos", "--safety-only", "--sample", 100, *arguments, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.stdout.endswith("PASSED\n")
+    return result.stdout
+
+
+def test_promises_hold_under_faults(tmp_path):
+    options = "--fault", "holder-disks,power-loss,random", "--duration", 8
+    output = run_chaos(*SMALL_CLUSTER, *options, "--cluster-directory", tmp_path / "cluster")
+    assert "corrupted disk" in output
+    assert "combined faults" in output
+
+
+def test_records_a_running_cluster(tmp_path):
+    directory = tmp_path / "cluster"
+    run_command("init", directory, *SMALL_CLUSTER)
+    supervisor = start_command("up", directory)
+    try:
+        options = "--fault", "none", "--duration", 2, "--radios", "4-39"
+        assert "no injected fault" in run_chaos(*options, "--cluster-directory", directory)
+        result = run_command("chaos", "--cluster-directory", directory, check=False)
+        assert "needs --fault none" in result.stderr
+    finally:
+        stop_command(supervisor)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (("--fault", "pauses,typo"), "unknown fault 'typo'"),
+        (("--duration", "0"), "--duration must be"),
+        (("--radios", "0-3"), "--radios needs"),
+    ],
+)
+def test_bad_options_are_refused(options, message):
+    result = run_command("chaos", *options, check=False)
+    assert result.returncode == 2
+    assert message in result.stderr
