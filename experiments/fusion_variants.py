@@ -18,8 +18,7 @@ VARIANTS = {
     "as shipped": [],
     "without hints": [(benchmark, "choose_hint", lambda recent: ())],
     "without a draft": [(fusion._Evaluation, "_find_contenders", lambda *arguments: set())],
-    "without nearby fits": [(fusion, "_NEARBY_FIT_ITERATION", 99)],
-    "without a shortlist": [(votes.Votes, "find_candidates", lambda *arguments: [])],
+    "with nearby fits from iteration 4": [(fusion, "_NEARBY_FIT_ITERATION", 4)],
     "with 16 first proposals": [(votes, "_FIRST_SHARE", 1 / 256)],
 }
 

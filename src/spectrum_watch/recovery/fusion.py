@@ -45,8 +45,8 @@ under channels at the threshold get this far."""
 
 _SPECULATION_ITERATION_LIMIT = 8
 # From this iteration on, a result may differ from the fitted state in draft channels. Its channels
-# are exact; its scores are those of the fitted state. That saves an iteration in the latency tail.
-_NEARBY_FIT_ITERATION = 4
+# are exact; its scores are those of the fitted state. That bounds the latency tail.
+_NEARBY_FIT_ITERATION = 6
 
 # Margins, as multiples of the scale that `Scores` gives for each effect.
 _ORDER_MARGIN = 3.0
@@ -59,7 +59,7 @@ _PLANNING_FLOOR_SIGMA = FLOOR_SIGMA + 0.25
 
 _VOTE_SIGNIFICANCE = 4.5  # Votes this many sigma above idle are turned into score estimates.
 _CLEARED_SHARE = 0.45  # A channel under this share of the threshold's excess is not measured again.
-_MAX_SHORTLIST_COUNT = 64  # Beyond it, new proposals cost fewer bytes.
+_MAX_SHORTLIST_COUNT = 112  # Beyond it, new proposals and their shortlist cost fewer bytes.
 _MAX_ORDERING_GAIN = 1.5  # Beyond it, estimates are too rough to identify contenders.
 _MAX_CONTENDER_COUNT = 12
 _SPECULATIVE_TERM_BUDGET = 400
