@@ -33,6 +33,14 @@ class Entry:
         return entry is other
 
 
+def _check_proposal(leader_epoch, previous, saved):
+    if not previous.includes(saved):
+        raise ViolationError(
+            f"promise 1: frame {saved.record.frame} was saved in epoch {saved.saved_epoch}, "
+            f"but the leader of epoch {leader_epoch} proposes on a log without it"
+        )
+
+
 class SavedMapChecker:
     def __init__(self, cluster):
         self._world = world = cluster.world
@@ -77,17 +85,11 @@ class SavedMapChecker:
         if append.previous.hash not in self._entries:
             return  # No holder has been sent the previous record, so none can accept this one.
         self._add_entries(sender, recipient, append)
-        if append.epoch not in self._adopted:
-            self._adopted[append.epoch] = self._entries[append.previous.hash]
-            for epoch, entry in self._last_saved.items():
-                self._check_adoption(append.epoch, epoch, entry)
-
-    def _check_adoption(self, leader_epoch, saved_epoch, entry):
-        if saved_epoch < leader_epoch and not self._adopted[leader_epoch].includes(entry):
-            raise ViolationError(
-                f"promise 1: frame {entry.record.frame} was saved in epoch {saved_epoch}, "
-                f"but the leader of epoch {leader_epoch} proposes on a log without it"
-            )
+        previous = self._entries[append.previous.hash]
+        is_first = self._adopted.setdefault(append.epoch, previous) is previous
+        for epoch, entry in self._last_saved.items():
+            if epoch == append.epoch or (is_first and epoch < append.epoch):
+                _check_proposal(append.epoch, previous, entry)
 
     def _observe_acknowledgement(self, sender, recipient, message):
         if type(message) is Promise and not message.synchronized:
@@ -118,8 +120,9 @@ class SavedMapChecker:
             self._world.log_event(f"SAVED in epoch {epoch[0]}: {entry.record}")
             for observe in self.record_observers:
                 observe(entry.record)
-        for leader_epoch in self._adopted:
-            self._check_adoption(leader_epoch, epoch, entry)
+        for leader_epoch, adopted in self._adopted.items():
+            if leader_epoch > epoch:
+                _check_proposal(leader_epoch, adopted, entry)
 
     def _observe_commit(self, sender, recipient, commit):
         if not self.is_saved(commit.saved.hash):

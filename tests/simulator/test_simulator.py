@@ -1,0 +1,61 @@
+import subprocess
+import sys
+
+import pytest
+
+from tests.simulator.mutants import FULL_MUTANTS, MUTANTS, apply_mutant
+from tests.simulator.simulation import run_seed
+from tests.simulator.transcript import Transcript
+from tests.simulator.world import ViolationError
+
+# A change to the protocol or the fault generator changes what a seed does. To find new seeds:
+# python -m tests.simulator log --mutant NAME --seed-count 20000
+CATCHING_SEEDS = {
+    "plain-paxos": ("promise 1", range(100)),
+    "first-round-counts": ("promise 1", [533, 2590]),
+    "stored-incarnation": ("promise 1", [198, 3242, 9530]),
+    "dropped-promise": ("promise 1", range(100)),
+    "recovery-without-round": ("promise 1", [1448, 1788]),
+    "saved-records-only": ("promise 1", range(500)),
+    "reused-epoch": ("promise 1", [426, 1525]),
+    "skipped-fsync": ("promise 1", range(10)),
+    "no-duplicate-check": ("promise 2", range(50)),
+    "guessed-map": ("promise 3", range(50)),
+    "early-acknowledgement": ("promise 4", range(50)),
+    "dropped-channels": ("promise 5", range(10)),
+    "leaked-measurement": ("promise 6", range(10)),
+}
+
+
+@pytest.mark.parametrize("first_seed", range(0, 200, 50))
+def test_map_log_keeps_its_promise(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        try:
+            run_seed(seed, is_full=False)
+        except Exception as error:
+            error.add_note(f"python -m tests.simulator log --replay {seed}")
+            raise
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_every_role_keeps_its_promises(seed):
+    assert len(run_seed(seed, is_full=True).saved) > 10
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_mutant_is_caught_on_a_seed_that_production_passes(name):
+    promise, seeds = CATCHING_SEEDS[name]
+    with apply_mutant(name), pytest.raises(ViolationError, match=promise):
+        for seed in seeds:
+            run_seed(seed, is_full=name in FULL_MUTANTS)
+    run_seed(seed, is_full=name in FULL_MUTANTS)
+
+
+@pytest.mark.parametrize("mode", ["log", "full"])
+def test_seed_replays_identically_in_another_process(mode):
+    lines = []
+    run_seed(5, is_full=mode == "full", transcript=Transcript(lines.append, includes_messages=True))
+    command = [sys.executable, "-m", "tests.simulator", mode, "--replay", "5", "--messages"]
+    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert [line for line in output.splitlines()[:-1] if " log: " not in line] == lines
+    assert any("FAULT" in line for line in lines)
