@@ -12,11 +12,11 @@ of the shipped scenarios' `EmitterGroup`s.
 
 | Scenario | Match | Mean iterations | Bytes |
 |---|---|---|---|
-| pl-weak | 100.00% | 3.94 | 669 |
 | mixed | 66.67% | 17.81 | 36 |
 | equal | 100.00% | 20.97 | 42 |
 | hopping | 26.04% | 19.81 | 40 |
 | limit-30 | 1.04% | 14.68 | 29 |
+| path-loss | 100.00% | 20.97 | 42 |
 
 It is the cheapest in bytes, but needs one iteration per channel and loses weak channels.
 
