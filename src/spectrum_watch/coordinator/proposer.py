@@ -209,7 +209,7 @@ class Proposer(StateMachine):
 
     def _resign(self, term: Term, reason: str, now: float) -> None:
         if self._log is not None:
-            logger.warning("stopped leading epoch %s: %s", term.epoch, reason)
+            logger.warning("%s resigns epoch %s: %s", self._node, term.epoch, reason)
         if now - term.started_at < STABLE_TIMEOUTS * self._base_timeout_s:
             self._backoff, self._backoff_changed_at = min(2 * self._backoff, MAX_BACKOFF), now
         self._term = self._log = None
@@ -258,7 +258,7 @@ class Proposer(StateMachine):
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
         self._heartbeat_time = now
         self.counters["elections"] += 1
-        logger.info("leading epoch %s from frame %d", term.epoch, log.end.frame)
+        logger.info("%s leads epoch %s from frame %d", self._node, term.epoch, log.end.frame)
 
     # Replication.
 

@@ -1,0 +1,50 @@
+# Making the simulator find rare schedules
+
+## Problem
+
+A simulator that passes proves little until it fails on code known to be wrong. Seven weakened rules
+had lost a value in the protocol's model. The question was whether a seeded search would find them in
+the real state machines, whose pre-votes and leases make competing leaders rare.
+
+## What each change gained
+
+Seeds that broke promise 1, of those run:
+
+| Fault generator | First round counts | Stored incarnation | Recovery without a round | Reused epoch |
+|---|---|---|---|---|
+| Independent faults, some right after a reply | 0 / 1,500 | 0 / 1,500 | 0 / 1,500 | 0 / 1,500 |
+| A trigger per protocol step; a split with one holder changing sides | 0 / 3,000 | 0 / 3,000 | 2 / 3,000 | 0 / 3,000 |
+| Fewer kinds of fault per seed; single-coordinator clusters | 0 / 4,000 | 0 / 4,000 | 3 / 4,000 | 0 / 4,000 |
+| Lease fix; power loss drops unsent data; orphaned records | 0 / 4,000 | 2 / 4,000 | 6 / 4,000 | 2 / 4,000, as stalls |
+| A candidate delayed from all but one holder | 2 / 4,000 | | | |
+
+Plain Paxos (101 of 1,500) and a dropped promise (310 of 1,500) fell to the first generator.
+
+No schedule is scripted, but `split_cluster`, `orphan_records` and `delay_candidate` were written
+with those counterexamples in mind; they draw the nodes and times at random. An unknown bug that
+needs five coincidences of another shape could well be missed.
+
+## Wrong guesses
+
+- **Partitions that only delay.** Stalled data outlived its sender's power loss and was delivered
+  before the restarted process could connect. So a leader could never leave records on a minority.
+- **The literal mutants.** Two rules are partly covered by other parts of the design. A coordinator
+  forgets a holder when its link closes, so the nonce matters only when a running holder replaces a
+  corrupt database; that had to become a fault. And a quorum of pre-votes reveals every elected epoch,
+  so `(highest counter + 1, id)` should never repeat one. The mutant instead takes the lowest
+  `(counter, id)` that the holders accept.
+- **Checking only across epochs.** The reused epoch first showed as a stall: the leader had dropped a
+  record saved in its own epoch number, which the checker did not compare. It does now.
+
+## Two test errors
+
+- With 3-record blocks and a 90 ms round trip, a holder fetched more slowly than the log grew. That
+  is a real limit (one block per round trip; at production sizes, 5 s), but the seed's sizes were
+  outside it. Block sizes now scale with the drawn round trip.
+- The fsync check rejected an acknowledgement whose record was replaced, in the same transaction, by
+  a conflicting saved one from a peer. That record can never be saved, so the check exempts this case.
+
+## Cost
+
+Running the map log alone is about ten times cheaper per seed than running every role, and promise 1
+needs the most seeds. Hence the two modes.
