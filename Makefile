@@ -1,0 +1,34 @@
+# Every target installs what it needs into .venv. Override the interpreter with PYTHON=...
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: demo test lint
+
+demo: .venv/runtime.stamp
+	$(BIN)/spectrum-watch demo $(ARGS)
+
+# The kernels are compiled first, so that the test workers load them from Numba's cache.
+test: .venv/dev.stamp
+	$(BIN)/python -c 'from spectrum_watch.recovery import compilation; compilation.compile_kernels()'
+	$(BIN)/pytest --numprocesses auto --dist loadfile $(ARGS)
+
+lint: .venv/dev.stamp
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+# The target is pip, which a failed `python -m venv` does not leave behind.
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null || { \
+	    echo "Spectrum Watch needs Python 3.11 or newer, but '$(PYTHON) -V' prints: $$($(PYTHON) -V 2>&1)"; \
+	    echo "Name another interpreter, for example: make $(MAKECMDGOALS) PYTHON=python3.12"; \
+	    exit 1; } >&2
+	$(PYTHON) -m venv .venv
+
+.venv/runtime.stamp: EXTRAS :=
+.venv/dev.stamp: EXTRAS := [dev]
+.venv/%.stamp: pyproject.toml | $(BIN)/pip
+	@echo "Installing dependencies into .venv; this takes about a minute."
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.$(EXTRAS)'
+	@touch $@
