@@ -1,7 +1,10 @@
 import pytest
+from typer.testing import CliRunner
 
+from spectrum_watch.cli.main import app
 from spectrum_watch.errors import InputError
-from spectrum_watch.simulation.survey import read_survey
+from spectrum_watch.simulation.dataset import Dataset
+from spectrum_watch.simulation.survey import load_band, read_survey
 
 
 def format_row(hop, active_bins=(), time="12:00:00", repeat_last=False, floor="-40.00"):
@@ -85,3 +88,13 @@ def test_file_saved_by_a_spreadsheet(tmp_path):
 def test_malformed_survey_names_the_cause(tmp_path, text, message):
     with pytest.raises(InputError, match=message):
         parse_survey(tmp_path, text)
+
+
+def test_dataset_command_keeps_the_survey_truth_and_band(tmp_path):
+    survey = parse_survey(tmp_path, format_sweep({7}) + format_sweep({8, 90}))
+    directory = tmp_path / "dataset"
+    options = ["--survey", str(tmp_path / "survey.csv"), "--frames", "3", "--receivers", "32"]
+    CliRunner().invoke(app, ["dataset", str(directory), *options], catch_exceptions=False)
+    occupancy = Dataset.load(directory).occupancy
+    assert [row.nonzero()[0].tolist() for row in occupancy] == [[7], [8, 90], [7]]
+    assert load_band(directory, 120, 64) == survey.band

@@ -1,6 +1,7 @@
 """Questions about the spectrum: `activity`, `emissions` and `occupancy`."""
 
 from collections.abc import Iterable, Iterator
+from datetime import UTC, datetime
 from itertools import islice
 from typing import Annotated, Any
 
@@ -74,21 +75,21 @@ def emissions(
     low: LowOption = None,
     high: HighOption = None,
     min_duration: Annotated[str, typer.Option(metavar="DURATION", help="Such as 500ms.")] = "0s",
-    limit: LimitOption = 50,
+    limit: LimitOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List emissions by start, with their end, bandwidth and gaps. JSON is one line each."""
     parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
-    items = _iterate_emissions(subscriber, parameters)
+    items, limit = _iterate_emissions(subscriber, parameters), queries.resolve_limit(limit)
     if as_json:
-        for item in islice(items, limit or None):
+        for item in islice(items, limit):
             print_json(item)
-    elif rows := list(islice(items, limit or None)):
+    elif rows := list(islice(items, limit)):
         _print_emissions(rows)
     else:
         print("No emission matches.")
-    if next(items, None):
+    if limit and next(items, None):
         tables.print_limit_notice(limit)
 
 
@@ -117,9 +118,10 @@ def occupancy(
             "/v1/occupancy", OccupancyReport, parameters | interval, timeout_s=QUERY_TIMEOUT_S
         )
 
-    reports = [get_report(queries.parse_interval(start, end))]
+    now = datetime.now(UTC)
+    reports = [get_report(queries.parse_interval(start, end, now))]
     if compare_from is not None:
-        if (frame := queries.resolve_frame(subscriber, compare_from)) is None:
+        if (frame := queries.resolve_frame(subscriber, compare_from, now)) is None:
             raise InputError("--compare-from must be in the past")
         frame_count = reports[0].interval.to_frame - reports[0].interval.from_frame
         reports.append(get_report({"from_frame": frame, "to_frame": frame + frame_count}))
@@ -183,7 +185,7 @@ def _print_totals(reports: list[OccupancyReport]) -> None:
             format_percent(report.band.occupancy),
             f"{hour.from_time}, {format_percent(hour.occupancy)}"
             if (hour := report.busy_hour)
-            else "none",
+            else "needs an hour with activity",
         )
         for report in reports
     ]

@@ -16,8 +16,6 @@ from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscri
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.errors import InputError
 
-DEFAULT_ALERT_LIMIT = 50
-
 licences = typer.Typer(help="Load and list the licences.", no_args_is_help=True)
 
 
@@ -70,14 +68,13 @@ def alerts(
         ),
     ] = None,
     end: ToOption = "now",
-    follow: Annotated[bool, typer.Option("--follow", "-f", help="Wait for new alerts.")] = False,
+    follow: Annotated[
+        bool, typer.Option("--follow", "-f", help="Wait for new alerts, with no default --limit.")
+    ] = False,
     after: Annotated[
         str | None, typer.Option(metavar="ID", help="Resume after this alert; implies --follow.")
     ] = None,
-    limit: Annotated[
-        int | None,
-        typer.Option(min=0, help="The most alerts; 0 for all. Default: 50 unless following."),
-    ] = None,
+    limit: queries.LimitOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Print one alert per unlicensed emission, in order, without gaps or duplicates."""
@@ -90,15 +87,15 @@ def alerts(
         for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
             print_alert(alert)
         return
-    limit = DEFAULT_ALERT_LIMIT if limit is None else limit
+    limit = queries.resolve_limit(limit)
     parameters = queries.parse_interval(start or "-1m", end)
     pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters)
     items = (alert for page in pages for alert in page.alerts)
     alert_count = 0
-    for alert in islice(items, limit or None):
+    for alert in islice(items, limit):
         print_alert(alert)
         alert_count += 1
-    if next(items, None):
+    if limit and next(items, None):
         tables.print_limit_notice(limit)
     elif not alert_count and not as_json:
         print("No alert in this interval. Alerts start once licences are loaded.")

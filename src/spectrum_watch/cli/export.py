@@ -52,7 +52,7 @@ def export(
     if str(path) == "-":
         sys.stdout.buffer.writelines(chunks)
         return
-    size = _save_file(path, chunks, overwrite)
+    size = save_file(path, chunks, overwrite)
     if as_json:
         print_json({"path": str(path), "format": export_format, "size_bytes": size})
     else:
@@ -112,7 +112,7 @@ def _download(
             raise ConnectionError(f"the export was interrupted; repeat it: {error}") from None
 
 
-def _save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:
+def save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:
     """Return the size. `path` appears, or is replaced, only once all of it is on disk."""
 
     def check_destination() -> None:

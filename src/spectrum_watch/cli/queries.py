@@ -3,6 +3,7 @@
 import functools
 import inspect
 import re
+import sys
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -24,6 +25,7 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.formats.cells import UNIT_HZ
 
 QUERY_TIMEOUT_S = 60.0
+TERMINAL_ROW_LIMIT = 50
 TIME_HELP = "RFC 3339 with a zone, a duration ago such as -15m, or frame:N."
 
 _UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86_400}
@@ -35,7 +37,10 @@ LowOption = Annotated[
     str | None, typer.Option(metavar="FREQUENCY", help="Lower edge, such as 430MHz.")
 ]
 HighOption = Annotated[str | None, typer.Option(metavar="FREQUENCY", help="Upper edge.")]
-LimitOption = Annotated[int, typer.Option(min=0, help="The most rows to print; 0 for all.")]
+LimitOption = Annotated[
+    int | None,
+    typer.Option(min=0, help="The most rows; 0 for all. Default: 50 in a terminal, else all."),
+]
 
 Command = Callable[..., None]
 Page = TypeVar("Page", AlertPage, EmissionPage)
@@ -109,16 +114,16 @@ def parse_instant(text: str, prefix: str = "", now: datetime | None = None) -> d
     return {f"{prefix}time": instant.isoformat()}
 
 
-def parse_interval(start: str, end: str) -> dict[str, Any]:
-    now = datetime.now(UTC)
+def parse_interval(start: str, end: str, now: datetime | None = None) -> dict[str, Any]:
+    now = now or datetime.now(UTC)
     if not (parameters := parse_instant(start, "from_", now)):
         raise InputError("the interval cannot start now; give an earlier time, such as -15m")
     return parameters | parse_instant(end, "to_", now)
 
 
-def resolve_frame(subscriber: Subscriber, text: str) -> int | None:
+def resolve_frame(subscriber: Subscriber, text: str, now: datetime | None = None) -> int | None:
     """Return the frame in progress at the time `text`, or None for "now"."""
-    instant, band = parse_instant(text), subscriber.get_status().band
+    instant, band = parse_instant(text, now=now), subscriber.get_status().band
     if "time" not in instant:
         return instant.get("frame")
     elapsed = datetime.fromisoformat(instant["time"]) - UNIX_EPOCH
@@ -139,6 +144,13 @@ def iterate_pages(
             "to_frame": page.interval.to_frame,
             "to_time": None,
         }
+
+
+def resolve_limit(limit: int | None) -> int | None:
+    """Return the most rows to print. Output to a file or a pipe is never cut by default."""
+    if limit is None and sys.stdout.isatty():
+        return TERMINAL_ROW_LIMIT
+    return limit or None
 
 
 def parse_edges(low: str | None, high: str | None) -> dict[str, Any]:

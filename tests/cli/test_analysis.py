@@ -1,0 +1,166 @@
+"""The analysts' and operators' commands, against a real gateway over a known log."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from typer.testing import CliRunner
+
+from spectrum_watch.cli.export import save_file
+from spectrum_watch.cli.main import app
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.evidence import generate_bundle
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MemoryLog, MockCluster
+
+FRAME_COUNT = 3000
+
+
+def format_frame(offset):
+    return f"frame:{FIRST_FRAME + offset}"
+
+
+def select_frames(start, end):
+    return "--from", format_frame(start), "--to", format_frame(end)
+
+
+@pytest.fixture(scope="module")
+def mock(tmp_path_factory):
+    """Channel 5 is a carrier, 9 bursts at offset 100, and 20 at each even offset from 1,000.
+
+    Offsets 200 to 299 are insufficient.
+    """
+    with MockCluster(tmp_path_factory.mktemp("cluster")) as mock:
+        while (offset := mock.log.end_frame - FIRST_FRAME) < FRAME_COUNT:
+            if offset == 200:
+                mock.log.append(status=Status.INSUFFICIENT, frame_count=100)
+            else:
+                bursts = [9] * (offset == 100) + [20] * (offset >= 1000 and offset % 2 == 0)
+                mock.log.append([5, *bursts], offline_count=2)
+        mock.start_gateways(0)
+        yield mock
+
+
+@pytest.fixture
+def run(mock):
+    def run_command(*arguments, is_connected=True):
+        connection = ["--url", mock.urls[0], "--token", "admin-token"] * is_connected
+        texts = [str(argument) for argument in (*arguments, *connection)]
+        result = CliRunner().invoke(app, texts, catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    return run_command
+
+
+def parse_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+@pytest.mark.parametrize(("offset", "verdict"), [(100, "ACTIVE"), (101, "IDLE"), (250, "UNKNOWN")])
+def test_activity(run, offset, verdict):
+    time = BAND.format_time(FIRST_FRAME + offset)
+    assert run("activity", "109.5MHz", "--at", time, "--tolerance", "0s").startswith(verdict)
+
+
+def test_emissions_flag_gaps(run):
+    _, carrier, burst = run("emissions", *select_frames(0, 500)).splitlines()
+    assert "105.500" in carrier and "100 unobserved frames" in carrier
+    assert burst.split()[2:4] == ["0.01", "109.500"]
+
+
+def test_emissions_span_pages(run):
+    items = parse_lines(run("emissions", *select_frames(0, FRAME_COUNT), "--json"))
+    assert len({item["id"] for item in items}) == len(items) == 1002
+
+
+def test_occupancy_comparison(run):
+    text = run("occupancy", *select_frames(1000, 1400), "--compare-from", format_frame(0))
+    rows = [line.split() for line in text.splitlines()]
+    assert ["Coverage", "100.000%", "75.000%"] in rows
+    assert ["20", "120.500", "100.000%", "50.000%", "0.000%", "+50.000"] in rows
+    assert ["9", "109.500", "100.000%", "0.000%", "0.333%", "-0.333"] in rows
+
+
+def test_receiver_history(run):
+    text = run("receiver", 10, *select_frames(0, 500))
+    spans = [line.split()[-2:] for line in text.splitlines()[-3:]]
+    assert spans == [["200", "used"], ["100", "offline"], ["200", "used"]]
+
+
+def test_fleet(run):
+    text = run("fleet")
+    assert "A map needs 24" in text
+    assert "disk full" in text
+
+
+def test_roster_change_is_logged_without_control_codes(run, mock):
+    run("roster", "quarantine", "3-5", 9, "--reason", "[red]spur\x1b[2J")
+    assert tuple(mock.coordinator.changes[-1].receiver_ids) == (3, 4, 5, 9)
+    assert run("roster", "log").splitlines()[-1].endswith("quarantine 3-5,9  [red]spur [2J")
+
+
+def test_licences_and_resumed_alerts(run, mock, tmp_path):
+    path = tmp_path / "licences.csv"
+    path.write_text("id;holder;low (MHz);high (MHz)\nL1;[b]Müller;105,2;105,4\n", "utf-8")
+    frame = json.loads(run("licences", "load", path, "--json"))["frame"]
+    assert "[b]Müller" in run("licences", "list")
+    for channels in ([5, 30], [5, 30, 40], [5, 50]):
+        mock.log.append(channels)
+    first, *rest = parse_lines(
+        run("alerts", "-f", "--from", f"frame:{frame}", "--limit", 3, "--json")
+    )
+    assert [alert["first_channel"] for alert in (first, *rest)] == [30, 40, 50]
+    assert parse_lines(run("alerts", "--after", first["id"], "--limit", 2, "--json")) == rest
+    assert len(run("alerts", "--from", f"frame:{frame}").splitlines()) == 3
+
+
+@pytest.mark.parametrize(
+    ("name", "prefix"),
+    [
+        ("a.csv", "frame,time"),
+        ("a.jsonl", '{"frame"'),
+        ("a.sigmf-meta", '{"global"'),
+        ("a.evidence.jsonl", '{"format"'),
+    ],
+)
+def test_export_format_follows_the_name(run, tmp_path, name, prefix):
+    run("export", tmp_path / name, *select_frames(0, 400))
+    assert (tmp_path / name).read_text().startswith(prefix)
+    with pytest.raises(InputError, match="--overwrite"):
+        run("export", tmp_path / name, *select_frames(0, 1))
+
+
+def test_interrupted_export_keeps_the_old_file(tmp_path):
+    def generate_chunks():
+        yield b"partial"
+        raise ConnectionError
+
+    path = tmp_path / "a.csv"
+    path.write_text("old")
+    with pytest.raises(ConnectionError):
+        save_file(path, generate_chunks(), overwrite=True)
+    assert [item.read_text() for item in tmp_path.iterdir()] == ["old"]
+
+
+def test_verify_bundle_offline_and_against_the_service(run, mock, tmp_path):
+    path = tmp_path / "a.evidence.jsonl"
+    run("export", path, *select_frames(90, 110))
+    assert mock.log.hashes[110].hex() in run("verify", path, is_connected=False)
+    assert "The service has the same hash" in run("verify", path)
+
+    other_log = MemoryLog(mock.cluster.configuration)
+    other_log.append([6])
+    segments = [other_log.get_segment(0, 1)]
+    chunks = generate_bundle(other_log.configuration, segments, FIRST_FRAME, FIRST_FRAME + 1)
+    path.write_bytes(b"".join(chunks))
+    assert "intact" in run("verify", path, is_connected=False)
+    with pytest.raises(InputError, match="differs from the service's"):
+        run("verify", path)
+
+
+def test_commands_import_no_numerical_library():
+    program = "import sys, spectrum_watch.cli.main; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"numpy", "numba", "scipy", "fastapi"} & set(modules)
