@@ -7,8 +7,13 @@ export const TIME_STEPS_MS = [1, 10, 20, 50, 100, 200, 500]
 
 export const formatCount = (count) => count?.toLocaleString("en-US") ?? "–";
 
-export const formatPercent = (fraction, digits = 1) =>
-  fraction == null ? "–" : `${(100 * fraction).toFixed(digits)}%`;
+/** Never rounds to 0% or 100%, so a single burst or unobserved frame still shows. */
+export function formatPercent(fraction, digits = 1) {
+  if (fraction == null) return "–";
+  const [percent, step] = [100 * fraction, 10 ** -digits];
+  const bounded = fraction % 1 ? clamp(percent, step, 100 - step) : percent;
+  return `${percent < bounded ? "<" : percent > bounded ? ">" : ""}${bounded.toFixed(digits)}%`;
+}
 
 export const formatMegahertz = (frequencyHz) => (frequencyHz / 1e6).toFixed(3);
 

@@ -5,6 +5,7 @@ import { Band } from "./format.js";
 
 const STATUS_PERIOD_MS = 1000;
 const STATUS_TIMEOUT_MS = 3000;
+const MAX_STREAM_LAG_FRAMES = 1000;
 const MIN_STALE_AGE_MS = 1500;
 
 /** Dispatches "status" after each poll, and "map" for each new `latestMap`. */
@@ -15,18 +16,14 @@ export class LiveState extends EventTarget {
   latestMap = null;
   /** The first frame not known to be saved. */
   endFrame = 0;
+  #stream = null;
+  #streamFrame = 0;
   #advancedAt = performance.now();
   #clockOffsetMs = Date.now() - performance.now();
 
   /** Resolve once the gateway has answered. */
   async start() {
     while (!(await this.#pollStatus())) await sleep(STATUS_PERIOD_MS);
-    const parameters = { from_frame: this.status.last_saved_frame };
-    followEvents("v1/maps/stream", parameters, (map) => {
-      this.latestMap = map;
-      this.#advance(map.frame + 1);
-      this.dispatchEvent(new Event("map"));
-    });
     (async () => {
       for (;;) await sleep(STATUS_PERIOD_MS).then(() => this.#pollStatus());
     })();
@@ -47,6 +44,23 @@ export class LiveState extends EventTarget {
     return ageMs > Math.max(MIN_STALE_AGE_MS, 3 * periodMs) ? ageMs : 0;
   }
 
+  /** A hidden tab frees its connection, and one that fell behind skips to the present. */
+  #updateStream() {
+    if (document.hidden || this.endFrame - this.#streamFrame > MAX_STREAM_LAG_FRAMES) {
+      this.#stream?.abort();
+      this.#stream = null;
+    }
+    if (document.hidden || this.#stream) return;
+    [this.#stream, this.#streamFrame] = [new AbortController(), this.endFrame - 1];
+    const handleMap = (map) => {
+      [this.latestMap, this.#streamFrame] = [map, map.frame];
+      this.#advance(map.frame + 1);
+      this.dispatchEvent(new Event("map"));
+    };
+    const parameters = { from_frame: Math.max(this.#streamFrame, 0) };
+    followEvents("v1/maps/stream", parameters, handleMap, this.#stream.signal);
+  }
+
   #advance(endFrame) {
     if (endFrame > this.endFrame) [this.endFrame, this.#advancedAt] = [endFrame, performance.now()];
   }
@@ -60,6 +74,7 @@ export class LiveState extends EventTarget {
       this.status = await response.json();
       this.band ??= new Band(this.status.band);
       this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
+      this.#updateStream();
       this.error = null;
     } catch (error) {
       this.error = `The gateway does not answer (${error.message}). Retrying.`;

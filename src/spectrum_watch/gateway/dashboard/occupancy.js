@@ -24,7 +24,7 @@ import * as forms from "./forms.js";
 const PERIODS_MINUTES = [1, 5, 15, 60, 1440];
 const MAX_PERIOD_COUNT = 300;
 const TOP_CHANNEL_COUNT = 20;
-const COLORS = { current: "var(--accent)", busyHour: "#ffffff14", unobserved: "#ff6b7a38" };
+const COLORS = { current: "var(--accent)", busyHour: "#ffffff60", unobserved: "#ff6b7a38" };
 
 const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
 
@@ -133,12 +133,12 @@ function renderPeriodChart({ interval, periods, busy_hour }, band, width) {
     formatTime(new Date(timeMs).toISOString()).slice(...textRange),
   ]);
   const layers = [
+    { bars: periods.filter((item) => item.occupancy).map(convertToBar), color: COLORS.current },
     {
       bars: busy_hour ? [convertToBar(busy_hour)] : [],
       color: COLORS.busyHour,
       isFullHeight: true,
     },
-    { bars: periods.filter((item) => item.occupancy).map(convertToBar), color: COLORS.current },
     {
       bars: periods.filter((item) => item.coverage < 0.95).map(convertToBar),
       color: COLORS.unobserved,

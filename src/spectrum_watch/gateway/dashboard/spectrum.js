@@ -103,7 +103,6 @@ class SpectrumView {
       createButton("Later", () => this.scrollTo(view.endFrame + view.spanFrames / 2)),
       createButton("Full band", () => this.setChannels(0, Infinity)),
       timeInput,
-      createElement("span.spacer"),
       this.readout,
     );
   }
@@ -189,11 +188,13 @@ class SpectrumView {
           ],
           ["stale", "repeating-conic-gradient(var(--stale) 0 25%, #0000 0 50%) 0 0 / 8px 8px"],
           ["no data", "var(--panel)"],
+          ["peak in view", showsScores(view) ? "#45c8f530" : "#45c8f5c0"],
         ],
         hint,
       ),
     );
     this.needsDraw = true;
+    this.advance();
   }
 
   scrollTo(endFrame) {

@@ -189,7 +189,7 @@ export class WaterfallPlot {
       context.fillRect(0, Math.round(bottom - getHeight(level)), width, 1);
       this.#drawText(text, -8, bottom - getHeight(level), "right");
     }
-    context.fillStyle = `${this.#colors.accent}${isScore ? "30" : "c0"}`;
+    context.fillStyle = `${this.#colors.accent}${isScore ? "1c" : "c0"}`;
     peaks.forEach((level, x) => level && context.fillRect(x, bottom, 1, -getHeight(level)));
     context.fillStyle = this.#colors.accent;
     (isScore ? map?.channels : null)?.forEach((channel, index) => {

@@ -1,0 +1,208 @@
+"""The dashboard in a real browser, served by a real gateway over a known log."""
+
+import io
+import shutil
+import time
+
+import httpx
+import numpy as np
+import pytest
+from PIL import Image
+from playwright.sync_api import expect, sync_playwright
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import MockCluster, wait_until
+
+CHROMIUM_PATH = next(
+    filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None
+)
+pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="no chromium on PATH")
+
+BAND = Band()
+FIRST_FRAME = BAND.get_frame(time.time() - 7200)
+BURST_FRAME, BURST_CHANNEL = FIRST_FRAME + 700, 1000
+END_FRAME = FIRST_FRAME + 1000
+HOLDER = "<img src=x onerror=alert(1)>"
+COLORS = {
+    "idle": (0x06, 0x12, 0x33),
+    "saturated": (0x6E, 0x44, 0x09),
+    "insufficient": (0x8A, 0x24, 0x38),
+    "stale": (0x3A, 0x42, 0x4E),
+}
+PLOT_LEFT, PLOT_TOP, PLOT_RIGHT, PLOT_BOTTOM = 92, 104, 14, 26
+
+expect.set_options(timeout=30_000)
+
+
+@pytest.fixture(scope="module")
+def mock(tmp_path_factory):
+    """An idle band with one burst, a saturated second and an insufficient one, two hours ago."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with MockCluster(directory, band=BAND, first_frame=FIRST_FRAME) as mock:
+        while (frame := mock.log.end_frame) < END_FRAME:
+            if frame == FIRST_FRAME + 400:
+                mock.log.append(status=Status.INSUFFICIENT, frame_count=100)
+            else:
+                status = Status.SATURATED if 500 <= frame - FIRST_FRAME < 600 else Status.OK
+                mock.log.append([BURST_CHANNEL] * (frame == BURST_FRAME), status, offline_count=2)
+        mock.start_gateways(0)
+        yield mock
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH)
+
+
+@pytest.fixture
+def page(browser, mock):
+    """Fails the test on a script error, or a request to anything but the gateway."""
+    page = browser.new_page(base_url=mock.urls[0], viewport={"width": 1280, "height": 720})
+    faults = []
+    page.on("pageerror", lambda error: faults.append(error))
+    page.on("request", lambda item: mock.urls[0] in item.url or faults.append(item.url))
+    yield page
+    page.close()
+    assert not faults
+
+
+def capture_plot(page):
+    image = Image.open(io.BytesIO(page.locator("canvas").screenshot())).convert("RGB")
+    return np.array(image)[PLOT_TOP:-PLOT_BOTTOM, PLOT_LEFT:-PLOT_RIGHT].astype(int)
+
+
+def find_burst(page):
+    """Return the position of the only signal, which is brighter than any background."""
+    pixels = capture_plot(page)
+    stale_rows = np.flatnonzero((pixels == COLORS["stale"]).all(axis=2).any(axis=1))
+    pixels[: stale_rows.max(initial=-1) + 1] = 0
+    ys, xs = np.nonzero(pixels.max(axis=2) > 200)
+    return len(xs) >= 4 and {"x": PLOT_LEFT + int(xs[0]), "y": PLOT_TOP + int(ys[0])}
+
+
+def test_waterfall_tells_the_four_states_apart(page):
+    page.goto("/")
+    expect(page.get_by_role("status")).to_have_text("stale")
+
+    def find_first_rows():
+        pixels = capture_plot(page)
+        rows = {
+            name: (pixels == color).all(axis=2).sum(axis=1) > 200 for name, color in COLORS.items()
+        }
+        return all(mask.any() for mask in rows.values()) and rows
+
+    rows = wait_until(find_first_rows)
+    order = sorted(rows, key=lambda name: rows[name].argmax())
+    assert order == ["stale", "idle", "saturated", "insufficient"]
+
+
+@pytest.mark.parametrize("span", ["10 s", "2 min", "30 d"])
+def test_single_burst_is_visible_and_clickable_at_every_zoom(page, span):
+    page.goto("/")
+    with page.expect_response("**/v1/waterfall*" if span != "10 s" else "**/v1/status"):
+        page.get_by_label("Time span").select_option(label=span)
+    page.locator("canvas").click(position=wait_until(lambda: find_burst(page)))
+    inspector = page.locator("aside")
+    expect(inspector).to_contain_text(str(BURST_FRAME))
+    expect(inspector.get_by_role("row", name="488.525")).to_contain_text("110.0")
+    expect(inspector.get_by_role("row", name="offline")).to_contain_text("0\N{EN DASH}1")
+
+
+def test_wheel_zooms_around_the_pointer(page):
+    page.goto("/")
+    page.locator("canvas").hover(position=wait_until(lambda: find_burst(page)))
+    page.mouse.wheel(0, -1600)
+    wait_until(lambda: (capture_plot(page)[200:].max(axis=2) > 200).sum(axis=1).max() >= 8)
+
+
+def test_go_to_time(page):
+    page.goto("/")
+    field = page.get_by_label("Go to time (UTC)")
+    for text, expected in (
+        (BAND.format_time(FIRST_FRAME + 450), "nothing is known about this frame"),
+        ("2001-01-01 00:00", "No map is saved for that time"),
+        ("2027-02-30", "is not a time"),
+    ):
+        field.fill(text)
+        field.press("Enter")
+        expect(page.locator("aside")).to_contain_text(expected)
+
+
+def test_activity_form(page):
+    page.goto("/#activity")
+    page.get_by_label("Time (UTC)").fill(BAND.format_time(BURST_FRAME))
+    for frequency, expected in (
+        ("488.5 MHz", "A map lists"),
+        ("488.5", "needs a number and a unit"),
+    ):
+        page.get_by_label("Frequency").fill(frequency)
+        page.get_by_role("button", name="Show").click()
+        expect(page.locator("main")).to_contain_text(expected)
+
+
+def test_emission_links_to_its_frame(page):
+    page.goto("/#emissions?from=-1d")
+    page.locator("tbody a").click()
+    expect(page.locator("aside")).to_contain_text(str(BURST_FRAME))
+
+
+def test_occupancy_leaves_out_unobserved_frames(page):
+    page.goto(f"/#occupancy?to={BAND.format_time(END_FRAME)}")
+    expect(page.get_by_role("row", name="488.525")).to_contain_text("80.00%0.125%")
+
+
+def test_fleet(page):
+    page.goto("/#fleet")
+    expect(page.locator("circle.offline")).to_have_count(2)
+    expect(page.get_by_role("row", name="north 8/10")).to_contain_text("80.0%")
+    page.get_by_role("link", name="3", exact=True).click()
+    expect(page.locator("main")).to_contain_text("Measurements of receiver 3")
+
+
+def test_token_entry_and_download(page, tmp_path):
+    page.set_extra_http_headers({"x-forwarded-for": "127.0.0.1"})  # A proxied read needs a token.
+    page.goto("/#export?from=-1d")
+    for token in ("wrong", "read-token"):
+        expect(page.get_by_text("refused that token")).to_be_visible(visible=token != "wrong")
+        page.get_by_label("Token").fill(token)
+        page.get_by_role("button", name="Continue").click()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Evidence bundle").click()
+    download.value.save_as(tmp_path / "bundle")
+    assert verify_bundle(tmp_path / "bundle").manifest.from_frame == FIRST_FRAME
+
+
+# The remaining tests extend the log.
+
+
+def test_alerts_arrive_live_and_licence_text_stays_text(page, mock):
+    httpx.put(
+        f"{mock.urls[0]}/v1/licences",
+        content=f"id,holder,low MHz,high MHz\nL1,{HOLDER},100,101",
+        headers={"authorization": "Bearer admin-token"},
+        trust_env=False,
+        timeout=30,
+    ).raise_for_status()
+    page.goto("/#alerts")
+    expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
+    record = mock.log.append([205, 3000])
+    expect(page.get_by_role("cell", name=f"{record.frame}-3000")).to_be_visible()
+    expect(page.get_by_role("cell", name=f"{record.frame}-205")).to_have_count(0)
+
+
+def test_view_turns_live_when_maps_resume(page, mock):
+    page.goto("/")
+    expect(page.get_by_role("status")).to_have_text("stale")
+    # Frames ahead of the clock keep the log current however slowly this test runs.
+    frame_count = BAND.get_frame(time.time() + 60) - mock.log.end_frame
+    mock.log.append(status=Status.INSUFFICIENT, frame_count=frame_count)
+
+    def is_live():
+        mock.log.append([7])
+        return page.get_by_role("status").text_content() == "live"
+
+    wait_until(is_live)
+    expect(page.locator("aside").get_by_role("link", name="3.662")).to_be_visible()
