@@ -1,0 +1,54 @@
+# Serving the stream beside heavy queries
+
+## Problem
+
+The gateway is the last hop of the critical path, and also runs month-long reports and exports. One
+second of Python in the streaming process delays a hundred maps.
+
+## Choices made by reasoning, without building the alternative
+
+- **A cursor per subscriber, not a queue.** A queue needs an overflow policy, and both dropping and
+  disconnecting are visible. With a cursor, live delivery, catching up and resumption are one loop.
+- **Subscribe at every holder; the first copy wins.** Failing over between holders would add a
+  timeout to the path. Four redundant copies cost one record decode each.
+- **Worker processes that read through the parent.** Threads share the GIL, and holders accept one
+  link per gateway. The parent only forwards encoded bytes. Workers are executed, not forked: a fork
+  would copy the parent's client sockets.
+- **Bulk reads go to one holder** until it is slow, so a majority stays free to commit.
+- **No empty page for a frame that has not arrived.** A gateway cannot tell "not saved" from "not
+  here yet", so it waits and then answers 503.
+
+## Measured
+
+All with `benchmarks/history.py`. The machine's speed varied by about 30% between runs.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Start one worker with the gateway | slowest of 300 single-frame reads: 126 ms | 15 ms |
+
+Exports ran at 28,000–31,000 maps/s (evidence: 46,000). A profile gave 9 µs per map for the holder
+to decode a block and 8–20 µs for the worker, in series. Fetching the next block while the worker
+processes the current one, together with a higher garbage collection threshold in workers, gave
+47,000–88,000 (evidence: 89,000–103,000). The two were not measured separately. What remains in CSV
+and SigMF is per-channel Python in the writers.
+
+With 200 receivers, four heavy queries first raised p99 by 8.1, 10.4 and 9.8 ms, on the unloaded
+gateway too. The guess was that workers at niceness 10 competed with receivers at the same niceness.
+It was wrong:
+
+| Worker scheduling | p99 added, three phases |
+|---|---|
+| `SCHED_IDLE` | 2.8, 2.5, 2.9 ms |
+| Niceness 10, measured directly afterwards | 2.1, 4.0, 4.2 ms |
+
+The difference is within the noise, and `SCHED_IDLE` could starve the indexer, and so the alerts, on
+a full machine. Niceness stayed.
+
+## Measurements that failed
+
+- The first benchmark read both gateways from one process, so the 200 subscribers delayed the control.
+- With 800 receivers the cluster of that time did not keep up (p99 0.6–1.3 s, idle phases included,
+  on both gateways), which hides an effect of a few milliseconds.
+- One 200-receiver run had p99 of 0.1–1.1 s in every phase on both gateways, and 134 straggler
+  timeouts at the coordinator. The same code and directory gave 39–49 ms four minutes later. The
+  cause was not found.
