@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
+from tests.ports import reserve_ports
 
 COMMAND = [sys.executable, "-m", "spectrum_watch"]
 RECEIVER_COUNT = 40
@@ -42,7 +43,9 @@ class LiveCluster:
     """`init`, `up` and `simulate`. Entering waits for a map that has every receiver."""
 
     def __init__(self, directory, *init_options, scenario="mixed"):
-        run_command("init", directory, *SMALL_CLUSTER, *init_options)
+        run_command(
+            "init", directory, *SMALL_CLUSTER, "--base-port", reserve_ports(), *init_options
+        )
         self.directory = directory
         self.cluster = Cluster.load(directory)
         self.urls = self.cluster.get_api_urls()

@@ -1,0 +1,243 @@
+"""Handshakes, identity and failure detection, on real sockets."""
+
+import math
+import socket
+import ssl
+from contextlib import ExitStack, suppress
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
+from spectrum_watch.protocol.fusion import Health, Poll, Request, Work
+from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.server import Server
+from spectrum_watch.protocol.session import PROTOCOL_VERSION, Hello
+from tests.live_cluster import wait_until
+from tests.peers import (
+    AGGREGATOR,
+    COORDINATOR,
+    RADIO,
+    RECEIVER,
+    Peer,
+    create_tiny_cluster,
+    get_address,
+    run_in_thread,
+)
+
+HEALTH = Health(None, None, {})
+OTHER_RECEIVER = NodeId(Role.RECEIVER, 1)
+
+
+class Recorder(StateMachine):
+    def __init__(self):
+        super().__init__()
+        self.events = []
+
+    def handle_connect(self, peer, now):
+        self.events.append((peer, "connect"))
+
+    def handle_disconnect(self, peer, now):
+        self.events.append((peer, "disconnect"))
+
+    def handle_message(self, peer, message, now):
+        self.events.append((peer, message))
+
+    def advance(self, now):
+        return math.inf
+
+
+@pytest.fixture
+def start_server():
+    with ExitStack() as stack:
+
+        def start(cluster, node=AGGREGATOR, dial=(), machine=None):
+            server = Server(cluster, node, machine or Recorder(), dial=dial, listen=not dial)
+            return stack.enter_context(run_in_thread(server))
+
+        yield start
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return create_tiny_cluster(tmp_path)
+
+
+@pytest.fixture
+def tls_cluster(tmp_path):
+    return create_tiny_cluster(tmp_path / "tls", tls=True)
+
+
+def connect_peer(cluster, node=RECEIVER):
+    path = cluster.get_certificate_path(node) if cluster.configuration.tls else None
+    return Peer.connect(cluster, AGGREGATOR, path)
+
+
+def check_still_serving(cluster, server):
+    with connect_peer(cluster, OTHER_RECEIVER) as peer:
+        peer.open_session(OTHER_RECEIVER).send(HEALTH)
+        wait_until(lambda: (OTHER_RECEIVER, HEALTH) in server.machine.events)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_messages_sent_together_with_hello_arrive_in_order(tmp_path, start_server, tls):
+    cluster = create_tiny_cluster(tmp_path, tls=tls)
+    events = start_server(cluster).machine.events
+    hello = Hello(PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    messages = [Health(None, "x" * 200, {"count": count}) for count in range(500)]
+    with connect_peer(cluster) as peer:
+        peer.send(hello, *messages)
+        peer.receive(Hello)
+    wait_until(lambda: (RECEIVER, "disconnect") in events)
+    assert events == [(RECEIVER, item) for item in ("connect", *messages, "disconnect")]
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"version": 99}, "protocol version is 99"),
+        ({"cluster_id": "other"}, "another cluster"),
+        ({"role": Role.GATEWAY}, "gateway-0 may not connect to aggregator-0"),
+        ({"role": Role.RADIO}, "radio-0 may not connect"),
+        ({"number": -1}, "malformed"),
+        ({"number": 2**40}, "malformed"),
+    ],
+)
+def test_bad_hello_is_refused_with_its_cause(cluster, start_server, fields, cause):
+    machine = start_server(cluster).machine
+    hello = Hello(PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    with connect_peer(cluster) as peer:
+        peer.send(replace(hello, **fields))
+        assert cause in peer.read_refusal()
+    assert machine.events == []
+    assert machine.counters["refused_connections"] == 1
+
+
+def test_radio_may_connect_only_to_its_own_receiver(cluster, start_server):
+    start_server(cluster, OTHER_RECEIVER)
+    with Peer.connect(cluster, OTHER_RECEIVER) as peer:
+        peer.send_hello(RADIO)
+        assert "radio-0 may not connect to receiver-1" in peer.read_refusal()
+
+
+def test_receiver_cannot_send_a_coordinators_message(cluster, start_server):
+    machine = start_server(cluster).machine
+    with connect_peer(cluster) as peer:
+        peer.open_session(RECEIVER).send(Poll())
+        assert "malformed" in peer.read_refusal()
+    assert (RECEIVER, Poll()) not in machine.events
+
+
+@pytest.mark.parametrize("claimed", [OTHER_RECEIVER, COORDINATOR], ids=str)
+def test_certificate_fixes_the_identity_and_role(tls_cluster, start_server, claimed):
+    machine = start_server(tls_cluster).machine
+    with connect_peer(tls_cluster, RECEIVER) as peer:
+        peer.send_hello(claimed)
+        assert peer.read_refusal() == f"receiver-0 claims to be {claimed}"
+    assert machine.events == []
+
+
+@pytest.mark.parametrize("credentials", ["foreign", "anonymous", "plaintext"])
+def test_peer_without_the_clusters_certificate_is_refused(
+    tls_cluster, tmp_path, start_server, credentials
+):
+    server = start_server(tls_cluster)
+    context = ssl.create_default_context(cafile=tls_cluster.authority_path)
+    if credentials == "foreign":
+        foreign = create_tiny_cluster(tmp_path / "foreign", tls=True)
+        context.load_cert_chain(foreign.get_certificate_path(RECEIVER))
+    connection = socket.create_connection(get_address(tls_cluster, AGGREGATOR))
+    if credentials != "plaintext":
+        connection = context.wrap_socket(connection, server_hostname=str(AGGREGATOR))
+    with Peer(tls_cluster, connection) as peer:
+        with suppress(OSError):
+            peer.send_hello(RECEIVER)
+        wait_until(lambda: server.machine.counters["refused_connections"])
+    assert server.machine.events == []
+    check_still_serving(tls_cluster, server)
+
+
+def test_dialer_refuses_a_listener_with_another_nodes_certificate(tls_cluster, start_server):
+    certificate = tls_cluster.get_certificate_path(OTHER_RECEIVER).read_bytes()
+    tls_cluster.get_certificate_path(AGGREGATOR).write_bytes(certificate)
+    start_server(tls_cluster)
+    dialer = start_server(tls_cluster, RECEIVER, [AGGREGATOR])
+    assert "not valid for 'aggregator-0'" in wait_until(lambda: dialer.last_refusal)
+    assert dialer.machine.events == []
+
+
+def test_second_process_with_one_id_is_refused_and_counted(cluster, start_server):
+    machine = start_server(cluster).machine
+    with connect_peer(cluster) as first, connect_peer(cluster) as second:
+        first.open_session(RECEIVER, instance=1)
+        second.send_hello(RECEIVER, instance=2)
+        assert "another process is connected as receiver-0" in second.read_refusal()
+        first.send(HEALTH)
+        wait_until(lambda: (RECEIVER, HEALTH) in machine.events)
+        assert machine.events == [(RECEIVER, "connect"), (RECEIVER, HEALTH)]
+    assert machine.counters["duplicate_identities"] == 1
+
+
+def test_reconnection_replaces_the_same_processes_link(cluster, start_server):
+    machine = start_server(cluster).machine
+    with connect_peer(cluster) as first, connect_peer(cluster) as second:
+        first.open_session(RECEIVER)
+        second.open_session(RECEIVER)
+        assert first.read_body() is None
+        wait_until(lambda: len(machine.events) == 3)
+        assert [event for _, event in machine.events] == ["connect", "disconnect", "connect"]
+    assert not machine.counters["duplicate_identities"]
+
+
+def test_half_open_link_is_closed_and_frees_its_identity(tmp_path, start_server):
+    cluster = create_tiny_cluster(tmp_path, link_timeout_ms=1000)
+    machine = start_server(cluster).machine
+    with connect_peer(cluster) as silent:
+        silent.open_session(RECEIVER)
+        assert silent.read_body() is None
+        assert silent.received_bytes.endswith(HEARTBEAT)
+    assert machine.counters["link_timeouts"] == 1
+    with connect_peer(cluster) as successor:
+        successor.open_session(RECEIVER, instance=2)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_dialer_connects_to_each_new_listener(tmp_path, start_server, tls):
+    cluster = create_tiny_cluster(tmp_path, tls=tls)
+    events = start_server(cluster, RECEIVER, [AGGREGATOR]).machine.events
+    for count in (1, 2):
+        with run_in_thread(Server(cluster, AGGREGATOR, Recorder(), listen=True)):
+            wait_until(lambda: events.count((AGGREGATOR, "connect")) == count)  # noqa: B023
+
+
+def test_peer_that_stops_reading_is_disconnected(cluster, start_server):
+    class Flooder(Recorder):
+        def advance(self, now):
+            self.send(RECEIVER, Request(0, Work(0, 0, [], bytes(4 << 20), [])))
+            return now
+
+    machine = start_server(cluster, machine=Flooder()).machine
+    with connect_peer(cluster) as peer:
+        peer.send_hello(RECEIVER)
+        wait_until(lambda: (RECEIVER, "disconnect") in machine.events)
+    assert not machine.counters["link_timeouts"]
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_garbage_closes_only_its_own_link(tmp_path, start_server, tls):
+    cluster, random = create_tiny_cluster(tmp_path, tls=tls), Random(0)
+    server = start_server(cluster)
+    with connect_peer(cluster, COORDINATOR) as bystander:
+        bystander.open_session(COORDINATOR)
+        for index in range(60):
+            with connect_peer(cluster) if index % 3 else Peer.connect(cluster, AGGREGATOR) as peer:
+                if index % 3 == 2:
+                    peer.open_session(RECEIVER)
+                prefix = encode_message(HEALTH)[: random.randrange(6)]
+                peer.connection.sendall(prefix + random.randbytes(random.randrange(2000)))
+        bystander.send(Poll())
+        wait_until(lambda: (COORDINATOR, Poll()) in server.machine.events)
+    check_still_serving(cluster, server)
+    assert server.machine.counters["refused_connections"] > 30

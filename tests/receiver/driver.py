@@ -1,0 +1,86 @@
+"""Drives a `Receiver` state machine with a disk in memory."""
+
+from msgspec.structs import replace
+
+from spectrum_watch.protocol.fusion import Answer, Outcome, Request, Work
+from spectrum_watch.protocol.ingest import Matrix, Measurement
+from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.recovery.query import Query, encode_queries
+from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix, generate_values
+from tests.simulator.cluster import create_configuration
+
+CONFIGURATION = replace(create_configuration(5, 3), band=BAND, first_frame=0)
+CLOCK_FRAME = 1000
+QUERY = Query(tuple(range(5, 25)), 2, 3, 3, ((0, 1), (1, 2)), 800, 3)
+
+
+def create_measurement(frame, seed=None):
+    return Measurement(frame, generate_values(frame if seed is None else seed).tobytes())
+
+
+def create_request(frames, saved_end_frame=0, probes=(), clock_frame=CLOCK_FRAME, query=QUERY):
+    queries = encode_queries([query] * len(frames))
+    return Request(1, Work(clock_frame, saved_end_frame, list(frames), queries, list(probes)))
+
+
+class Driver:
+    def __init__(self, **settings):
+        self.configuration = replace(CONFIGURATION, **settings)
+        self.files = {}
+        self.now = 0.0
+        self.restart()
+        self.deliver(RADIO, Matrix(generate_matrix().tobytes()))
+
+    def restart(self):
+        wall_clock = BAND.get_start_time(CLOCK_FRAME)
+        self.machine = Receiver(self.configuration, 0, dict(self.files), lambda: wall_clock)
+        for peer in (RADIO, AGGREGATOR):
+            self.machine.handle_connect(peer, self.now)
+        self.machine.advance(self.now)
+        return self.take_messages(RADIO)
+
+    def take_messages(self, peer):
+        outbox = self.machine.outbox
+        messages = [message for recipient, message in outbox if recipient == peer]
+        outbox[:] = [item for item in outbox if item[0] != peer]
+        return messages
+
+    def take_answers(self):
+        return [item for item in self.take_messages(AGGREGATOR) if type(item) is Answer]
+
+    def deliver(self, peer, *messages):
+        for message in messages:
+            self.machine.handle_message(peer, message, self.now)
+        self.machine.advance(self.now)
+        return self.take_answers() if peer == AGGREGATOR else self.take_messages(peer)
+
+    def send_frames(self, *frames):
+        return self.deliver(RADIO, *map(create_measurement, frames))
+
+    def start_commit(self):
+        self.now += self.configuration.timing.group_commit_ms / 1000 + 1e-6
+        self.machine.advance(self.now)
+        writes, self.machine.writes = self.machine.writes, []
+        return writes
+
+    def apply_writes(self, writes):
+        for name, offset, data in writes:
+            content = self.files.get(name, b"").ljust(offset, b"\0")
+            self.files[name] = content[:offset] + data + content[offset + len(data) :]
+
+    def commit(self, error=None):
+        """Run one group commit, and return what the radio is told."""
+        if writes := self.start_commit():
+            self.apply_writes([] if error else writes)
+            self.machine.finish_commit(writes, error)
+        return self.take_messages(RADIO)
+
+    def report_saved(self, saved_end_frame):
+        self.deliver(AGGREGATOR, create_request([], saved_end_frame))
+
+    def get_outcome(self, frame):
+        (answer,) = self.deliver(AGGREGATOR, create_request([frame]))
+        return Outcome.STORED if answer.answered else next(iter(answer.outcomes))
+
+    def get_payload(self, frame):
+        return self.deliver(AGGREGATOR, create_request([frame]))[-1].payload

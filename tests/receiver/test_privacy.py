@@ -1,0 +1,121 @@
+"""No message that leaves a receiver carries its measurement or its matrix.
+
+The tests act as a real receiver process's radio and aggregator, and capture its uplink. A search
+for raw values cannot rule out an encoding, so they also show that the uplink is many-to-one: other
+measurements and other matrices produce the same bytes, hence no decoder can recover either.
+
+This is data minimization, not secrecy. The uplink reveals the residual's power in dB, the squared
+cosine between the residual and each queried or proposed column, and a hash of the matrix's signs.
+So it shows what one receiver hears, and how strongly. An aggregator that also knew the matrix could
+estimate the measurement, up to its sign, from enough terms.
+"""
+
+import socket
+import time
+
+import numpy as np
+import pytest
+
+from spectrum_watch.protocol.fusion import Answer, Health
+from spectrum_watch.protocol.ingest import Matrix, Measurement, Setup
+from spectrum_watch.protocol.session import Hello
+from spectrum_watch.recovery.fusion import start_fusion
+from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.statistics import Shape
+from tests.peers import (
+    AGGREGATOR,
+    BAND,
+    RADIO,
+    RECEIVER,
+    TIMEOUT_S,
+    Peer,
+    create_tiny_cluster,
+    generate_matrix,
+    generate_values,
+    get_address,
+    run_node,
+)
+from tests.receiver.driver import QUERY, create_request
+
+MATRIX = generate_matrix()
+MEASUREMENTS = np.array([generate_values(seed) + 3 * MATRIX[:, 5 + seed] for seed in range(8)])
+QUERIES = [
+    start_fusion(Shape(*MATRIX.shape), ()).query,
+    QUERY,
+    Query(tuple(range(BAND.channel_count))),
+    Query(tuple(range(64)), 0, 64),
+]
+
+
+@pytest.fixture(scope="module")
+def capture_uplink(tmp_path_factory):
+    def capture(matrix, measurements):
+        """Return the uplink's bytes after `Hello`, the last `Health`, and the answers."""
+        cluster = create_tiny_cluster(tmp_path_factory.mktemp("privacy"))
+        with (
+            socket.create_server(get_address(cluster, AGGREGATOR)) as listener,
+            run_node(cluster, RECEIVER),
+            Peer.connect(cluster, RECEIVER) as radio,
+        ):
+            radio.open_session(RADIO).receive(Setup)
+            radio.send(Matrix(matrix.tobytes()))
+            radio.receive(Setup)
+            listener.settimeout(TIMEOUT_S)
+            with Peer(cluster, listener.accept()[0]) as aggregator:
+                aggregator.receive(Hello)
+                aggregator.send_hello(AGGREGATOR)
+                health = aggregator.receive(Health)
+                payloads = list(ask_queries(radio, aggregator, measurements))
+                return aggregator.received_bytes, health, payloads
+
+    return capture
+
+
+def ask_queries(radio, aggregator, measurements):
+    for frame, values in enumerate(measurements, BAND.get_frame(time.time())):
+        radio.send(Measurement(frame, values.tobytes()))
+        for query in QUERIES:
+            aggregator.send(create_request([frame], clock_frame=frame + 1, query=query))
+            while not (answer := aggregator.receive(Answer, skip=Health)).answered:
+                pass
+            yield answer
+
+
+@pytest.fixture(scope="module")
+def baseline(capture_uplink):
+    return capture_uplink(MATRIX, MEASUREMENTS)
+
+
+def test_uplink_holds_no_raw_value(baseline):
+    uplink, _, answers = baseline
+    assert len({answer.payload for answer in answers}) == len(MEASUREMENTS) * len(QUERIES)
+    windows = {uplink[offset : offset + 4] for offset in range(len(uplink))}
+    unit_columns = MATRIX / np.linalg.norm(MATRIX, axis=0)
+    for array in (MEASUREMENTS, MATRIX, unit_columns):
+        for dtype in ("<f4", ">f4", "<f8", ">f8"):
+            assert not any(
+                value.tobytes() in uplink for value in array.astype(dtype).reshape(-1, 1)
+            )
+    for values in MEASUREMENTS.astype("<f2"):
+        assert values[:2].tobytes() not in windows
+
+
+def test_negated_measurements_give_the_same_uplink(baseline, capture_uplink):
+    assert capture_uplink(MATRIX, -MEASUREMENTS)[1:] == baseline[1:]
+
+
+def test_matrix_with_rescaled_columns_gives_the_same_uplink(baseline, capture_uplink):
+    scales = np.float32(2) ** np.random.default_rng(0).integers(1, 9, BAND.channel_count, np.int8)
+    assert capture_uplink(MATRIX * scales, MEASUREMENTS)[1:] == baseline[1:]
+
+
+def test_rotated_matrix_and_measurements_give_the_same_score_terms(baseline, capture_uplink):
+    """Terms depend on (A, y) only through inner products, which every orthogonal Q preserves.
+
+    Proposals scan a 4-bit copy of the matrix, so they agree only approximately.
+    """
+    rotation = np.linalg.qr(generate_matrix(1)[:, : BAND.projection_count].astype(float))[0]
+    matrix, measurements = np.float32(rotation @ MATRIX), np.float32(MEASUREMENTS @ rotation.T)
+    assert abs(np.corrcoef(matrix.ravel(), MATRIX.ravel())[0, 1]) < 0.3
+    _, _, answers = capture_uplink(matrix, measurements)
+    assert answers[2 :: len(QUERIES)] == baseline[2][2 :: len(QUERIES)]
