@@ -78,13 +78,17 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
     insufficient_timeout_ms: Milliseconds = 5000
     election_timeout_ms: Milliseconds = 150
     link_timeout_ms: Milliseconds = 2000
-    group_commit_ms: Milliseconds = 250
+    group_commit_ms: Milliseconds = 500
     clock_tolerance_ms: Milliseconds = 500
 
 
 class Endpoint(Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, Meta(min_length=1)]
     port: Annotated[int, Meta(ge=1, le=65_535)]
+
+    @property
+    def url_authority(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
     @property
     def is_loopback(self) -> bool:
@@ -196,11 +200,18 @@ class Cluster:
         """Return the file with the accepted bearer tokens for `access`, one per line."""
         return self.directory / "tokens" / access
 
+    def read_tokens(self, access: Literal["read", "admin"]) -> list[str]:
+        """Return the tokens in this copy of the directory. `#` starts a comment."""
+        try:
+            lines = self.get_token_path(access).read_text(encoding="utf-8-sig").splitlines()
+        except FileNotFoundError:
+            return []
+        return [token for line in lines if (token := line.partition("#")[0].strip())]
+
     def read_token(self, access: Literal["read", "admin"]) -> str | None:
-        """Return a token for a client, if this copy of the directory has one."""
-        path = self.get_token_path(access)
-        return next(iter(path.read_text().split()), None) if path.exists() else None
+        """Return a token for a client."""
+        return next(iter(self.read_tokens(access)), None)
 
     def get_api_urls(self) -> list[str]:
         scheme = "https" if self.configuration.tls else "http"
-        return [f"{scheme}://{item.host}:{item.port}" for item in self.configuration.gateways]
+        return [f"{scheme}://{item.url_authority}" for item in self.configuration.gateways]

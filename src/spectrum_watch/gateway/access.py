@@ -66,13 +66,9 @@ def _get_access(
 ) -> Literal["read", "admin"] | None:
     if credentials is None:
         return None
+    offered = credentials.credentials.encode()
     for access in ("admin", "read"):
-        try:
-            text = cluster.get_token_path(access).read_text(encoding="utf-8-sig")
-        except FileNotFoundError:
-            continue
-        tokens = filter(None, (line.partition("#")[0].strip() for line in text.splitlines()))
-        offered = credentials.credentials.encode()
+        tokens = cluster.read_tokens(access)
         if any(hmac.compare_digest(offered, token.encode()) for token in tokens):
             return access
     return None
