@@ -18,7 +18,6 @@ from typing import Self
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import load_role, run_node
 from spectrum_watch.cluster.processes import (
-    INPUT_ERROR_STATUS,
     fork_child,
     has_exited,
     stop_children,
@@ -27,6 +26,7 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 
 RESTART_DELAY_S = 1.0
+STARTUP_PERIOD_S = 30.0
 STOP_TIMEOUT_S = 5.0
 NODES_PER_MONITOR = 100
 
@@ -86,11 +86,12 @@ class Supervisor:
         running: dict[int, NodeId] = {}
         start_times = dict.fromkeys(nodes, 0.0)
         restarted: set[NodeId] = set()
+        startup_end = time.monotonic() + STARTUP_PERIOD_S
         try:
             while True:
                 for node in [node for node, at in start_times.items() if at <= time.monotonic()]:
                     del start_times[node]
-                    pid = fork_child(partial(self._run_node, node, run))
+                    pid = fork_child(partial(self._run_node, node, run, node in restarted))
                     running[pid] = node
                     write_file(self._cluster.get_pid_path(node), f"{pid}\n".encode())
                 pid, status = (
@@ -100,8 +101,8 @@ class Supervisor:
                     time.sleep(0.01)
                     continue
                 node, code = running.pop(pid), os.waitstatus_to_exitcode(status)
-                if code == INPUT_ERROR_STATUS and node not in restarted:
-                    return
+                if code > 0 and node not in restarted and time.monotonic() < startup_end:
+                    return  # It would fail again, whereas a killed node recovers.
                 logger.warning("%s exited with status %d; restarting it", node, code)
                 restarted.add(node)
                 start_times[node] = time.monotonic() + RESTART_DELAY_S
@@ -109,7 +110,10 @@ class Supervisor:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             stop_children(running, STOP_TIMEOUT_S)
 
-    def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
+    def _run_node(
+        self, node: NodeId, run: Callable[[Cluster, NodeId], None], is_restart: bool
+    ) -> None:
         if self._prepare_node:
             self._prepare_node(node)
-        run_node(self._cluster, node, run)
+        # A restart is how a node takes up an edit of cluster.toml, such as a new receiver.
+        run_node(Cluster.load(self._cluster.directory) if is_restart else self._cluster, node, run)
