@@ -28,7 +28,7 @@ def create_tiny_cluster(directory, *, tls=False, link_timeout_ms=60_000, base_po
     layout = Layout(
         [(0, 0, "default")] * 10,
         BAND,
-        Timing(link_timeout_ms=link_timeout_ms, group_commit_ms=20),
+        Timing(link_timeout_ms=link_timeout_ms),
         base_port=base_port or reserve_ports(),
         tls=tls,
     )
@@ -91,6 +91,7 @@ class Peer:
 
     def __init__(self, cluster, connection):
         connection.settimeout(TIMEOUT_S)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.cluster, self.connection = cluster, connection
         self.received_bytes = b""
         self._file = connection.makefile("rb")

@@ -1,21 +1,28 @@
 """Drives a `Receiver` state machine with a disk in memory."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request, Work
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import Query, encode_queries
+from spectrum_watch.recovery.statistics import Shape
 from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix, generate_values
 from tests.simulator.cluster import create_configuration
 
 CONFIGURATION = replace(create_configuration(5, 3), band=BAND, first_frame=0)
 CLOCK_FRAME = 1000
+SHAPE = Shape(BAND.projection_count, BAND.channel_count)
 QUERY = Query(tuple(range(5, 25)), 2, 3, 3, ((0, 1), (1, 2)), 800, 3)
 
 
 def create_measurement(frame, seed=None):
     return Measurement(frame, generate_values(frame if seed is None else seed).tobytes())
+
+
+def create_constant(frame, value):
+    return Measurement(frame, np.full(BAND.projection_count, value, "<f4").tobytes())
 
 
 def create_request(frames, saved_end_frame=0, probes=(), clock_frame=CLOCK_FRAME, query=QUERY):
@@ -32,7 +39,7 @@ class Driver:
         self.deliver(RADIO, Matrix(generate_matrix().tobytes()))
 
     def restart(self):
-        wall_clock = BAND.get_start_time(CLOCK_FRAME)
+        wall_clock = BAND.get_start_time(self.configuration.first_frame + CLOCK_FRAME)
         self.machine = Receiver(self.configuration, 0, dict(self.files), lambda: wall_clock)
         for peer in (RADIO, AGGREGATOR):
             self.machine.handle_connect(peer, self.now)

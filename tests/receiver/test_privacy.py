@@ -10,32 +10,24 @@ So it shows what one receiver hears, and how strongly. An aggregator that also k
 estimate the measurement, up to its sign, from enough terms.
 """
 
-import socket
 import time
 
 import numpy as np
 import pytest
 
 from spectrum_watch.protocol.fusion import Answer, Health
-from spectrum_watch.protocol.ingest import Matrix, Measurement, Setup
-from spectrum_watch.protocol.session import Hello
+from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.recovery.fusion import start_fusion
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from tests.peers import (
-    AGGREGATOR,
     BAND,
-    RADIO,
-    RECEIVER,
-    TIMEOUT_S,
-    Peer,
     create_tiny_cluster,
     generate_matrix,
     generate_values,
-    get_address,
-    run_node,
 )
 from tests.receiver.driver import QUERY, create_request
+from tests.receiver.process import connect_receiver
 
 MATRIX = generate_matrix()
 MEASUREMENTS = np.array([generate_values(seed) + 3 * MATRIX[:, 5 + seed] for seed in range(8)])
@@ -50,23 +42,12 @@ QUERIES = [
 @pytest.fixture(scope="module")
 def capture_uplink(tmp_path_factory):
     def capture(matrix, measurements):
-        """Return the uplink's bytes after `Hello`, the last `Health`, and the answers."""
+        """Return the uplink's bytes, its first `Health`, and the answers."""
         cluster = create_tiny_cluster(tmp_path_factory.mktemp("privacy"))
-        with (
-            socket.create_server(get_address(cluster, AGGREGATOR)) as listener,
-            run_node(cluster, RECEIVER),
-            Peer.connect(cluster, RECEIVER) as radio,
-        ):
-            radio.open_session(RADIO).receive(Setup)
-            radio.send(Matrix(matrix.tobytes()))
-            radio.receive(Setup)
-            listener.settimeout(TIMEOUT_S)
-            with Peer(cluster, listener.accept()[0]) as aggregator:
-                aggregator.receive(Hello)
-                aggregator.send_hello(AGGREGATOR)
-                health = aggregator.receive(Health)
-                payloads = list(ask_queries(radio, aggregator, measurements))
-                return aggregator.received_bytes, health, payloads
+        with connect_receiver(cluster, matrix) as (radio, aggregator):
+            health = aggregator.receive(Health)
+            answers = list(ask_queries(radio, aggregator, measurements))
+            return aggregator.received_bytes, health, answers
 
     return capture
 

@@ -1,0 +1,117 @@
+"""Operators' commands, and bad peers, against a running cluster."""
+
+import itertools
+import json
+import os
+import signal
+import socket
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from tests.live_cluster import (
+    RECEIVER_COUNT,
+    run_command,
+    start_command,
+    stop_command,
+    wait_until,
+)
+from tests.peers import Peer, get_address, run_node
+
+
+def read_pids(cluster):
+    return [cluster.get_pid_path(node).read_text() for node in cluster.configuration.list_nodes()]
+
+
+def test_status_describes_the_cluster(live_cluster):
+    assert (
+        "40 of 40 connected; a map needs 24"
+        in run_command("status", "-C", live_cluster.directory).stdout
+    )
+    report = json.loads(run_command("status", "--url", live_cluster.urls[1], "--json").stdout)
+    assert report["gateway"] == 1
+    assert report["first_frame"] <= report["last_saved_frame"]
+
+
+def test_watch_prints_consecutive_maps_from_the_past_into_the_future(live_cluster):
+    frame = live_cluster.subscriber.get_status().last_saved_frame
+    options = "-C", live_cluster.directory, "--from-frame", frame, "--count", 60, "--json"
+    maps = map(json.loads, run_command("watch", *options).stdout.splitlines())
+    expected = live_cluster.subscriber.get_maps(frame, frame + 60)
+    assert [(item["frame"], item["hash"]) for item in maps] == [(m.frame, m.hash) for m in expected]
+
+
+def test_verify_compares_saved_maps_with_the_reference(live_cluster):
+    report = json.loads(
+        run_command("verify", live_cluster.directory, "--sample", 40, "--json").stdout
+    )
+    assert report["agreement"]["sample_count"] > 0
+    assert report["agreement"]["match_rate_over_contributors"] >= 0.95
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["node", "{}", "holder-5"], "no holder-5"),
+        (["node", "{}", "radio-0"], "is not ROLE-ID"),
+        (["up", "{}/missing"], "`spectrum-watch init` writes it"),
+        (["simulate", "{}", "--scenario", "unknown"], "unknown scenario"),
+        (["simulate", "{}", "--duration", "nan"], "--duration must be"),
+        (["status"], "name a cluster"),
+    ],
+)
+def test_bad_arguments_give_one_line_with_the_cause(live_cluster, arguments, cause):
+    result = run_command(*(item.format(live_cluster.directory) for item in arguments), check=False)
+    assert result.returncode == 2
+    assert cause in result.stderr
+    assert len(result.stderr.splitlines()) == 1
+
+
+def test_garbage_stops_no_node(live_cluster):
+    cluster, random = live_cluster.cluster, Random(0)
+    pids = read_pids(cluster)
+    for node in cluster.configuration.list_nodes():
+        with socket.create_connection(get_address(cluster, node)) as connection:
+            connection.sendall(random.randbytes(500))
+    for role, sender in itertools.product((Role.AGGREGATOR, Role.HOLDER, Role.COORDINATOR), Role):
+        with Peer.connect(cluster, NodeId(role, 0)) as peer, suppress(ConnectionError):
+            peer.send_hello(NodeId(sender, 99))
+            peer.connection.sendall(b"\0\0\0\x09" + random.randbytes(9))
+            while peer.read_body() is not None:
+                pass
+    # A restart would take one second, which is 25 frames.
+    assert list(itertools.islice(live_cluster.subscriber.stream_maps(), 50))[-1].status == "ok"
+    assert read_pids(cluster) == pids
+
+
+def test_new_receiver_joins_while_maps_are_published(live_cluster):
+    """Follows docs/deployment.md. It changes the roster, so it is the last test of this file."""
+    directory, number = live_cluster.directory, RECEIVER_COUNT
+    run_command("provision", directory, "--host", "localhost", "--region", "annex")
+    cluster = Cluster.load(directory)
+    for node, url in zip(
+        cluster.configuration.list_nodes(Role.GATEWAY), live_cluster.urls, strict=True
+    ):
+        pid = cluster.get_pid_path(node).read_text()
+        os.kill(int(pid), signal.SIGTERM)
+        wait_until(lambda: cluster.get_pid_path(node).read_text() != pid)  # noqa: B023
+        wait_until(lambda: not run_command("status", "--url", url, check=False).returncode)  # noqa: B023
+    with run_node(cluster, NodeId(Role.RECEIVER, number)):
+        radio = start_command("simulate", directory, "--host", "localhost")
+        try:
+            change = json.loads(
+                run_command("roster", "add", number, "-C", directory, "--json").stdout
+            )
+            live_cluster.wait_for_contributors(RECEIVER_COUNT + 1)
+        finally:
+            stop_command(radio)
+    before, after = live_cluster.subscriber.get_maps(change["frame"] - 1, change["frame"] + 1)
+    assert (before.status, after.status) == ("ok", "ok")
+    for item, highest_id in ((before, number - 1), (after, number)):
+        assert (
+            max(ranges[-1][1] for ranges in (item.contributors, *item.excluded.values()))
+            == highest_id
+        )
+    assert live_cluster.subscriber.get_fleet().receivers[number].region == "annex"

@@ -1,0 +1,71 @@
+"""The `Radio` client against a real receiver process."""
+
+import time
+
+import numpy as np
+import pytest
+
+from spectrum_watch.client.radio import Radio
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.ingest import Refusal, RefusalReason
+from tests.peers import (
+    BAND,
+    RECEIVER,
+    create_tiny_cluster,
+    generate_matrix,
+    generate_values,
+    run_node,
+)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_resends_until_acknowledged_across_receiver_restarts(tmp_path, tls):
+    cluster, results = create_tiny_cluster(tmp_path, tls=tls), []
+    frame = BAND.get_frame(time.time())
+    with Radio(cluster, 0, generate_matrix(), results.append) as radio:
+        radio.send(frame, generate_values(0))
+        with run_node(cluster, RECEIVER) as receiver:
+            radio.wait_until_acknowledged()
+            receiver.kill()
+        radio.send(frame, generate_values(1))
+        radio.send(frame + 1, generate_values(1))
+        radio.send(frame + 10**6, generate_values(2))
+        with run_node(cluster, RECEIVER):
+            radio.wait_until_acknowledged()
+        assert (radio.counters["sent"], radio.counters["acknowledged"]) == (4, 2)
+    assert [item for item in results if type(item) is Refusal] == [
+        Refusal(frame, RefusalReason.CONFLICT),
+        Refusal(frame + 10**6, RefusalReason.FUTURE_FRAME),
+    ]
+
+
+def test_timeout_names_the_receivers_refusal(tmp_path):
+    cluster, matrix = create_tiny_cluster(tmp_path), generate_matrix()
+    matrix[:, 7] = 0
+    with (
+        run_node(cluster, RECEIVER),
+        Radio(cluster, 0, matrix) as radio,
+        pytest.raises(TimeoutError, match=r"column 7 .* is all zero"),
+    ):
+        radio.wait_until_ready(3)
+
+
+def test_bad_arguments_are_refused(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    with pytest.raises(InputError, match="no receiver-10"):
+        Radio(cluster, 10, generate_matrix())
+    with pytest.raises(InputError, match=r"expected \(16, 128\)"):
+        Radio(cluster, 0, generate_matrix().T)
+    with pytest.raises(InputError, match="complex"):
+        Radio(cluster, 0, generate_matrix() * 1j)
+    with Radio(cluster, 0, generate_matrix()) as radio:
+        radio.send(1, generate_values(0))
+        for frame, values, cause in [
+            (1, generate_values(1), "different measurement"),
+            (2, np.zeros(15), "shape"),
+            (2, generate_values(0) * 1j, "complex"),
+            (-1, generate_values(0), "frame must be"),
+        ]:
+            with pytest.raises(InputError, match=cause):
+                radio.send(frame, values)
+        assert radio.unacknowledged_count == 1

@@ -1,0 +1,100 @@
+"""`cluster.toml`, the tokens, and the layouts that `init` and `provision` write."""
+
+import stat
+
+import pytest
+
+from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from tests.peers import BAND, RECEIVER, create_tiny_cluster
+
+LOCATIONS = [(51.5, -0.1, "Zürich 'north'")] * 12
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return create_tiny_cluster(tmp_path, base_port=20_000)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("format_version = 1", "format_version = 2", "format_version"),
+        ("tls = false", "tls = no", "line 4"),
+        ("tls = false", "tsl = true", "unknown field `tsl`"),
+        ("channel_count = 128", "channel_count = 16", "must be less than channel_count"),
+        ("frame_period_ms = 10", "frame_period_ms = 0", r"band\.frame_period_ms"),
+        ("width_hz = 2000000000.0", "width_hz = nan", r"band\.width_hz"),
+        ("port = 20001", "port = 20000", "gateway-0 and gateway-1 both use"),
+        ("port = 20001", 'port = "20001"', r"gateways\[1\]\.port"),
+        ("127.0.0.1", "0.0.0.0", "non-loopback host '0.0.0.0' but tls = false"),
+        ("latitude = 0.0", "latitude = 91", r"receivers\[0\]\.latitude"),
+        ("latitude = 0.0", "lattitude = 9", "unknown field `lattitude`"),
+        ("cluster_id", "# cluster_id", "missing required field `cluster_id`"),
+    ],
+)
+def test_malformed_configuration_names_the_file_and_cause(cluster, old, new, cause):
+    path = cluster.directory / "cluster.toml"
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new, 1))
+    with pytest.raises(InputError, match=rf"cluster\.toml: .*{cause}"):
+        Cluster.load(cluster.directory)
+
+
+def test_file_saved_on_windows_gives_the_same_configuration(cluster):
+    path = cluster.directory / "cluster.toml"
+    path.write_text(f"# Edited.\n{path.read_text()}", encoding="utf-8-sig", newline="\r\n")
+    assert Cluster.load(cluster.directory) == cluster
+
+
+def test_client_token_skips_comments(cluster):
+    text = "# Revoked: old\n\nfirst  # The analysts.\nsecond\n"
+    cluster.get_token_path("read").write_text(text, encoding="utf-8-sig")
+    assert cluster.read_token("read") == "first"
+
+
+def test_ipv6_gateway_has_a_valid_url(tmp_path):
+    cluster = create_cluster(tmp_path, Layout(LOCATIONS, BAND, hosts=["::1"], base_port=20_000))
+    assert cluster.get_api_urls()[0] == "http://[::1]:20000"
+
+
+def test_remote_hosts_turn_tls_on_and_secrets_are_private(tmp_path):
+    hosts = [f"server-{number}.example" for number in range(5)]
+    layout = Layout(LOCATIONS, BAND, hosts=hosts, receiver_hosts=["edge.example"], base_port=20_000)
+    cluster = create_cluster(tmp_path, layout)
+    assert Cluster.load(tmp_path) == cluster
+    assert cluster.configuration.tls
+    assert [holder.host for holder in cluster.configuration.holders] == hosts
+    assert {site.host for site in cluster.configuration.receivers} == {"edge.example"}
+    paths = {*tmp_path.glob("tls/*"), *tmp_path.glob("tokens/*")} - {cluster.authority_path}
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+
+
+def test_added_receiver_gets_certificates_and_the_others_keep_theirs(tmp_path):
+    cluster = create_tiny_cluster(tmp_path, tls=True)
+    certificate = cluster.get_certificate_path(RECEIVER).read_bytes()
+    extended = add_receiver(cluster, "edge.example", (1, 2, "east"))
+    assert Cluster.load(tmp_path) == extended
+    assert extended.configuration.receivers[10].region == "east"
+    assert cluster.get_certificate_path(RECEIVER).read_bytes() == certificate
+    assert cluster.get_certificate_path(NodeId(Role.RADIO, 10)).exists()
+
+
+def test_refused_changes_leave_the_directory_as_it_was(cluster, tmp_path):
+    with pytest.raises(InputError, match="tls = false"):
+        add_receiver(cluster, "edge.example", (0, 0, "east"))
+    with pytest.raises(InputError, match="already holds a cluster"):
+        create_tiny_cluster(cluster.directory)
+    assert Cluster.load(cluster.directory) == cluster
+    with pytest.raises(InputError, match="has 31 receivers; it needs 32"):
+        create_cluster(tmp_path / "small", Layout([(0, 0, "")] * 31))
+    assert not (tmp_path / "small").exists()
+
+
+def test_backup_aggregators_differ_from_the_primary_and_spread_evenly(tmp_path):
+    layout = Layout(LOCATIONS, BAND, aggregator_count=4, base_port=20_000)
+    configuration = create_cluster(tmp_path, layout).configuration
+    routes = {tuple(configuration.get_aggregators(number)) for number in range(12)}
+    assert len(routes) == 12
+    assert all(primary != backup for primary, backup in routes)

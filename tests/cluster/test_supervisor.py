@@ -1,0 +1,82 @@
+"""`up` restarts nodes, and leaves no process behind however it exits."""
+
+import os
+import signal
+import socket
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from tests.live_cluster import run_command, start_command, stop_command, wait_until
+from tests.peers import RECEIVER, create_tiny_cluster, get_address, is_listening
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return create_tiny_cluster(tmp_path)
+
+
+def list_session(session_id):
+    """Return the live processes that descend from the session's leader."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            state, _, _, session, *_ = path.read_text().rpartition(")")[2].split()
+            if int(session) == session_id and state != "Z":
+                pids.append(int(path.parent.name))
+    return pids
+
+
+@contextmanager
+def run_supervisor(cluster):
+    # A shell starts background jobs with SIGINT ignored, which children would inherit.
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    process = start_command("up", cluster.directory, start_new_session=True)
+    signal.signal(signal.SIGINT, previous)
+    try:
+        addresses = [get_address(cluster, node) for node in cluster.configuration.list_nodes()]
+        wait_until(lambda: all(map(is_listening, addresses)))
+        yield process
+    finally:
+        stop_command(process)
+
+
+def read_pid(cluster):
+    return int(wait_until(cluster.get_pid_path(RECEIVER).read_text))
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGKILL], ids=repr)
+def test_no_process_outlives_the_supervisor(cluster, number):
+    with run_supervisor(cluster) as process:
+        assert len(list_session(process.pid)) > len(cluster.configuration.list_nodes())
+        os.kill(read_pid(cluster), signal.SIGSTOP)
+        process.send_signal(number)
+        status = process.wait(60)
+        wait_until(lambda: not list_session(process.pid), 30)
+    if number != signal.SIGKILL:
+        assert status == 0
+        assert not list((cluster.directory / "run").iterdir())
+
+
+def test_killed_node_restarts_after_one_second_and_a_second_copy_is_refused(cluster):
+    with run_supervisor(cluster):
+        pid, killed_at = read_pid(cluster), time.monotonic()
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: read_pid(cluster) != pid)
+        assert time.monotonic() - killed_at >= 1
+        wait_until(lambda: is_listening(get_address(cluster, RECEIVER)))
+        for arguments in (["up", cluster.directory], ["node", cluster.directory, RECEIVER]):
+            result = run_command(*arguments, check=False)
+            assert result.returncode == 2
+            assert "in use by another process" in result.stderr
+        assert is_listening(get_address(cluster, RECEIVER))
+
+
+def test_node_that_cannot_start_stops_the_cluster_with_the_cause(cluster):
+    address = get_address(cluster, RECEIVER)
+    with socket.create_server(address):
+        result = run_command("up", cluster.directory, check=False)
+    assert result.returncode == 2
+    assert f"cannot listen on 127.0.0.1:{address[1]}" in result.stderr

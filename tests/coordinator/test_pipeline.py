@@ -1,0 +1,172 @@
+"""When a coordinator publishes, waits, retries or gives up, as the saved log shows it."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.control import RosterAction
+from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.records import Exclusion, Status
+from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, TIMING, ScriptedCluster
+from tests.peers import COORDINATOR
+
+INSUFFICIENT_TIMEOUT_S = TIMING.insufficient_timeout_ms / 1000
+STRAGGLER_TIMEOUT_S = TIMING.straggler_timeout_ms / 1000
+
+
+@pytest.fixture
+def cluster():
+    return ScriptedCluster()
+
+
+def check_maps(records, contributors, **excluded):
+    expected = {Exclusion[reason.upper()]: ranges for reason, ranges in excluded.items()}
+    assert records
+    for record in records:
+        assert (record.status, record.channels) == (Status.OK, (ACTIVE_CHANNEL,))
+        assert (record.contributors, dict(record.excluded)) == (contributors, expected)
+
+
+def test_480_of_800_make_a_map_and_479_do_not():
+    cluster = ScriptedCluster(800)
+    cluster.set_connected(range(480))
+    check_maps(cluster.run_for(0.5), ((0, 479),), offline=((480, 799),))
+    cluster.set_connected(range(479))
+    records = cluster.run_for(INSUFFICIENT_TIMEOUT_S + 1)
+    assert {(record.status, record.channels) for record in records} == {(Status.INSUFFICIENT, ())}
+    assert records[-1].contributors == ((0, 478),)
+
+
+def test_outage_shorter_than_the_timeout_loses_no_frame(cluster):
+    cluster.set_connected(range(20))
+    assert cluster.run_for(INSUFFICIENT_TIMEOUT_S - 1) == []
+    cluster.set_connected(range(40))
+    latest = cluster.run_for(1)[-1]
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+    assert cluster.get_latency_s(latest) < 0.2
+
+
+def test_long_outage_keeps_pace_and_recovers_unaided(cluster):
+    cluster.set_connected(range(20))
+    records = cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)
+    assert {record.status for record in records} == {Status.INSUFFICIENT}
+    assert cluster.get_latency_s(records[-1]) < 1
+    assert len(records) <= sum(record.frame_count for record in records) / 2
+    cluster.set_connected(range(40))
+    check_maps(cluster.run_for(1)[5:], ((0, 39),))
+
+
+def test_day_without_measurements_is_saved_as_a_few_ranges(cluster):
+    start_frame = cluster.current_frame
+    end_frame = start_frame + BAND.get_frame(86_400)
+    cluster.get_outcome = lambda _, frame: (
+        Outcome.SKIPPED if start_frame <= frame < end_frame else Outcome.STORED
+    )
+    for process in cluster.world.processes.values():
+        process.clock_step_s = 86_400
+    records = cluster.run_for(3)
+    assert len(records) < 300
+    assert records[-1].frame > end_frame
+    for record in records:
+        assert (record.status is Status.OK) == (record.frame >= end_frame)
+
+
+@pytest.mark.parametrize(
+    ("outcome", "reason"),
+    [(Outcome.SKIPPED, Exclusion.NO_MEASUREMENT), (Outcome.INVALID, Exclusion.INVALID)],
+)
+def test_frame_that_over_40_percent_lack_closes_at_once(cluster, outcome, reason):
+    frame = cluster.current_frame + 2
+    lacking_counts = {frame: 17, frame + 1: 16}
+    cluster.get_outcome = lambda number, key: (
+        outcome if number < lacking_counts.get(key, 0) else Outcome.STORED
+    )
+    records = {record.frame: record for record in cluster.run_for(0.6)}
+    assert records[frame].status is Status.INSUFFICIENT
+    assert records[frame].excluded == ((reason, ((0, 16),)),)
+    check_maps([records[frame + 1]], ((16, 39),), **{reason.name: ((0, 15),)})
+
+
+def test_frame_that_may_still_arrive_is_held_for_the_timeout_and_order_is_kept(cluster):
+    frame = cluster.current_frame + 1
+    cluster.get_outcome = lambda _, key: Outcome.WAITING if key == frame else Outcome.STORED
+    first, *others = cluster.run_for(INSUFFICIENT_TIMEOUT_S + 1)
+    assert first.status is Status.INSUFFICIENT
+    assert cluster.get_latency_s(first) >= INSUFFICIENT_TIMEOUT_S - 0.1
+    check_maps(others, ((0, 39),))
+
+
+def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
+    expected = cluster.run_for(0.3)[-1]
+    repeated = []
+
+    def repeat_first_sums(sums):
+        if len(repeated) < 5 and sums.sums and decode_bitmap(sums.sums[0][1]) & 1:
+            repeated.append(sums)
+            return [replace(sums, sums=sums.sums * 2)]
+        return [sums]
+
+    cluster.alter_sums = repeat_first_sums
+    records = cluster.run_for(1)
+    check_maps(records, ((0, 39),))
+    assert {record.score_tenths for record in records} == {expected.score_tenths}
+    assert cluster.observer.status.counters["coordinator_refused_sums"] >= 5
+
+
+def test_slow_receiver_is_waited_for(cluster):
+    cluster.delays_s[3] = STRAGGLER_TIMEOUT_S / 2
+    check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):
+    cluster.delays_s[39] = math.inf
+    records = cluster.run_for(1)
+    check_maps(records, ((0, 38),), late=((39, 39),))
+    assert cluster.get_latency_s(records[-1]) < STRAGGLER_TIMEOUT_S
+    assert cluster.observer.status.lagging == ((39, 39),)
+    cluster.delays_s[39] = 0.01
+    check_maps(cluster.run_for(1)[5:], ((0, 39),))
+
+
+def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
+    cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].stop()
+    check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_receiver_with_a_lower_ids_matrix_is_excluded(cluster):
+    cluster.fingerprints[39] = cluster.fingerprints[2]
+    check_maps(cluster.run_for(1), ((0, 38),), invalid=((39, 39),))
+    assert "same matrix" in cluster.observer.status.problems[39]
+
+
+def test_roster_change_takes_effect_at_its_frame_and_survives_the_coordinator(cluster):
+    cluster.change_roster(RosterAction.RETIRE, 0, 1)
+    frame = cluster.change_roster(RosterAction.QUARANTINE, 39).frame
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.world.processes[COORDINATOR].start()
+    assert cluster.run_for(2)
+    records = {record.frame: record for record in cluster.observer.records}
+    assert records[frame].attachments == (b"why",)
+    check_maps([records[frame - 1]], ((2, 39),))
+    check_maps(
+        [records[key] for key in records if key >= frame], ((2, 38),), quarantined=((39, 39),)
+    )
+    cluster.change_roster(RosterAction.RELEASE, 39)
+    cluster.change_roster(RosterAction.ADD, 0, 1)
+    check_maps(cluster.run_for(0.5), ((0, 39),))
+
+
+@pytest.mark.parametrize(
+    ("action", "numbers", "cause"),
+    [
+        (RosterAction.RETIRE, range(38), "the minimum is"),
+        (RosterAction.QUARANTINE, range(17), "a map needs 24"),
+        (RosterAction.QUARANTINE, [40], "receiver 40 is not in the roster"),
+    ],
+)
+def test_unsafe_roster_change_is_refused(cluster, action, numbers, cause):
+    assert cause in cluster.change_roster(action, *numbers).error
+    check_maps(cluster.run_for(0.5), ((0, 39),))

@@ -1,0 +1,34 @@
+"""Runs a real receiver process between a scripted radio and a scripted aggregator."""
+
+import socket
+from contextlib import contextmanager
+
+from spectrum_watch.protocol import tls
+from spectrum_watch.protocol.ingest import Matrix, Setup
+from spectrum_watch.protocol.session import Hello
+from tests.peers import AGGREGATOR, RADIO, RECEIVER, TIMEOUT_S, Peer, get_address, run_node
+
+
+@contextmanager
+def connect_receiver(cluster, matrix):
+    """Yield the radio and the aggregator. The receiver is killed afterwards."""
+    has_tls = cluster.configuration.tls
+    with (
+        run_node(cluster, RECEIVER) as process,
+        Peer.connect(cluster, RECEIVER, has_tls and cluster.get_certificate_path(RADIO)) as radio,
+        socket.create_server(get_address(cluster, AGGREGATOR)) as listener,
+    ):
+        radio.open_session(RADIO).receive(Setup)
+        radio.send(Matrix(matrix.tobytes()))
+        radio.receive(Setup)
+        listener.settimeout(TIMEOUT_S)
+        connection, _ = listener.accept()
+        if has_tls:
+            paths = cluster.authority_path, cluster.get_certificate_path(AGGREGATOR)
+            context = tls.create_context(*paths, server=True)
+            connection = context.wrap_socket(connection, server_side=True)
+        with Peer(cluster, connection) as aggregator:
+            aggregator.receive(Hello)
+            aggregator.send_hello(AGGREGATOR)
+            yield radio, aggregator
+            process.kill()

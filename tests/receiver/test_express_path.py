@@ -1,0 +1,118 @@
+"""A receiver process, which answers regular ticks on its express path, against the state machine.
+
+Both get one seeded history: mostly regular ticks, with gaps, resends, conflicts, invalid values,
+heartbeats and messages split at any byte. Their answers and replies must be equal.
+"""
+
+import time
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.protocol.bitmaps import iterate_bits
+from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
+from spectrum_watch.protocol.fusion import Answer, Health, Outcome
+from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
+from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.sums import sum_answers
+from tests.peers import AGGREGATOR, RADIO, create_tiny_cluster, generate_matrix
+from tests.receiver.driver import (
+    QUERY,
+    SHAPE,
+    Driver,
+    create_constant,
+    create_measurement,
+    create_request,
+)
+from tests.receiver.process import connect_receiver
+
+TICK_COUNT = 1500
+UNSAVED_COUNT = 40
+QUERIES = [QUERY, Query(proposal_threshold=600, rice_bits=2), Query(tuple(range(128)))]
+
+
+def generate_ticks(random, first_frame):
+    """Yield (measurements, request). Every queried frame is settled by then."""
+    frame = first_frame
+    for sequence in range(TICK_COUNT):
+        kind = random.choice(["regular"] * 60 + ["gap", "resend", "conflict", "invalid", "burst"])
+        measurements = [create_constant(frame, 0)] if kind == "invalid" else []
+        frame += kind in ("gap", "invalid")
+        for _ in range(random.randint(2, 20) if kind == "burst" else 1):
+            measurements.append(create_measurement(frame))
+            frame += 1
+        if kind in ("resend", "conflict"):
+            measurements.append(create_measurement(frame - 1, 0 if kind == "conflict" else None))
+        count = random.choice([1, 2, 3, 4] * 10 + [15, 16, 30])
+        request = create_request(
+            range(max(frame - count, first_frame), frame),
+            max(frame - UNSAVED_COUNT, first_frame),
+            clock_frame=first_frame + 10 * TICK_COUNT,
+            query=random.choice(QUERIES),
+        )
+        yield measurements, replace(request, sequence=sequence**3)
+
+
+def collect_results(request, receive_answer):
+    """Return each span's terms or outcome, however the receiver divides them among answers."""
+    results = {}
+    while len(results) < len(request.work.frames):
+        answer = receive_answer()
+        assert answer.sequence == request.sequence
+        sums, rejected = sum_answers(
+            SHAPE, request.work.queries, [(0, answer.answered, answer.payload)]
+        )
+        assert not rejected
+        assert results.keys().isdisjoint(sums)
+        results |= {index: item.encode() for index, item in sums.items()}
+        for outcome, spans in (answer.outcomes or {}).items():
+            if outcome is not Outcome.WAITING:
+                results |= dict.fromkeys(iterate_bits(spans), outcome)
+    return results
+
+
+def send_irregularly(random, peer, messages):
+    data = HEARTBEAT * (random.random() < 0.02) + b"".join(map(encode_message, messages))
+    if random.random() < 0.05:
+        offset = random.randrange(1, len(data))
+        peer.connection.sendall(data[:offset])
+        time.sleep(random.choice([0.0005, 0.01]))
+        data = data[offset:]
+    peer.connection.sendall(data)
+
+
+def flatten_replies(replies):
+    return {item for reply in replies for item in getattr(reply, "frames", [reply])}
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_process_equals_the_state_machine(tmp_path, tls):
+    cluster, random = create_tiny_cluster(tmp_path, tls=tls), Random(tls)
+    first_frame = cluster.configuration.first_frame
+    driver, expected_replies, replies = Driver(first_frame=first_frame), [], []
+
+    def check_answers(aggregator, request):
+        send_irregularly(random, aggregator, [request])
+        expected = collect_results(request, driver.deliver(AGGREGATOR, request).pop)
+        assert collect_results(request, lambda: aggregator.receive(Answer, Health)) == expected
+
+    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator):
+        for measurements, request in generate_ticks(random, first_frame):
+            send_irregularly(random, radio, measurements)
+            expected_replies += driver.deliver(RADIO, *measurements)
+            check_answers(aggregator, request)
+        expected = flatten_replies(expected_replies + driver.commit())
+        while len(flatten_replies(replies)) < len(expected):
+            replies.append(radio.receive(Acknowledgement | Refusal))
+        assert flatten_replies(replies) == expected
+
+    work = request.work
+    driver.restart()
+    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator):
+        unsaved = range(work.saved_end_frame, work.frames[-1] + 1)
+        check_answers(aggregator, create_request(unsaved[-1:], clock_frame=work.clock_frame))
+        measurement = create_measurement(unsaved.stop)
+        radio.send(measurement)
+        driver.deliver(RADIO, measurement)
+        check_answers(aggregator, create_request(unsaved, clock_frame=work.clock_frame))
