@@ -9,7 +9,7 @@ demo: .venv/runtime.stamp
 
 # The kernels are compiled first, so that the test workers load them from Numba's cache.
 test: .venv/dev.stamp
-	$(BIN)/python -c 'from spectrum_watch.recovery import compilation; compilation.compile_kernels()'
+	$(BIN)/python -c 'from spectrum_watch.cluster.nodes import Role, load_role; load_role(Role.RECEIVER)'
 	$(BIN)/pytest --numprocesses auto --dist loadfile $(ARGS)
 
 lint: .venv/dev.stamp

@@ -1,0 +1,132 @@
+"""Every release reads the committed samples of the stored formats, whole."""
+
+import json
+import shutil
+from bisect import bisect_right
+from contextlib import closing
+from functools import reduce
+from itertools import accumulate
+from pathlib import Path
+
+import pytest
+
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.gateway.history import changes, events, indexer, occupancy, receivers, waterfall
+from spectrum_watch.gateway.history.database import open_writer, read_position
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.holder.blocks import decode_block
+from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
+from spectrum_watch.protocol.fusion import Answer
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import Status, decode_record, extend_hash
+from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.recovery.query import Query
+from tests.live_cluster import run_command
+from tests.peers import AGGREGATOR, RADIO, RECEIVER
+from tests.receiver.driver import create_request
+
+SAMPLES = sorted(Path(__file__).parent.glob("version-*"))
+
+
+@pytest.fixture(params=SAMPLES, ids=lambda path: path.name)
+def cluster(request, tmp_path):
+    return Cluster.load(shutil.copytree(request.param, tmp_path / "cluster"))
+
+
+@pytest.fixture
+def expected(cluster):
+    return json.loads((cluster.directory / "expected.json").read_text())
+
+
+def read_log(cluster, number=0):
+    """Return a holder's records, having checked that some come from a block."""
+    position = genesis = get_genesis(cluster.configuration)
+    path = cluster.get_data_directory(NodeId(Role.HOLDER, number)) / DATABASE_NAME
+    records = []
+    with closing(SqliteStore(path, genesis)) as store:
+        state, window = store.load()
+        while position.frame < state.start.frame:
+            block = store.read_block(position.frame)
+            records += decode_block(block)
+            position = block.end
+    assert records
+    records += window.records
+    assert reduce(extend_hash, records, genesis.hash) == state.end.hash
+    return records
+
+
+def check_log(cluster, records, expected):
+    records = [item for item in records if decode_record(item).frame < expected["to_frame"]]
+    final_hash = reduce(extend_hash, records, get_genesis(cluster.configuration).hash)
+    assert final_hash.hex() == expected["final_hash"]
+    maps = [item for item in map(decode_record, records) if item.frame >= expected["from_frame"]]
+    assert [(item.frame, item.status, item.channels) for item in maps] == [
+        (frame, Status.OK, (5, 100) if frame % 200 < 20 else (5,))
+        for frame in range(expected["from_frame"], expected["to_frame"])
+    ]
+
+
+def test_holder_database(cluster, expected):
+    check_log(cluster, read_log(cluster), expected)
+
+
+def test_backup(cluster, expected):
+    run_command("restore", cluster.directory, cluster.directory / "maps.backup", "--holder", 1)
+    check_log(cluster, read_log(cluster, 1), expected)
+
+
+def test_evidence_bundle(cluster, expected):
+    summary = verify_bundle(cluster.directory / "sample.evidence.jsonl").summary
+    assert (summary.record_count, summary.final_hash) == (30, expected["final_hash"])
+
+
+def test_receiver_matrix_and_measurement_log(cluster, expected):
+    files = {
+        path.name: path.read_bytes() for path in cluster.get_data_directory(RECEIVER).iterdir()
+    }
+    receiver = Receiver(cluster.configuration, 0, files, float)
+    receiver.handle_connect(RADIO, 0)
+    assert receiver.outbox.pop()[1].matrix_digest.hex() == expected["matrix_sha256"]
+    frame = expected["to_frame"] - 1
+    receiver.handle_message(AGGREGATOR, create_request([frame], query=Query((5, 6))), 0)
+    receiver.advance(0)
+    (answer,) = (message for _, message in receiver.outbox if type(message) is Answer)
+    active_code, idle_code = answer.payload[2:]
+    assert active_code > 150 > idle_code
+
+
+def test_gateway_index_answers_like_a_rebuilt_one(cluster, expected, tmp_path):
+    configuration, records = cluster.configuration, read_log(cluster)
+    hashes = list(accumulate(records, extend_hash, initial=get_genesis(configuration).hash))
+    starts = [decode_record(item).frame for item in records]
+    end_frame = decode_record(records[-1]).end_frame
+    frames = range(configuration.first_frame, expected["to_frame"])
+    channels = range(configuration.band.channel_count)
+
+    def read_segment(frame, _):
+        index = bisect_right(starts, frame) - 1
+        return Segment(0, hashes[index], records[index:])
+
+    def run_queries(directory):
+        reader = LogReader(configuration, directory, read_segment, lambda: end_frame)
+        with open_writer(directory) as database:
+            if directory != tmp_path:
+                assert frames.stop <= read_position(database).end_frame <= end_frame
+            position = indexer.load_position(reader, database)
+            while position.end_frame < end_frame:
+                position = indexer.index_batch(reader, database, position, end_frame)
+        return [
+            changes.read_changes(reader, frames.stop),
+            changes.read_licences(reader, frames.stop),
+            events.read_alerts(reader, frames, None, 1000),
+            events.read_emissions(reader, frames, channels, 1, None, 1000),
+            occupancy.read_occupancy(reader, frames, channels, 15),
+            receivers.read_receiver_history(reader, 9, frames, 1000),
+            waterfall.read_waterfall(reader, frames, channels, 100, 100, end_frame),
+        ]
+
+    answers = run_queries(cluster.get_data_directory(NodeId(Role.GATEWAY, 0)))
+    assert answers == run_queries(tmp_path)
+    assert len(json.loads(answers[0])["changes"]) == 2
+    assert json.loads(answers[2])["alerts"]
