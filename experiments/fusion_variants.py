@@ -18,7 +18,6 @@ VARIANTS = {
     "as shipped": [],
     "without hints": [(benchmark, "choose_hint", lambda recent: ())],
     "without a draft": [(fusion._Evaluation, "_find_contenders", lambda *arguments: set())],
-    "with nearby fits from iteration 4": [(fusion, "_NEARBY_FIT_ITERATION", 4)],
     "with 16 first proposals": [(votes, "_FIRST_SHARE", 1 / 256)],
 }
 

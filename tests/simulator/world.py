@@ -94,7 +94,7 @@ def get_decoder(sender_role, recipient_role):
     reader = session.create_reader()
     hellos = [session.Hello(1, "", role, 0, 0) for role in (sender_role, recipient_role)]
     session.accept_hello(reader, *hellos, None)
-    return reader.decoder
+    return reader.decode
 
 
 class Process:
@@ -194,7 +194,7 @@ class Process:
                 data = encode_message(message)
                 for observe in world.wire_observers:
                     observe(self.node, peer, data)
-                message = get_decoder(self.node.role, peer.role).decode(data[4:])
+                message = get_decoder(self.node.role, peer.role)(data[4:])
             world.transmit(end.other, message)
             probability = world.duplicate_probabilities.get(type(message))
             if probability and world.random.random() < probability:

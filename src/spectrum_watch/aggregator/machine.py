@@ -41,6 +41,7 @@ class _OpenTick:
     tick: Tick
     answered: dict[int, int]
     """For each receiver that owes an answer, the spans that it has answered so far."""
+    first_answer_at: float | None = None
     answers: list[tuple[int, int, bytes]] = field(default_factory=list)
     outcomes: dict[tuple[int, Outcome], int] = field(default_factory=dict)
 
@@ -85,10 +86,14 @@ class Aggregator(StateMachine):
         deadline = math.inf
         for sequence, flush_time in list(self._flush_times.items()):
             if flush_time <= now:
-                self._flush(sequence)
+                self._flush(sequence, now)
             else:
                 deadline = min(deadline, flush_time)
         return deadline
+
+    def count_due_answers(self) -> int:
+        """Return the fewest answers that would complete a tick that has begun to arrive."""
+        return min([len(self._ticks[key].answered) for key in self._flush_times], default=0)
 
     def _forward_tick(self, coordinator: NodeId, tick: Tick) -> None:
         work = tick.work
@@ -116,6 +121,8 @@ class Aggregator(StateMachine):
         if entry is None or previous is None or previous & answer.answered:
             self.counters["unexpected_answers"] += 1
             return
+        if entry.first_answer_at is None:
+            entry.first_answer_at = now
         if answer.answered:
             entry.answers.append((receiver_id, answer.answered, answer.payload))
         if answer.outcomes and self._collect_outcomes(entry, receiver_id, answer.outcomes):
@@ -137,7 +144,7 @@ class Aggregator(StateMachine):
                 entry.outcomes[index, outcome] = receivers | 1 << receiver_id
         return Outcome.WAITING in outcomes
 
-    def _flush(self, sequence: int) -> None:
+    def _flush(self, sequence: int, now: float) -> None:
         del self._flush_times[sequence]
         entry = self._ticks[sequence]
         sums, rejected = sum_answers(self._shape, entry.tick.work.queries, entry.answers)
@@ -151,9 +158,10 @@ class Aggregator(StateMachine):
                 for index, item in sums.items()
             ],
             [(*key, encode_bitmap(receivers)) for key, receivers in entry.outcomes.items()],
+            now - (entry.first_answer_at or now),
         )
         self.send(entry.coordinator, message)
-        entry.answers, entry.outcomes = [], {}
+        entry.first_answer_at, entry.answers, entry.outcomes = None, [], {}
         if not entry.answered:
             del self._ticks[sequence]
 

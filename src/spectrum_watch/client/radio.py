@@ -8,21 +8,37 @@ from collections.abc import Callable
 from typing import Self
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from spectrum_watch.configuration import Band, Cluster, NodeId, Role
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Measurement, Refusal, Setup
+from spectrum_watch.protocol.ingest import (
+    Acknowledgement,
+    Matrix,
+    Measurement,
+    Refusal,
+    Setup,
+    Skip,
+)
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.server import Server
 
 MAX_UNACKNOWLEDGED_COUNT = 60_000
 """Beyond this the oldest measurement is dropped, and counted as `dropped`."""
 
-POLL_PERIOD_S = 0.1
+POLL_PERIOD_S = 0.3
 
 ResultHandler = Callable[[Acknowledgement | Refusal], None]
+
+
+def _convert_array(name: str, values: ArrayLike, shape: tuple[int, ...]) -> NDArray[np.float32]:
+    array = np.asarray(values)
+    if array.shape != shape:
+        raise InputError(f"{name} has shape {array.shape}, expected {shape}")
+    if array.dtype.kind == "c":  # A cast would silently drop the imaginary part.
+        raise InputError(f"{name} has complex dtype {array.dtype}, expected real numbers")
+    return array.astype("<f4", copy=False)
 
 
 class _RadioMachine(StateMachine):
@@ -34,10 +50,8 @@ class _RadioMachine(StateMachine):
         self.unacknowledged: dict[int, Measurement] = {}
         self._receiver = receiver
         self._on_result = on_result
-        self._matrix = np.asarray(matrix, "<f4")
         shape = (band.projection_count, band.channel_count)
-        if self._matrix.shape != shape:
-            raise InputError(f"matrix has shape {self._matrix.shape}, expected {shape}")
+        self._matrix = _convert_array("matrix", matrix, shape)
         digest = hashlib.sha256(self._matrix.tobytes()).digest()
         self._setup = Setup(*shape, band.frame_period_ms, digest)
 
@@ -123,17 +137,19 @@ class Radio:
         return self._machine.counters
 
     def send(self, frame: int, values: ArrayLike) -> None:
-        array = np.asarray(values, "<f4")
-        if array.shape != (self._band.projection_count,):
-            raise InputError(
-                f"values has shape {array.shape}, expected ({self._band.projection_count},)"
-            )
+        array = _convert_array("values", values, (self._band.projection_count,))
         if not 0 <= frame < 2**48:
             raise InputError(f"frame must be between 0 and 2**48, got {frame}")
         self._machine.submit(Measurement(int(frame), array.tobytes()))
         now = time.monotonic()
         self._server.send_outbox(now)
         if now >= self._poll_time or not self._machine.is_ready:
+            self.poll()
+
+    def skip_to(self, frame: int) -> None:
+        """Declare that nothing precedes `frame`, which spares the cluster its outage timeout."""
+        if self._machine.is_ready:
+            self._machine.send(self._receiver, Skip(frame))
             self.poll()
 
     def poll(self) -> None:

@@ -4,7 +4,6 @@ Every coordinator tracks the fleet and takes part in elections. The elected one 
 from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
 """
 
-import math
 from random import Random
 
 from msgspec.structs import replace
@@ -23,6 +22,7 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 POLL_PERIOD_S = 0.04
+WINDOW_RETRY_S = 0.005
 STATUS_PERIOD_S = 0.25
 MAX_CHANGE_COUNT = 8
 """Further changes are refused until these are saved."""
@@ -90,7 +90,10 @@ class Coordinator(StateMachine):
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
-        return min(deadline, self._poll_time, self._tick_time if self._pipeline else math.inf)
+        if self._pipeline is None:
+            return min(deadline, self._poll_time)
+        tick_time = self._tick_time if self._tick_time > now else now + WINDOW_RETRY_S
+        return min(deadline, self._poll_time, tick_time)
 
     def _wait_for_fleet(self, now: float) -> None:
         """After a power loss, the backlog must not close with the first 60% that reconnect."""
@@ -119,7 +122,7 @@ class Coordinator(StateMachine):
         )
 
     def _run_pipeline(self, pipeline: Pipeline, now: float) -> None:
-        if now >= self._tick_time:
+        if now >= self._tick_time and pipeline.window.is_open(now):
             self._send_tick(pipeline, now)
         else:
             pipeline.settle_jobs(now)

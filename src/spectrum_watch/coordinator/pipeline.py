@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.fleet import Fleet
 from spectrum_watch.coordinator.job import Attempt, Job
+from spectrum_watch.coordinator.pacing import TickWindow
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap
@@ -64,6 +65,9 @@ class Pipeline:
         self._outage_since = math.inf
         self._follows_insufficient = False
         self._open_range: MapRecord | None = None
+        self.window = TickWindow(
+            configuration.timing.tick_period_ms / 1000, self._straggler_timeout_s
+        )
         self.lagging = 0
         """Receivers that are not waited for until they answer in time again."""
 
@@ -87,6 +91,7 @@ class Pipeline:
                     self._shape, choose_hint(list(self._recent))
                 )
                 queries.append(job.fusion.query)
+        self.window.add_tick(number, self._fleet.usable & ~self.lagging, now)
         self._ticks[number] = entries
         self._ticks.pop(number - MAX_TICK_COUNT, None)
         frames = [job.frame for job in due[: len(queries)]]
@@ -99,10 +104,13 @@ class Pipeline:
             return
         if any(not 0 <= item[0] < len(entries) for item in (*message.sums, *message.outcomes)):
             raise ProtocolError(f"sums name a span that tick {message.number} lacks")
-        is_in_time = now - entries[0][1].sent_at < self._straggler_timeout_s
+        round_trip_s = now - entries[0][1].sent_at
+        is_in_time = round_trip_s < self._straggler_timeout_s
+        replied = 0
         for index, bitmap, data in message.sums:
             job, attempt = entries[index]
             contributors = decode_bitmap(bitmap)
+            replied |= contributors
             if is_in_time:
                 self.lagging &= ~contributors
             if job.attempt is attempt and job.fusion is not None:
@@ -120,6 +128,8 @@ class Pipeline:
             attempt.outcomes[outcome] |= receivers
             if outcome is not Outcome.WAITING:
                 attempt.settled |= receivers
+            replied |= receivers
+        self.window.add_replies(message.number, replied, max(round_trip_s - message.held_s, 0))
 
     def forget_routes(self, rerouted: int) -> None:
         """Stop waiting for receivers whose requests may have been lost."""
@@ -197,7 +207,7 @@ class Pipeline:
         is_waiting = stragglers and now < attempt.quorum_at + timeout
         if is_waiting:
             is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
-            if attempt.looks_final or not (is_tick and is_enough):
+            if attempt.looks_final or job.fusion.is_stepwise or not (is_tick and is_enough):
                 return
         elif stragglers:
             self._counters["straggler_timeouts"] += 1

@@ -3,7 +3,8 @@
 A length of zero is a heartbeat.
 """
 
-from typing import Any
+import struct
+from collections.abc import Callable
 
 import msgspec
 
@@ -12,6 +13,7 @@ from spectrum_watch.errors import ProtocolError
 HEADER_BYTES = 4
 HEARTBEAT = bytes(HEADER_BYTES)
 
+_pack_header, _unpack_header = struct.Struct(">I").pack, struct.Struct(">I").unpack_from
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -21,33 +23,43 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 def encode_message(message: Message) -> bytes:
     body = _encode(message)
-    return len(body).to_bytes(HEADER_BYTES) + body
+    return _pack_header(len(body)) + body
 
 
 class MessageReader:
-    """Splits a byte stream into messages of the types that `decoder` accepts."""
+    """Splits a byte stream into messages of the types that `decode` accepts."""
 
-    def __init__(self, decoder: msgspec.msgpack.Decoder[Any], limit_bytes: int) -> None:
-        self.decoder = decoder
+    __slots__ = ("buffer", "decode", "is_opening", "limit_bytes")
+
+    def __init__(self, decode: Callable[[bytes | bytearray], Message], limit_bytes: int) -> None:
+        self.decode = decode
         self.limit_bytes = limit_bytes
+        self.is_opening = True
+        """While set, a call returns at most one message, since it may change `decode`."""
         self.buffer = bytearray()
 
-    def read_message(self) -> Message | None:
-        """Remove and return the next complete message of `buffer`, if there is one."""
+    def read_messages(self, data: bytes) -> list[Message]:
+        """Return the messages that `data` completes, and buffer the rest."""
+        try:
+            if not self.buffer and len(data) > HEADER_BYTES:
+                (size,) = _unpack_header(data)
+                if size == len(data) - HEADER_BYTES <= self.limit_bytes:
+                    return [self.decode(data[HEADER_BYTES:])]
+            self.buffer += data
+            return self._split_buffer()
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise ProtocolError(f"malformed message: {error}") from None
+
+    def _split_buffer(self) -> list[Message]:
         buffer = self.buffer
-        while len(buffer) >= HEADER_BYTES:
-            size = int.from_bytes(buffer[:HEADER_BYTES])
+        messages: list[Message] = []
+        while len(buffer) >= HEADER_BYTES and not (messages and self.is_opening):
+            (size,) = _unpack_header(buffer)
             if size > self.limit_bytes:
                 raise ProtocolError(f"message of {size} bytes exceeds limit of {self.limit_bytes}")
-            end = HEADER_BYTES + size
-            if len(buffer) < end:
+            if len(buffer) < HEADER_BYTES + size:
                 break
-            body = buffer[HEADER_BYTES:end]
-            del buffer[:end]
             if size:
-                try:
-                    message: Message = self.decoder.decode(body)
-                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                    raise ProtocolError(f"malformed message: {error}") from None
-                return message
-        return None
+                messages.append(self.decode(buffer[HEADER_BYTES : HEADER_BYTES + size]))
+            del buffer[: HEADER_BYTES + size]
+        return messages

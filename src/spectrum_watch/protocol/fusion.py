@@ -48,6 +48,10 @@ class Work(Struct, array_like=True, frozen=True, gc=False):
     probes: Annotated[list[tuple[Frame, Frame]], Meta(max_length=MAX_SPAN_COUNT)]
     """The remaining spans: half-open frame ranges that only need an `Outcome`."""
 
+    @property
+    def spans(self) -> list[tuple[int, int]]:
+        return [(frame, frame + 1) for frame in self.frames] + self.probes
+
 
 class Tick(Message, frozen=True, tag=20):
     epoch: Epoch
@@ -79,6 +83,8 @@ class Sums(Message, frozen=True, tag=23):
     """(span index, contributor bitmap, score sum)."""
     outcomes: list[tuple[int, Outcome, bytes]]
     """(span index, outcome, receiver bitmap)."""
+    held_s: Annotated[float, Meta(ge=0)] = 0
+    """How long the aggregator held the first of these answers."""
 
 
 Counters = Annotated[

@@ -26,6 +26,12 @@ class Measurement(Message, frozen=True, tag=12):
     """M little-endian float32."""
 
 
+class Skip(Message, frozen=True, tag=15):
+    """The radio will send no measurement for a frame before `frame`, so none is waited for."""
+
+    frame: Frame
+
+
 class Acknowledgement(Message, frozen=True, tag=13):
     """The measurements of these frames are on disk."""
 
@@ -47,5 +53,5 @@ class Refusal(Message, frozen=True, tag=14):
     reason: RefusalReason
 
 
-RadioToReceiver = Matrix | Measurement
+RadioToReceiver = Matrix | Measurement | Skip
 ReceiverToRadio = Setup | Acknowledgement | Refusal

@@ -10,8 +10,7 @@ from spectrum_watch.protocol.session import MIB, create_reader
 MAX_UNSENT_BYTES = 64 * MIB
 """A peer that lets more than this queue up is disconnected."""
 
-_READ_BYTES = 1 << 16
-_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class Link:
@@ -30,6 +29,8 @@ class Link:
         self.received_at = self.sent_at = now
         self.sent_bytes = self.sent_messages = 0
         self.event_mask = 0
+        self.is_deferred = False
+        """While set, arriving data does not wake the process."""
         self.waits_for_write = True
         """False while `unsent` is blocked on the peer's half of the TLS handshake."""
 
@@ -53,33 +54,24 @@ class Link:
             raise
         return cls(connection, now, peer)
 
-    def receive(self, now: float) -> bool:
-        """Move bytes that have arrived into `reader`, and return whether there were any.
-
-        With TLS one call reads one record; the socket stays readable while there are more.
-        """
-        try:
-            data = self.socket.recv(_READ_BYTES)
-        except _WOULD_BLOCK:
-            return False
-        if not data:
-            raise ConnectionResetError("closed by the peer")
-        self.reader.buffer += data
-        self.received_at = now
-        return True
-
     def send(self, data: bytes, now: float) -> None:
         self.sent_at = now
         self.sent_bytes += len(data)
         self.sent_messages += 1
-        self.unsent += data
-        self.flush()
+        if not self.unsent:
+            try:  # noqa: SIM105 (`suppress` costs two calls per message)
+                data = data[self.socket.send(data) :]
+            except WOULD_BLOCK:
+                pass
+        if data:
+            self.unsent += data
+            self.flush()
 
     def flush(self) -> None:
         try:
             while self.unsent:
                 del self.unsent[: self.socket.send(self.unsent)]
-        except _WOULD_BLOCK as error:
+        except WOULD_BLOCK as error:
             self.waits_for_write = not isinstance(error, ssl.SSLWantReadError)
             if len(self.unsent) > MAX_UNSENT_BYTES:
                 raise ConnectionAbortedError("the peer has stopped reading") from None

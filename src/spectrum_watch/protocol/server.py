@@ -19,12 +19,14 @@ from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol import session, tls
 from spectrum_watch.protocol.framing import HEARTBEAT, Message, encode_message
-from spectrum_watch.protocol.link import Link
+from spectrum_watch.protocol.link import WOULD_BLOCK, Link
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
 
 MIN_REDIAL_DELAY_S = 0.02
 MAX_REDIAL_DELAY_S = 0.5
+READ_BYTES = 1 << 16
+MAX_EVENT_COUNT = 256
 MAX_HANDSHAKE_COUNT = 1024
 MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -65,6 +67,10 @@ class Server:
             self._server_context = tls.create_context(*paths, server=True) if listen else None
         self._listener = self._listen(node) if listen else None
 
+    @property
+    def has_pending_handshake(self) -> bool:
+        return len(self._links) > len(self.peers)
+
     def fileno(self) -> int:
         """Return a descriptor that is readable when `step` has work, for another event loop."""
         return self._epoll.fileno()
@@ -75,7 +81,8 @@ class Server:
         deadline = 0.0
         try:
             while True:
-                deadline = self.step(max(deadline - time.monotonic(), 0))
+                timeout_s = deadline - time.monotonic()
+                deadline = self.step(timeout_s if timeout_s > 0 else 0)
         except KeyboardInterrupt:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
         for link in self._links.values():
@@ -92,41 +99,53 @@ class Server:
 
     def step(self, timeout_s: float = 0) -> float:
         """Handle one batch of events, and return the latest time for the next step."""
-        events = self._epoll.poll(timeout_s, 256)
+        events = self._epoll.poll(timeout_s, MAX_EVENT_COUNT)
         now = time.monotonic()
-        self.handle_events(events, now)
-        if now >= self._maintenance_time:
-            self._maintain_links(now)
-        deadline = self.machine.advance(now)
-        self.send_outbox(now)
-        return min(deadline, self._maintenance_time)
-
-    def handle_events(self, events: list[tuple[int, int]], now: float) -> None:
         for descriptor, _ in events:
-            link = self._links.get(descriptor)
-            if link is not None:
+            if (link := self._links.get(descriptor)) is not None:
                 self.serve_link(link, now)
             elif self._listener is not None and descriptor == self._listener.fileno():
                 self._accept(self._listener, now)
+        # Running a little early lets maintenance share a wake-up with a timer of equal period.
+        if now >= self._maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
+            self._maintain_links(now)
+        deadline = self.advance(now)
+        return deadline if deadline < self._maintenance_time else self._maintenance_time
 
-    def serve_link(self, link: Link, now: float) -> bool:
-        """Write and read `link` once, and return whether it may have more to read."""
+    def advance(self, now: float) -> float:
+        deadline = self.machine.advance(now)
+        self.send_outbox(now)
+        return deadline
+
+    def serve_link(self, link: Link, now: float, data: bytes = b"") -> bool:
+        """Write and read `link` once, and return whether it may have more to read.
+
+        `data` replaces the read, for a caller that has read the socket itself.
+        """
         try:
             if link.unsent:
                 link.flush()
-            has_received = link.receive(now)
-            while (message := link.reader.read_message()) is not None:
-                if type(message) is Goodbye:
-                    raise PeerRefusedError(f"refused by the peer: {message.reason}")
-                if link.peer is not None:
-                    self.machine.handle_message(link.peer, message, now)
-                elif type(message) is Hello:
-                    self._open(link, message, now)
-            self.update_interest(link)
+                self.update_interest(link)
+            if not (data := data or link.socket.recv(READ_BYTES)):  # With TLS, one record.
+                raise ConnectionResetError("closed by the peer")
+            link.received_at = now
+            while messages := link.reader.read_messages(data):
+                for message in messages:
+                    if type(message) is Goodbye:
+                        raise PeerRefusedError(f"refused by the peer: {message.reason}")
+                    if link.peer is not None:
+                        self.machine.handle_message(link.peer, message, now)
+                    elif type(message) is Hello:
+                        self._open(link, message, now)
+                if not link.reader.buffer:
+                    break
+                data = b""  # A `Hello` comes alone, because it decides how the rest is decoded.
+        except WOULD_BLOCK:
+            return False
         except (OSError, ProtocolError) as error:
             self._close(link, error, now)
             return False
-        return has_received
+        return True
 
     def drain_link(self, link: Link, now: float) -> None:
         """Serve `link` until it has nothing to read, within a bound that stops a flood."""
@@ -135,15 +154,12 @@ class Server:
                 break
 
     def update_interest(self, link: Link) -> None:
-        mask = self.get_read_interest(link)
+        mask = select.EPOLLRDHUP if link.is_deferred else select.EPOLLIN
         if link.unsent and link.waits_for_write:
             mask |= select.EPOLLOUT
         if mask != link.event_mask:
             link.event_mask = mask
             self._epoll.modify(link.descriptor, mask)
-
-    def get_read_interest(self, link: Link) -> int:
-        return select.EPOLLIN
 
     def send_outbox(self, now: float) -> None:
         previous, data = None, b""
@@ -265,7 +281,7 @@ class Server:
         """Dial, send heartbeats, and close links that have been silent for the timeout."""
         interval = self._link_timeout_s / 4
         was_paused = now - self._maintained_at > 2 * interval  # Then silence proves nothing.
-        self._maintained_at, self._maintenance_time = now, now + interval
+        self._maintained_at, self._maintenance_time = now, now + 1.2 * interval
         for link in list(self._links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
             is_handshaking = link.peer is None and (link.dialed is None or not link.unsent)

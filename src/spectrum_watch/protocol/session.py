@@ -1,5 +1,6 @@
 """Who may talk to whom, and the handshake that opens every link. No I/O."""
 
+from collections.abc import Callable
 from functools import cache
 from typing import Annotated, Any
 
@@ -54,8 +55,8 @@ class PeerRefusedError(ProtocolError):
 
 
 @cache
-def _get_decoder(message_types: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(message_types | Goodbye)
+def _get_decoder(message_types: Any) -> Callable[[bytes | bytearray], Message]:
+    return msgspec.msgpack.Decoder(message_types | Goodbye).decode
 
 
 def create_reader() -> MessageReader:
@@ -80,5 +81,6 @@ def accept_hello(
     channel = _CHANNELS.get((peer.role, own.role))
     if channel is None or (Role.RADIO in (peer.role, own.role) and peer.number != own.number):
         raise ProtocolError(f"{peer} may not connect to {NodeId(own.role, own.number)}")
-    reader.decoder, reader.limit_bytes = _get_decoder(channel[0]), channel[1]
+    reader.decode, reader.limit_bytes = _get_decoder(channel[0]), channel[1]
+    reader.is_opening = False
     return peer

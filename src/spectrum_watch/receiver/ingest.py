@@ -5,6 +5,7 @@ until its frame's map is saved.
 """
 
 import hashlib
+import itertools
 from collections import Counter
 from collections.abc import Callable, Mapping
 
@@ -57,12 +58,14 @@ class Ingest:
         if matrix := storage.decode_matrix(self._owner, files.get(storage.MATRIX_FILE, b"")):
             self._load_matrix(matrix)
         self._log = MeasurementLog(self._measurement_bytes)
-        self.measurements = self._log.recover(files)
-        self.invalid_frames = {
-            frame for frame, values in self.measurements.items() if not is_valid_measurement(values)
-        }
-        self._newest_frame = -1
+        self.valid: dict[int, bytes] = {}
+        self._invalid: dict[int, bytes] = {}
+        for frame, values in self._log.recover(files).items():
+            (self.valid if is_valid_measurement(values) else self._invalid)[frame] = values
+        self._last_recovered_frame = max([-1, *self.valid, *self._invalid])
+        self.newest_frame = -1
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
+        self._skipped_end_frame = 0
         self._unwritten: dict[int, bytes] = {}
         self._writing: dict[int, bytes] = {}
         self._disk_error: str | None = None
@@ -81,7 +84,7 @@ class Ingest:
     def accept_matrix(self, values: bytes) -> None:
         if hashlib.sha256(values).digest() == self._matrix_digest:
             return
-        if self.pursuit and max(self.measurements, default=-1) >= self.saved_end_frame:
+        if self.pursuit and max(self.valid, default=-1) >= self.saved_end_frame:
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         expected_size = self._measurement_bytes * self._band.channel_count
         if len(values) != expected_size:
@@ -92,7 +95,7 @@ class Ingest:
             raise ProtocolError(str(error)) from None
         self._matrix_write = storage.encode_matrix(self._owner, values)
 
-    def accept_measurement(self, measurement: Measurement, latest_frame: int) -> None:
+    def accept_measurement(self, measurement: Measurement, latest_frame: float) -> None:
         frame, values = measurement.frame, measurement.values
         if len(values) != self._measurement_bytes:
             raise ProtocolError(
@@ -102,38 +105,45 @@ class Ingest:
             raise ProtocolError("a measurement arrived before the matrix")
         if frame < self.saved_end_frame:
             self._refuse(frame, RefusalReason.FRAME_CLOSED)
-        elif frame in self.measurements:
-            if values != self.measurements[frame]:
+        elif stored := self.valid.get(frame) or self._invalid.get(frame):
+            if values != stored:
                 self._refuse(frame, RefusalReason.CONFLICT)
             elif frame not in self._unwritten and frame not in self._writing:
                 self._reply(Acknowledgement([frame]))
         elif frame > latest_frame:
             self._refuse(frame, RefusalReason.FUTURE_FRAME)
         else:
-            if frame > self._newest_frame:
-                self._newest_frame = frame
-            if len(self.measurements) >= self._capacity and not self._discard_saved_frames():
+            if frame > self.newest_frame:
+                self.newest_frame = frame
+            is_full = len(self.valid) + len(self._invalid) >= self._capacity
+            if is_full and not self._discard_saved_frames():
                 self._refuse(frame, RefusalReason.LOG_FULL)
                 return
-            self.measurements[frame] = self._unwritten[frame] = values
+            (self.valid if is_valid_measurement(values) else self._invalid)[frame] = values
+            self._unwritten[frame] = values
             self._last_refusal = None
-            if not is_valid_measurement(values):
-                self.invalid_frames.add(frame)
+
+    def skip_frames(self, end_frame: int) -> None:
+        self._skipped_end_frame = end_frame
+
+    def list_recent_measurements(self, limit: int) -> list[Measurement]:
+        """Return the run of valid measurements that ends with the highest frame stored."""
+        if self.newest_frame < self._last_recovered_frame:
+            return []
+        frames = range(self.newest_frame, self.newest_frame - limit, -1)
+        run = itertools.takewhile(self.valid.__contains__, frames)
+        return [Measurement(frame, self.valid[frame]) for frame in run][::-1]
 
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
-        candidates = (
-            range(start, end) if end - start < len(self.measurements) else self.measurements
-        )
-        stored = [
-            frame for frame in candidates if start <= frame < end and frame in self.measurements
-        ]
-        if not stored:
-            return Outcome.SKIPPED if end <= self._newest_frame else Outcome.WAITING
-        invalid_count = len(self.invalid_frames.intersection(stored))
-        if len(stored) < end - start or 0 < invalid_count < len(stored):
-            return Outcome.MIXED
-        return Outcome.INVALID if invalid_count else Outcome.STORED
+        valid_count = _count_frames(self.valid, range(start, end))
+        invalid_count = _count_frames(self._invalid, range(start, end))
+        if valid_count + invalid_count == 0:
+            is_skipped = end <= max(self.newest_frame, self._skipped_end_frame)
+            return Outcome.SKIPPED if is_skipped else Outcome.WAITING
+        if valid_count == end - start:
+            return Outcome.STORED
+        return Outcome.INVALID if invalid_count == end - start else Outcome.MIXED
 
     def start_commit(self) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
@@ -168,13 +178,20 @@ class Ingest:
         self._matrix_digest = hashlib.sha256(values).digest()
 
     def _discard_saved_frames(self) -> bool:
-        saved = [frame for frame in self.measurements if frame < self.saved_end_frame]
-        for frame in saved:
-            del self.measurements[frame]
-        self.invalid_frames.difference_update(saved)
-        return bool(saved)
+        has_discarded = False
+        for store in (self.valid, self._invalid):
+            for frame in [frame for frame in store if frame < self.saved_end_frame]:
+                del store[frame]
+                has_discarded = True
+        return has_discarded
 
     def _refuse(self, frame: int, reason: RefusalReason) -> None:
         self._counters[f"refused_{reason}"] += 1
         self._last_refusal = reason
         self._reply(Refusal(frame, reason))
+
+
+def _count_frames(store: dict[int, bytes], frames: range) -> int:
+    if len(frames) < len(store):
+        return sum(map(store.__contains__, frames))
+    return sum(map(frames.__contains__, store))

@@ -4,34 +4,36 @@ Aggregators get only `Answer` (score terms and proposals) and `Health` (a finger
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request
-from spectrum_watch.protocol.ingest import Matrix, Measurement
+from spectrum_watch.protocol.ingest import Matrix, Measurement, Skip
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.storage import Write
 
-MAX_PENDING_COUNT = 256
-"""The oldest requests beyond this are dropped; the coordinator reissues what it still needs."""
+MAX_HELD_COUNT = 256
+"""The oldest held requests beyond this are dropped; the coordinator reissues what it still needs."""
 
 COMMIT_SLACK_S = 0.025
 """A group commit may wait this long for a request to wake the process."""
 
-_NEW = -1
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 
 @dataclass(slots=True)
-class _PendingRequest:
+class _OpenRequest:
     aggregator: NodeId
     request: Request
-    open_spans: int = _NEW
+    open_spans: int
+    was_held: bool = False
 
 
 class Receiver(StateMachine):
@@ -47,7 +49,9 @@ class Receiver(StateMachine):
         super().__init__()
         self.radio = NodeId(Role.RADIO, receiver_id)
         self.writes: list[Write] = []
-        self._ingest = Ingest(
+        self.is_waiting_for_radio = True
+        """Whether data from the radio is urgent. Otherwise it can wait for the next request."""
+        self.ingest = Ingest(
             configuration, receiver_id, files, partial(self.send, self.radio), self.counters
         )
         self._read_wall_clock = read_wall_clock
@@ -55,124 +59,139 @@ class Receiver(StateMachine):
         self._tolerance_frames = (
             1 + configuration.timing.clock_tolerance_ms / 1000 * self._frame_rate
         )
+        self._clock_frame = 0
+        self.last_requester: NodeId | None = None
         self._clock_offset_frames = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         # Receivers that share a disk must not all call fdatasync at the same instant.
         self._commit_phase_s = receiver_id * _GOLDEN_RATIO % 1 * self._commit_period_s
         self._commit_time = 0.0
         self._is_committing = False
-        self._pending: list[_PendingRequest] = []
+        self._requests: list[_OpenRequest] = []
+        self._held: deque[_OpenRequest] = deque(maxlen=MAX_HELD_COUNT)
+        self._has_new_measurement = False
         self._aggregators: dict[NodeId, Health | None] = {}
-
-    @property
-    def is_waiting_for_radio(self) -> bool:
-        """Whether data from the radio is urgent. Otherwise it can wait for the next request."""
-        return bool(self._pending) or self._ingest.pursuit is None
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer == self.radio:
-            self.send(peer, self._ingest.describe_setup())
+            self.send(peer, self.ingest.describe_setup())
         else:
             self._aggregators[peer] = None
             self._report_health()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._aggregators.pop(peer, None)
-        self._pending = [item for item in self._pending if item.aggregator != peer]
+        for item in (*self._requests, *self._held):
+            if item.aggregator == peer:  # Sequence numbers do not carry over to another link.
+                item.open_spans = 0
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Request:
             work = message.work
-            if work.saved_end_frame > self._ingest.saved_end_frame:
-                self._ingest.saved_end_frame = work.saved_end_frame
+            if work.saved_end_frame > self.ingest.saved_end_frame:
+                self.ingest.saved_end_frame = work.saved_end_frame
             # Delay only makes the cluster's clock look slow, so the largest offset is the best.
             offset = work.clock_frame - now * self._frame_rate
             if offset > self._clock_offset_frames:
                 self._clock_offset_frames = offset
-            self._pending.append(_PendingRequest(peer, message))
+            self._clock_frame, self.last_requester = work.clock_frame, peer
+            spans = (1 << len(work.frames) + len(work.probes)) - 1
+            self._requests.append(_OpenRequest(peer, message, spans))
         elif type(message) is Measurement:
-            clock_frame = self._clock_offset_frames + now * self._frame_rate
-            if clock_frame < 0:
-                clock_frame = self._read_wall_clock() * self._frame_rate
-            self._ingest.accept_measurement(message, int(clock_frame + self._tolerance_frames))
+            self.ingest.accept_measurement(message, self._get_latest_frame(now))
+            self._has_new_measurement = True
+        elif type(message) is Skip:
+            self.ingest.skip_frames(min(message.frame, int(self._get_latest_frame(now))))
+            self._has_new_measurement = True
         elif type(message) is Matrix:
-            self._ingest.accept_matrix(message.values)
-            self.send(peer, self._ingest.describe_setup())
+            self.ingest.accept_matrix(message.values)
+            self.send(peer, self.ingest.describe_setup())
             self._report_health()
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self._is_committing = False
-        self._ingest.finish_commit(writes, error)
+        self.ingest.finish_commit(writes, error)
+
+    def has_latest_frame(self) -> bool:
+        """Return whether the radio can have nothing newer than what the last request needs."""
+        return self.ingest.newest_frame + 1 == self._clock_frame
 
     def advance(self, now: float) -> float:
-        if self._pending:
-            self._answer_pending()
-        if self._is_committing:
-            return now + COMMIT_SLACK_S
-        if now >= self._commit_time:
+        requests = self._requests
+        if self._held and self._has_new_measurement:
+            requests[:0] = self._held
+            self._held.clear()
+        self._has_new_measurement = False
+        if len(requests) > 1:
+            self._close_superseded_spans()
+        while requests:
+            self._answer(requests.pop(0))
+        self.is_waiting_for_radio = bool(self._held) or self.ingest.pursuit is None
+        if now >= self._commit_time and not self._is_committing:
             period = self._commit_period_s
             self._commit_time = now + period - (now - self._commit_phase_s) % period
             self._report_health()
-            self.writes = self._ingest.start_commit()
-            if self.writes:
-                self._is_committing = True
-                return now + COMMIT_SLACK_S
-        return self._commit_time + COMMIT_SLACK_S
+            self.writes = self.ingest.start_commit()
+            self._is_committing = bool(self.writes)
+        return (now if self._is_committing else self._commit_time) + COMMIT_SLACK_S
 
-    def _answer_pending(self) -> None:
-        """Answer newest first, so that a frame's superseded queries are skipped."""
-        claimed_frames: set[int] = set()
-        waiting = [
-            item
-            for item in reversed(self._pending[-MAX_PENDING_COUNT:])
-            if self._answer(item, claimed_frames)
-        ]
-        self._pending = waiting[::-1]
+    def _get_latest_frame(self, now: float) -> float:
+        """Return the highest plausible frame. The local clock counts only before any request."""
+        clock_frame = self._clock_offset_frames + now * self._frame_rate
+        if clock_frame < 0:
+            clock_frame = self._read_wall_clock() * self._frame_rate
+        return clock_frame + self._tolerance_frames
 
-    def _answer(self, item: _PendingRequest, claimed_frames: set[int]) -> int:
-        """Answer what is possible, and return the spans that still wait for the radio."""
-        ingest, work = self._ingest, item.request.work
-        answered = 0
-        measurements = []
-        outcomes: dict[Outcome, int] = {}
-        spans = [(frame, frame + 1) for frame in work.frames] + work.probes
-        for index, (start, end) in enumerate(spans):
-            bit = 1 << index
-            if (
-                not item.open_spans & bit
-                or end <= ingest.saved_end_frame
-                or start in claimed_frames
-            ):
-                continue
-            claimed_frames.add(start)
-            if (
-                end == start + 1
-                and start in ingest.measurements
-                and start not in ingest.invalid_frames
-            ):
-                answered |= bit
-                measurements.append(ingest.measurements[start])
-            else:
-                outcome = ingest.classify_span(start, end)
-                outcomes[outcome] = outcomes.get(outcome, 0) | bit
-        waiting = outcomes.get(Outcome.WAITING, 0) if outcomes else 0
-        is_news = answered or len(outcomes) > bool(waiting) or (waiting and item.open_spans == _NEW)
-        item.open_spans = waiting
-        if not is_news or ingest.pursuit is None:
-            return waiting
+    def _close_superseded_spans(self) -> None:
+        """Keep only the newest query of each frame that has no saved map."""
+        claimed_frames = set()
+        for item in reversed(self._requests):
+            for index, (start, end) in enumerate(item.request.work.spans):
+                if start in claimed_frames or end <= self.ingest.saved_end_frame:
+                    item.open_spans &= ~(1 << index)
+                claimed_frames.add(start)
+
+    def _answer(self, item: _OpenRequest) -> None:
+        """Answer what is possible, and hold the request if some span waits for the radio."""
+        work, pursuit = item.request.work, self.ingest.pursuit
+        measurements = [*map(self.ingest.valid.get, work.frames)]
+        answered = (1 << len(measurements)) - 1
+        outcomes = None
+        if item.open_spans != answered or None in measurements:
+            answered, outcomes = self._classify_spans(item)
+            measurements = [measurements[index] for index in iterate_bits(answered)]
+        if pursuit is None or not (answered or outcomes):
+            return
         try:
-            payload = ingest.pursuit.answer(work.queries, answered, b"".join(measurements))
+            payload = pursuit.answer(work.queries, answered, b"".join(measurements))  # type: ignore[arg-type]
         except ProtocolError:
             self.counters["malformed_requests"] += 1
-            return 0
-        self.send(
-            item.aggregator, Answer(item.request.sequence, answered, payload, outcomes or None)
-        )
-        return waiting
+        else:
+            answer = Answer(item.request.sequence, answered, payload, outcomes)
+            self.outbox.append((item.aggregator, answer))
+
+    def _classify_spans(self, item: _OpenRequest) -> tuple[int, dict[Outcome, int] | None]:
+        """Return the spans to answer, and the outcomes of the others unless nothing is new."""
+        work = item.request.work
+        spans = work.spans
+        outcomes: dict[Outcome, int] = {}
+        for index in iterate_bits(item.open_spans):
+            outcome = self.ingest.classify_span(*spans[index])
+            outcomes[outcome] = outcomes.get(outcome, 0) | 1 << index
+        stored = outcomes.pop(Outcome.STORED, 0)
+        answered = stored & (1 << len(work.frames)) - 1
+        if stored != answered:
+            outcomes[Outcome.STORED] = stored & ~answered
+        waiting = outcomes.get(Outcome.WAITING, 0)
+        is_unchanged = item.was_held and waiting == item.open_spans
+        if waiting:
+            item.open_spans, item.was_held = waiting, True
+            self._held.append(item)
+        return answered, None if is_unchanged else outcomes or None
 
     def _report_health(self) -> None:
-        problem = self._ingest.problem
-        health = Health(self._ingest.fingerprint, problem and problem[:256], dict(self.counters))
+        problem = self.ingest.problem
+        health = Health(self.ingest.fingerprint, problem and problem[:256], dict(self.counters))
         for aggregator, reported in self._aggregators.items():
             if reported != health:
                 self._aggregators[aggregator] = health

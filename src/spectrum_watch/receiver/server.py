@@ -2,17 +2,22 @@
 
 import logging
 import os
-import select
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.protocol.link import Link
 from spectrum_watch.protocol.server import Server
+from spectrum_watch.receiver.express import ExpressPath, warm_up_express_path
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.receiver.storage import MATRIX_FILE, SEGMENT_FILES, Write
+
+PREALLOCATED_BYTES = 1 << 15
+MIN_EXPRESS_FRAME_COUNT = 4
+RECENT_FRAME_COUNT = 16
 
 logger = logging.getLogger(__name__)
 
@@ -25,9 +30,10 @@ class _Disk:
         self.results: list[tuple[list[Write], str | None]] = []
         self._directory = directory
         self._descriptors: dict[str, int] = {}
+        self.files = self._read_files()
         threading.Thread(target=self._serve, daemon=True).start()
 
-    def read_files(self) -> dict[str, bytes]:
+    def _read_files(self) -> dict[str, bytes]:
         """Return what is stored, after syncing it: a killed predecessor may not have."""
         files = {}
         for name in (MATRIX_FILE, *SEGMENT_FILES):
@@ -47,7 +53,16 @@ class _Disk:
             self._descriptors[name] = os.open(self._directory / name, os.O_WRONLY | os.O_DSYNC)
         return self._descriptors[name]
 
+    def _preallocate(self, name: str) -> None:
+        """Overwriting existing blocks spares a commit the file system's journal."""
+        size = os.fstat(descriptor := self._open(name)).st_size
+        if size < PREALLOCATED_BYTES:
+            os.pwrite(descriptor, bytes(PREALLOCATED_BYTES - size), size)
+
     def _serve(self) -> None:
+        for name in SEGMENT_FILES:
+            with suppress(OSError):  # The first commit reports a full disk.
+                self._preallocate(name)
         previous_error = None
         while True:
             writes, error = self.requests.get(), None
@@ -67,40 +82,74 @@ class _Disk:
 
 
 class _ReceiverServer(Server):
-    """Reads the radio's link when a request arrives, which halves the number of wake-ups."""
+    """Reads the radio's link only when a request arrives, which halves the number of wake-ups."""
 
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
         configuration = cluster.configuration
         self._disk = _Disk(cluster.get_data_directory(node))
-        self._receiver = Receiver(configuration, node.number, self._disk.read_files(), time.time)
+        self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
+        self._express = ExpressPath(configuration.band.projection_count)
+        self._frame_rate = 1000 / configuration.band.frame_period_ms
+        self._disk.files.clear()
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
-    def handle_events(self, events: list[tuple[int, int]], now: float) -> None:
-        super().handle_events(events, now)
-        if radio := self.peers.get(self._receiver.radio):
+    def step(self, timeout_s: float = 0) -> float:
+        receiver = self._receiver
+        aggregator = receiver.last_requester and self.peers.get(receiver.last_requester)
+        radio = self.peers.get(receiver.radio)
+        if aggregator and radio and self._run_express_path(aggregator, radio, timeout_s):
+            timeout_s = 0
+        return super().step(timeout_s)
+
+    def _run_express_path(self, aggregator: Link, radio: Link, timeout_s: float) -> bool:
+        """Return whether it ran. It needs two idle links, and nothing else to do for a while."""
+        ingest = self._receiver.ingest
+        frame_count = int(timeout_s * self._frame_rate)
+        if (
+            frame_count < MIN_EXPRESS_FRAME_COUNT
+            or ingest.pursuit is None
+            or self._receiver.is_waiting_for_radio
+            or self.has_pending_handshake
+            or any(link.unsent or link.reader.buffer for link in (aggregator, radio))
+            or not (recent := ingest.list_recent_measurements(RECENT_FRAME_COUNT))
+        ):
+            return False
+        rest = self._express.run(
+            aggregator.socket, radio.socket, ingest.pursuit, recent, frame_count
+        )
+        now = time.monotonic()
+        if rest.answer_count:
+            aggregator.received_at = aggregator.sent_at = now
+            aggregator.sent_messages += rest.answer_count
+            aggregator.sent_bytes += rest.answer_bytes
+        else:
+            self._receiver.last_requester = None
+        aggregator.unsent += rest.unsent_bytes
+        self.serve_link(radio, now, rest.radio_bytes)  # First, or its frames would seem closed.
+        ingest.saved_end_frame = max(ingest.saved_end_frame, rest.saved_end_frame)
+        self.serve_link(aggregator, now, rest.request_bytes)
+        return True
+
+    def advance(self, now: float) -> float:
+        receiver, peers = self._receiver, self.peers
+        radio = peers.get(receiver.radio)
+        if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)
         if self._disk.results:
-            self._receiver.finish_commit(*self._disk.results.pop())
-
-    def step(self, timeout_s: float = 0) -> float:
-        deadline = super().step(timeout_s)
-        receiver = self._receiver
-        if radio := self.peers.get(receiver.radio):
-            self.update_interest(radio)
+            receiver.finish_commit(*self._disk.results.pop())
+        deadline = receiver.advance(now)
+        self.send_outbox(now)
         if receiver.writes:
             self._disk.requests.put(receiver.writes)
             receiver.writes = []
+        if radio is not None and radio.is_deferred == receiver.is_waiting_for_radio:
+            radio.is_deferred = not radio.is_deferred
+            if receiver.radio in peers:
+                self.update_interest(radio)
         return deadline
-
-    def get_read_interest(self, link: Link) -> int:
-        receiver = self._receiver
-        if link.peer == receiver.radio and not (
-            receiver.is_waiting_for_radio or link.reader.buffer
-        ):
-            return select.EPOLLRDHUP
-        return select.EPOLLIN
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:
+    warm_up_express_path()
     _ReceiverServer(cluster, node).run()

@@ -44,9 +44,6 @@ REVISION_ITERATION_LIMIT = 40
 under channels at the threshold get this far."""
 
 _SPECULATION_ITERATION_LIMIT = 8
-# From this iteration on, a result may differ from the fitted state in draft channels. Its channels
-# are exact; its scores are those of the fitted state. That bounds the latency tail.
-_NEARBY_FIT_ITERATION = 6
 
 # Margins, as multiples of the scale that `Scores` gives for each effect.
 _ORDER_MARGIN = 3.0
@@ -164,7 +161,7 @@ class _Evaluation:
 
     def _verify(self, support: list[int]) -> Occupancy | None:
         """Return `support` as the result if no unmeasured channel can belong to it."""
-        if self.scores.fitted != set(support) and self.fusion.iteration < _NEARBY_FIT_ITERATION:
+        if self.scores.fitted != set(support):
             return None
         if not self._rules_out_others(self._find_level(self.estimates), support):
             return None

@@ -19,6 +19,9 @@ from spectrum_watch.recovery.query import MAX_QUERY_COUNT
 
 LOCAL_STEP_COUNT = 3
 
+KernelArguments = tuple[NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], int]
+"""The arguments of `answer_queries` that describe the receiver."""
+
 _HUGE_PAGE_SIZE = 2 << 20
 _CACHE_LINE_SIZE = 64
 # The most significant byte of a float32 with an all-ones exponent is 0x7F or 0xFF.
@@ -46,36 +49,34 @@ class LocalPursuit:
         columns, packed, output = _allocate_huge_pages(
             [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
         )
-        self._columns = columns.view(np.float32).reshape(prepared.columns.shape)
-        self._columns[:] = prepared.columns
-        self._packed = packed.view(np.uint16).reshape(packed_shape)
-        self._packed_norm = pack_columns(self._columns, self._packed)
-        self._whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
-        self._output = output
-        self._output_view = output.data
-        self._step_count = step_count
+        exact = columns.view(np.float32).reshape(prepared.columns.shape)
+        exact[:] = prepared.columns
+        nibbles = packed.view(np.uint16).reshape(packed_shape)
+        whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
+        self.kernel_arguments: KernelArguments = (
+            exact,
+            nibbles,
+            pack_columns(exact, nibbles),
+            whitening,
+            step_count,
+        )
+        self.output = output
+        """Scratch space with room for any answer."""
 
     def answer(self, queries: bytes, selection: int, measurements: bytes) -> bytes:
         """Answer query i if bit i of `selection` is set, from the next of `measurements`."""
         size = -1
-        if 0 <= selection < 1 << MAX_QUERY_COUNT:
-            size = answer_queries(
-                queries,
-                selection,
-                measurements,
-                self._columns,
-                self._packed,
-                self._packed_norm,
-                self._whitening,
-                self._step_count,
-                self._output,
-            )
+        if 0 <= selection < 1 << MAX_QUERY_COUNT and len(queries) % 2 == len(measurements) % 4 == 0:
+            # Writable copies have the array types of the express path, so one compilation serves.
+            words = np.frombuffer(bytearray(queries), np.uint16)
+            values = np.frombuffer(bytearray(measurements), np.float32)
+            size = answer_queries(words, selection, values, *self.kernel_arguments, self.output)
         if size < 0:
             raise ProtocolError(
                 f"malformed queries ({len(queries)} bytes), or they do not match selection "
                 f"{selection:#x} and {len(measurements)} bytes of valid measurements"
             )
-        return self._output_view[:size].tobytes()
+        return self.output[:size].tobytes()
 
 
 def _allocate_huge_pages(sizes: list[int], tail_size: int) -> list[NDArray[np.uint8]]:

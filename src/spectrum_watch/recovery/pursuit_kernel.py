@@ -72,9 +72,9 @@ def pack_columns(columns: Columns, packed: Words) -> float:
 
 @_entry_point
 def answer_queries(
-    queries: bytes,
+    words: Words,
     selection: int,
-    measurements: bytes,
+    values: Columns,
     columns: Columns,
     packed: Words,
     packed_norm: float,
@@ -84,10 +84,6 @@ def answer_queries(
 ) -> int:
     """Write the selected queries' answers to `output`. Return their size, or -1 if malformed."""
     channel_count, projection_count = columns.shape
-    if len(queries) % 2 or len(measurements) % 4:
-        return -1
-    words = np.frombuffer(queries, np.uint16)
-    values = np.frombuffer(measurements, np.float32)
     size = 0
     for _ in range(MAX_QUERY_COUNT):
         if len(words) == 0:

@@ -23,7 +23,8 @@ from spectrum_watch.simulation.sources import Source
 READY_TIMEOUT_S = 300.0
 MAX_READY_BACKLOG_S = 6.0
 """Frames from before the radios start are `insufficient`, which can take the outage timeout."""
-START_DELAY_S = 0.2
+START_DELAY_S = 0.45
+"""Time to close the frames that precede the first. It must be within the clock tolerance."""
 UNBOUNDED_FRAME_COUNT = 2**40
 
 

@@ -98,6 +98,8 @@ class RadioFleet:
 
     def _send_frames(self, radios: list[Radio], signals: Signals, frames: range) -> None:
         band = self._cluster.configuration.band
+        for radio in radios:
+            radio.skip_to(frames.start)
         for frame in frames:
             index = self._source.get_index(frame, frames.start)
             measurements = list(signals.get_measurements(index))
