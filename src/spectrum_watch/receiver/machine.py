@@ -20,7 +20,7 @@ from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.storage import Write
 
 MAX_HELD_COUNT = 256
-"""The oldest held requests beyond this are dropped; the coordinator reissues what it still needs."""
+"""The oldest held requests beyond this are dropped; the coordinator reissues what it needs."""
 
 COMMIT_SLACK_S = 0.025
 """A group commit may wait this long for a request to wake the process."""
