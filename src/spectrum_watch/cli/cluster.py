@@ -1,7 +1,8 @@
-"""Commands that create and run a cluster: `init`, `provision`, `up` and `node`."""
+"""Commands that create, distribute and run a cluster."""
 
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -13,10 +14,13 @@ from spectrum_watch.cli.options import (
     ReceiverCountOption,
     console,
 )
-from spectrum_watch.configuration import Band, Cluster, NodeId, Role
+from spectrum_watch.configuration import Band, Cluster, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
 
 Hosts = list[str] | None
+NodeNames = Annotated[
+    list[str] | None, typer.Argument(help="ROLE-ID, such as receiver-17.", show_default=False)
+]
 
 
 def init(
@@ -63,7 +67,10 @@ def init(
     cluster = create_cluster(directory, layout)
     node_count = len(cluster.configuration.list_nodes())
     console.print(f"Wrote {directory / 'cluster.toml'} with {node_count} nodes.", soft_wrap=True)
-    console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
+    if host or aggregator_host or receiver_host:
+        console.print("`spectrum-watch package` collects each machine's files.")
+    else:
+        console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
 
 
 def provision(
@@ -81,6 +88,39 @@ def provision(
     console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
 
 
+def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
+    """Issue missing and outdated certificates, and new ones for the named nodes or radios."""
+    from spectrum_watch.cluster.certificates import issue_certificates
+
+    cluster = Cluster.load(directory)
+    if not cluster.configuration.tls:
+        raise InputError(f"{directory / 'cluster.toml'} has tls = false")
+    issued = issue_certificates(cluster, [_parse_node(cluster, name) for name in names or ()])
+    listing = ", ".join(map(str, issued[:8])) + (", ..." if issued[8:] else "")
+    console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
+
+
+def package(
+    directory: ClusterArgument,
+    path: Annotated[Path, typer.Argument(help="The tar file to write.", show_default=False)],
+    names: NodeNames = None,
+    host: Annotated[str | None, typer.Option(help="Include this machine's nodes.")] = None,
+) -> None:
+    """Archive one machine's configuration, keys and tokens. A receiver includes its radio."""
+    from spectrum_watch.cluster.packaging import write_package
+
+    cluster = Cluster.load(directory)
+    nodes = [_parse_node(cluster, name) for name in names or ()]
+    if host is not None:
+        if Endpoint(host, 1).is_loopback:
+            raise InputError(f"--host {host} does not identify one machine; name its nodes instead")
+        nodes += _select_nodes(cluster, host)
+    if not nodes:
+        raise InputError("name the machine's nodes, or pass its --host")
+    write_package(cluster, nodes, path)
+    console.print(f"Wrote {path} for {len(nodes)} nodes. It holds secrets.", soft_wrap=True)
+
+
 def up(
     directory: ClusterArgument,
     host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
@@ -89,12 +129,7 @@ def up(
     from spectrum_watch.cluster.supervisor import Supervisor
 
     cluster = Cluster.load(directory)
-    configuration = cluster.configuration
-    nodes = [
-        n for n in configuration.list_nodes() if host in (None, configuration.get_endpoint(n).host)
-    ]
-    if not nodes:
-        raise InputError(f"no node of {directory} has host {host!r}")
+    nodes = _select_nodes(cluster, host)
     with Supervisor(cluster, nodes) as supervisor, suppress(KeyboardInterrupt):
         console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")
         while True:
@@ -110,10 +145,26 @@ def node(
     from spectrum_watch.cluster.nodes import run_node
 
     cluster = Cluster.load(directory)
+    node_id = _parse_node(cluster, name)
+    if node_id.role is Role.RADIO:
+        raise InputError(f"{name!r} is not ROLE-ID of a node; `simulate` runs radios")
+    run_node(cluster, node_id)
+
+
+def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:
+    configuration = cluster.configuration
+    nodes = [
+        n for n in configuration.list_nodes() if host in (None, configuration.get_endpoint(n).host)
+    ]
+    if not nodes:
+        raise InputError(f"no node of {cluster.directory} has host {host!r}")
+    return nodes
+
+
+def _parse_node(cluster: Cluster, name: str) -> NodeId:
     role, _, number = name.partition("-")
-    if role not in set(Role) - {Role.RADIO} or not number.isdecimal():
-        raise InputError(
-            f"{name!r} is not ROLE-ID with role "
-            "receiver, aggregator, coordinator, holder or gateway"
-        )
-    run_node(cluster, NodeId(Role(role), int(number)))
+    if role not in set(Role) or not number.isdecimal():
+        raise InputError(f"{name!r} is not ROLE-ID with role {', '.join(Role)}")
+    listed_role = Role.RECEIVER if role == Role.RADIO else Role(role)
+    cluster.configuration.get_endpoint(NodeId(listed_role, int(number)))  # Refuses an unknown id.
+    return NodeId(Role(role), int(number))

@@ -36,6 +36,7 @@ app = typer.Typer(
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Try it": (demo.demo, simulate.simulate, dataset.dataset, simulate.replay, bench.bench),
     "Run a cluster": (cluster.init, cluster.up, cluster.node, cluster.provision, monitor.status),
+    "Deploy to several machines": (cluster.package, cluster.certify),
     "Read maps": (monitor.watch, export.export, verify.verify),
     "Analyse": (analysis.activity, analysis.emissions, analysis.occupancy, enforcement.alerts),
     "Protect the map log": (backup.backup, backup.restore),

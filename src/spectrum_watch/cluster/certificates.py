@@ -1,7 +1,9 @@
 """The cluster's certificate authority, and one certificate per node and radio."""
 
 import ipaddress
+from collections.abc import Collection, Iterable
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -17,7 +19,47 @@ BACKDATING = timedelta(days=1)
 """A node whose clock is behind must still accept a new certificate."""
 
 
-def create_authority(cluster: Cluster) -> None:
+def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> list[NodeId]:
+    """Issue a key and certificate to each node and radio in `replaced` or without a current one.
+
+    A directory without an authority gets a new one, which replaces every certificate.
+    """
+    if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
+        _create_authority(cluster)
+    authority, authority_key = _load_authority(cluster)
+    key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    configuration = cluster.configuration
+    radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
+    issued = []
+    for node in configuration.list_nodes() + radios:
+        names: list[x509.GeneralName] = [x509.DNSName(str(node))]
+        if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
+            names.append(_describe_host(configuration.get_endpoint(node).host))
+        extensions = x509.SubjectAlternativeName(names), key_id
+        path = cluster.get_certificate_path(node)
+        if node not in replaced and _is_current(path, extensions):
+            continue
+        key = ec.generate_private_key(ec.SECP256R1())
+        builder = _start_certificate(_create_name(str(node)), authority.subject, key)
+        for extension in extensions:
+            builder = builder.add_extension(extension, critical=False)
+        certificate = builder.sign(authority_key, hashes.SHA256())
+        data = _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
+        write_file(path, data, private=True)
+        issued.append(node)
+    return issued
+
+
+def _is_current(path: Path, extensions: Iterable[x509.ExtensionType]) -> bool:
+    """Return whether `path` has a certificate with these names and this issuer."""
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    except (FileNotFoundError, ValueError):
+        return False
+    return {extension.value for extension in certificate.extensions}.issuperset(extensions)
+
+
+def _create_authority(cluster: Cluster) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     name = _create_name(f"Spectrum Watch {cluster.configuration.cluster_id}"[:64])
     usage = x509.KeyUsage(
@@ -37,39 +79,24 @@ def create_authority(cluster: Cluster) -> None:
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
     )
-    write_file(cluster.authority_path.with_suffix(".key"), _encode_key(key), private=True)
+    write_file(_get_authority_key_path(cluster), _encode_key(key), private=True)
     write_file(cluster.authority_path, certificate.public_bytes(serialization.Encoding.PEM))
 
 
-def issue_certificates(cluster: Cluster) -> None:
-    """Issue a certificate to every node and radio that has none."""
+def _load_authority(cluster: Cluster) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
     try:
-        authority = x509.load_pem_x509_certificate(cluster.authority_path.read_bytes())
-        key_data = cluster.authority_path.with_suffix(".key").read_bytes()
-        authority_key = serialization.load_pem_private_key(key_data, None)
+        certificate = x509.load_pem_x509_certificate(cluster.authority_path.read_bytes())
+        key_data = _get_authority_key_path(cluster).read_bytes()
+        key = serialization.load_pem_private_key(key_data, None)
     except (OSError, ValueError) as error:
         raise InputError(f"cannot load the certificate authority: {error}") from None
-    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise InputError("the certificate authority's key must be an elliptic-curve key")
-    key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
-    configuration = cluster.configuration
-    radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
-    for node in configuration.list_nodes() + radios:
-        path = cluster.get_certificate_path(node)
-        if path.exists():
-            continue
-        names: list[x509.GeneralName] = [x509.DNSName(str(node))]
-        if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
-            names.append(_describe_host(configuration.get_endpoint(node).host))
-        key = ec.generate_private_key(ec.SECP256R1())
-        certificate = (
-            _start_certificate(_create_name(str(node)), authority.subject, key)
-            .add_extension(x509.SubjectAlternativeName(names), critical=False)
-            .add_extension(key_id, critical=False)
-            .sign(authority_key, hashes.SHA256())
-        )
-        data = _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
-        write_file(path, data, private=True)
+    return certificate, key
+
+
+def _get_authority_key_path(cluster: Cluster) -> Path:
+    return cluster.authority_path.with_suffix(".key")
 
 
 def _start_certificate(

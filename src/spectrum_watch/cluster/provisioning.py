@@ -10,8 +10,10 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import msgspec
+import tomlkit
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates
@@ -65,23 +67,28 @@ def create_cluster(directory: Path, layout: Layout) -> Cluster:
     for path in (cluster.get_token_path("read"), cluster.get_token_path("admin")):
         write_file(path, f"{secrets.token_urlsafe(32)}\n".encode(), private=True)
     if cluster.configuration.tls:
-        certificates.create_authority(cluster)
-    return _save(cluster)
+        certificates.issue_certificates(cluster)
+    return _save(cluster, msgspec.toml.encode(cluster.configuration))
 
 
 def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
-    """Append a receiver to the configuration. It joins the roster by a separate change."""
+    """Append a receiver to `cluster.toml`, keeping its comments. The roster changes separately."""
     configuration = cluster.configuration
     endpoints = [configuration.get_endpoint(node) for node in configuration.list_nodes()]
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
-    extended = replace(configuration, receivers=(*configuration.receivers, site))
-    return _save(Cluster(cluster.directory, _validate(extended)))
+    configuration = _validate(replace(configuration, receivers=(*configuration.receivers, site)))
+    extended = Cluster(cluster.directory, configuration)
+    document: Any = tomlkit.parse((cluster.directory / "cluster.toml").read_text("utf-8-sig"))
+    document["receivers"].append(msgspec.to_builtins(site))
+    if configuration.tls:
+        if not cluster.authority_path.exists():  # A new authority would split the cluster.
+            raise InputError(f"{cluster.authority_path} does not exist")
+        certificates.issue_certificates(extended)
+    return _save(extended, document.as_string().encode())
 
 
-def _save(cluster: Cluster) -> Cluster:
-    if cluster.configuration.tls:
-        certificates.issue_certificates(cluster)
-    write_file(cluster.directory / "cluster.toml", msgspec.toml.encode(cluster.configuration))
+def _save(cluster: Cluster, content: bytes) -> Cluster:
+    write_file(cluster.directory / "cluster.toml", content)
     os.sync()
     return cluster
 

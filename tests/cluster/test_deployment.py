@@ -1,0 +1,139 @@
+"""The commands that docs/deployment.md runs on the administrator's machine."""
+
+import shutil
+import stat
+import tarfile
+
+import pytest
+import tomlkit
+from cryptography import x509
+
+from spectrum_watch.cli.cluster import certify, package
+from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.configuration import Cluster
+from spectrum_watch.errors import InputError
+from tests.peers import BAND, create_tiny_cluster
+
+HOSTS = [f"server-{number}.example" for number in range(5)]
+COMMON_FILES = {"cluster.toml", "tls", "tls/authority.crt"}
+
+
+@pytest.fixture
+def directory(tmp_path):
+    layout = Layout(
+        [(0, 0, "north")] * 12, BAND, hosts=HOSTS, receiver_hosts=["127.0.0.1"], base_port=20_000
+    )
+    return create_cluster(tmp_path / "cluster", layout).directory
+
+
+def read_tls_files(directory):
+    return {path.name: path.read_bytes() for path in directory.glob("tls/*")}
+
+
+def list_reissued_files(directory, *names):
+    before = read_tls_files(directory)
+    certify(directory, list(names))
+    return {name for name, data in read_tls_files(directory).items() if before.get(name) != data}
+
+
+def replace_text(directory, old, new):
+    path = directory / "cluster.toml"
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+def test_site_package_has_only_that_site_keys(directory, tmp_path):
+    package(directory, tmp_path / "site.tar", ["receiver-7"])
+    with tarfile.open(tmp_path / "site.tar") as archive:
+        assert set(archive.getnames()) == COMMON_FILES | {"tls/receiver-7.pem", "tls/radio-7.pem"}
+        key = archive.getmember("tls/receiver-7.pem")
+    assert (key.mode, key.uname) == (0o600, "spectrum-watch")
+    assert stat.S_IMODE((tmp_path / "site.tar").stat().st_mode) == 0o600
+
+
+def test_only_a_gateway_package_has_tokens(directory, tmp_path):
+    expected_files = {
+        HOSTS[1]: {"tls/coordinator-1.pem", "tls/holder-1.pem"},
+        HOSTS[4]: {"tls/gateway-0.pem", "tls/holder-4.pem"}
+        | {"tokens", "tokens/read", "tokens/admin"},
+    }
+    for host, expected in expected_files.items():
+        package(directory, tmp_path / host, host=host)
+        with tarfile.open(tmp_path / host) as archive:
+            assert set(archive.getnames()) == COMMON_FILES | expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        ({}, "name the machine's nodes"),
+        ({"host": "127.0.0.1"}, "does not identify one machine"),
+        ({"host": "other.example"}, "no node"),
+        ({"names": ["radio-12"]}, "no receiver-12"),
+        ({"names": ["authority"]}, "is not ROLE-ID"),
+    ],
+)
+def test_refused_package_is_not_written(directory, tmp_path, arguments, cause):
+    with pytest.raises(InputError, match=cause):
+        package(directory, tmp_path / "site.tar", **arguments)
+    assert not (tmp_path / "site.tar").exists()
+
+
+def test_package_overwrites_nothing(directory):
+    with pytest.raises(InputError, match="already exists"):
+        package(directory, directory / "tls" / "authority.key", ["holder-0"])
+
+
+def test_certify_replaces_only_named_missing_damaged_and_moved(directory):
+    assert list_reissued_files(directory) == set()
+    (directory / "tls/holder-1.pem").unlink()
+    (directory / "tls/holder-2.pem").write_text("damaged")
+    replace_text(directory, HOSTS[4], "192.0.2.9")
+    expected = {"holder-1.pem", "holder-2.pem", "gateway-0.pem", "radio-3.pem"}
+    assert list_reissued_files(directory, "radio-3") == expected
+    certificate = x509.load_pem_x509_certificate((directory / "tls/gateway-0.pem").read_bytes())
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert list(map(str, names.get_values_for_type(x509.IPAddress))) == ["192.0.2.9"]
+
+
+def test_new_authority_replaces_every_certificate(directory):
+    expected = set(read_tls_files(directory))
+    (directory / "tls/authority.key").unlink()
+    with pytest.raises(InputError, match=r"authority\.key"):
+        certify(directory)
+    (directory / "tls/authority.crt").unlink()
+    assert list_reissued_files(directory) == expected
+
+
+def test_provision_never_creates_an_authority(directory):
+    cluster = Cluster.load(directory)
+    shutil.rmtree(directory / "tls")
+    with pytest.raises(InputError, match=r"authority\.crt"):
+        add_receiver(cluster, "127.0.0.1", (0, 0, "east"))
+    assert Cluster.load(directory) == cluster
+
+
+def test_certify_turns_tls_on_later(tmp_path):
+    directory = create_tiny_cluster(tmp_path).directory
+    with pytest.raises(InputError, match="tls = false"):
+        certify(directory)
+    replace_text(directory, "tls = false", "tls = true")
+    assert {"authority.crt", "holder-0.pem", "radio-0.pem"} <= list_reissued_files(directory)
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_provision_keeps_comments(directory, is_inline):
+    path = directory / "cluster.toml"
+    document = tomlkit.parse(path.read_text())
+    sites = document.pop("receivers").unwrap()
+    entries = [tomlkit.dumps(site).strip() for site in sites]
+    if is_inline:
+        rows = "".join(f"  {{{entry.replace(chr(10), ', ')}}},  # Mast.\n" for entry in entries)
+        text = f"receivers = [\n{rows}]\n{document.as_string()}"
+    else:
+        text = document.as_string() + "".join(f"# Mast.\n[[receivers]]\n{e}\n" for e in entries)
+    path.write_text(f"# Zürich.\n{text}", encoding="utf-8-sig", newline="\r\n")
+    extended = add_receiver(Cluster.load(directory), "127.0.0.1", (1.5, 2.5, 'the "east"'))
+    assert Cluster.load(directory) == extended
+    assert path.read_text("utf-8").startswith("# Zürich.")
+    assert path.read_text("utf-8").count("# Mast.") == 12
