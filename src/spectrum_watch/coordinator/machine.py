@@ -19,7 +19,6 @@ from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorSta
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 POLL_PERIOD_S = 0.04
 WINDOW_RETRY_S = 0.005
@@ -35,7 +34,7 @@ class Coordinator(StateMachine):
         self._proposer = Proposer(configuration, node, random)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
         self._fleet = Fleet(configuration)
-        self._roster = Roster((1 << len(configuration.receivers)) - 1)
+        self._roster = Roster.from_configuration(configuration)
         self._epoch: Epoch | None = None
         self._pipeline: Pipeline | None = None
         self._tick_number = 0
@@ -109,10 +108,11 @@ class Coordinator(StateMachine):
         self._unappended_changes, self._unsaved_changes = [], []
         if self._epoch is not None:
             record = self._proposer.last_record
-            everyone = Roster((1 << len(self._configuration.receivers)) - 1)
+            everyone = Roster.from_configuration(self._configuration)
             self._start_pipeline(Roster.from_record(record) if record else everyone, now)
 
     def _start_pipeline(self, roster: Roster, now: float) -> None:
+        roster.check_size(self._configuration.band)  # It may come from the log.
         record = self._proposer.last_record
         first_frame = record.end_frame if record else self._configuration.first_frame
         self._roster, self._tick_time = roster, now
@@ -169,11 +169,8 @@ class Coordinator(StateMachine):
                 raise InputError(f"{MAX_CHANGE_COUNT} earlier changes are not saved yet")
             if change.action is not None:
                 receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
-                minimum = get_minimum_roster_size(Shape(band.projection_count, band.channel_count))
                 # Frames in flight start again, so that the next record has the new roster.
-                self._start_pipeline(
-                    self._roster.apply_action(change.action, receivers, minimum), now
-                )
+                self._start_pipeline(self._roster.apply_action(change.action, receivers, band), now)
         except InputError as error:
             self.send(gateway, ChangeResult(change.request_id, None, str(error)))
         else:

@@ -1,18 +1,29 @@
-"""The roster: which receivers count toward the 60%, and which of them are quarantined."""
+"""The roster: which receivers count toward the 60%, and which of them are quarantined.
+
+A map needs 60% of all members, quarantined or not, so bounding `members` bounds its contributors.
+"""
 
 from dataclasses import dataclass
 from typing import Self
 
+from spectrum_watch.configuration import Band, Configuration
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Exclusion, MapRecord, compute_quorum
+from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 
 @dataclass(frozen=True)
 class Roster:
     members: int
     quarantined: int = 0
+
+    @classmethod
+    def from_configuration(cls, configuration: Configuration) -> Self:
+        roster = cls((1 << len(configuration.receivers)) - 1)
+        roster.check_size(configuration.band)
+        return roster
 
     @classmethod
     def from_record(cls, record: MapRecord) -> Self:
@@ -26,7 +37,7 @@ class Roster:
     def quorum(self) -> int:
         return compute_quorum(self.members.bit_count())
 
-    def apply_action(self, action: RosterAction, receivers: int, minimum_size: int) -> "Roster":
+    def apply_action(self, action: RosterAction, receivers: int, band: Band) -> "Roster":
         """Return the changed roster, unless it could never produce a trustworthy map."""
         unknown = receivers & ~self.members
         if unknown and action in (RosterAction.QUARANTINE, RosterAction.RELEASE):
@@ -40,13 +51,17 @@ class Roster:
                 roster = Roster(self.members, self.quarantined | receivers)
             case RosterAction.RELEASE:
                 roster = Roster(self.members, self.quarantined & ~receivers)
-        size, enabled_count = roster.members.bit_count(), roster.enabled.bit_count()
-        if size < minimum_size:
-            raise InputError(
-                f"the roster would have {size} receivers; the minimum is {minimum_size}"
-            )
-        if enabled_count < roster.quorum:
+        roster.check_size(band)
+        if (enabled_count := roster.enabled.bit_count()) < roster.quorum:
             raise InputError(
                 f"only {enabled_count} receivers would be enabled; a map needs {roster.quorum}"
             )
         return roster
+
+    def check_size(self, band: Band) -> None:
+        minimum = get_minimum_roster_size(Shape(band.projection_count, band.channel_count))
+        if (size := self.members.bit_count()) < minimum:
+            raise InputError(
+                f"in a roster of {size} receivers, one alone could create a channel; "
+                f"the minimum is {minimum} at projection_count = {band.projection_count}"
+            )
