@@ -3,8 +3,8 @@ import pytest
 
 from benchmarks.fusion import encode_measurements
 from spectrum_watch.recovery.fusion import (
-    CROWDED_ITERATION_LIMIT,
     REVISION_ITERATION_LIMIT,
+    SATURATED_ITERATION_LIMIT,
     Fusion,
     Occupancy,
     choose_hint,
@@ -82,17 +82,18 @@ def test_scores_are_leave_one_out(band):
 
 
 @pytest.mark.parametrize(
-    ("active_count", "snr_db", "is_exact"),
-    [(27, (15, 35), True), (40, (20, 20), False), (70, (20, 20), True), (130, (20, 20), True)],
+    ("active_count", "snr_db"), [(27, (15, 35)), (40, (20, 20)), (70, (20, 20)), (130, (20, 20))]
 )
-def test_overfull_band_is_saturated_in_bounded_time(large_band, active_count, snr_db, is_exact):
+def test_overfull_band_is_saturated_at_bounded_cost(large_band, active_count, snr_db):
     cases = [large_band.create_frame(seed, active_count, snr_db) for seed in range(6)]
-    solutions, mismatches = solve_frames(large_band, [frame for frame, _ in cases])
-    assert mismatches == [] or not is_exact
-    for solution, (_, truth) in zip(solutions, cases, strict=True):
+    expected = large_band.reference.run(np.array([frame for frame, _ in cases]))
+    for (frame, truth), result in zip(cases, expected, strict=True):
+        solution = large_band.fleet.solve(frame)
         assert solution.occupancy.saturated
         assert set(solution.occupancy.channels) <= set(truth)
-        assert solution.iteration_count <= CROWDED_ITERATION_LIMIT
+        assert len(solution.occupancy.channels) >= len(result.channels) - 2
+        assert solution.iteration_count <= SATURATED_ITERATION_LIMIT
+        assert solution.byte_count < 3000
 
 
 def test_hint_changes_only_the_iteration_count(band):

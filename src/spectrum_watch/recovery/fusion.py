@@ -3,7 +3,8 @@
 Speculative iterations fit every channel that votes or earlier scores suggest, and verify the guess
 with leave-one-out scores. SOMP's order matters only for contenders, the channels near the
 threshold; they form the draft, and SOMP is replayed through a tree of states over them. With too
-many contenders, stepwise iterations replay a few SOMP steps each and pin them.
+many contenders, stepwise iterations replay a few SOMP steps each and pin them. A saturated frame
+never takes those: it ends with the channels that pass, even if SOMP would list others.
 
 Invariants: every published channel passed an exact test, a Fusion is immutable, and a frame ends
 within REVISION_ITERATION_LIMIT + 3M/4 iterations whatever the sums contain. See docs/algorithm.md.
@@ -36,8 +37,9 @@ if TYPE_CHECKING:
 
 __all__ = ["Fusion", "Occupancy", "choose_hint", "start_fusion"]
 
-CROWDED_ITERATION_LIMIT = 14
-"""A crowded frame ends here, so that it cannot build a backlog."""
+SATURATED_ITERATION_LIMIT = 4
+"""Following SOMP through a saturated band costs up to 100 times the bytes of a normal frame, and
+would build a backlog for as long as the band stays saturated. See journal/saturated-frames.md."""
 
 REVISION_ITERATION_LIMIT = 40
 """From here on, each iteration is one irrevocable SOMP step. Only contributors that keep changing
@@ -139,9 +141,12 @@ class _Evaluation:
             outcome = self._pin_steps()
         else:
             outcome = self._verify(support) or self._speculate()
-        if isinstance(outcome, Fusion) and fusion.iteration >= CROWDED_ITERATION_LIMIT:
-            return self._force_progress() or outcome
-        return outcome
+        if isinstance(outcome, Occupancy):
+            return outcome
+        is_costly = outcome.is_stepwise or fusion.iteration >= SATURATED_ITERATION_LIMIT
+        if is_costly and (occupancy := self._finish_if_saturated()):
+            return occupancy
+        return self._force_progress() if fusion.iteration >= REVISION_ITERATION_LIMIT else outcome
 
     # Speculative iterations
 
@@ -222,6 +227,23 @@ class _Evaluation:
             return None
         return self.scores.build_occupancy(support, is_crowded)
 
+    def _finish_if_saturated(self) -> Occupancy | None:
+        """Return the best channels that pass the exact test, if more are certainly occupied."""
+        passed = self._list_passing_channels(self.scores.terms)
+        limit = self.shape.max_support_size
+        # SOMP might still select the best-voted channels, so at first they do not count as excess.
+        is_late = self.fusion.iteration >= _SPECULATION_ITERATION_LIMIT
+        selected = passed if is_late else passed + self.votes.ranking[:limit]
+        if len(passed) > limit or self.votes.measure_crowding(selected) >= _CERTAIN_CROWDING:
+            return self.scores.build_occupancy(passed[:limit], is_crowded=True)
+        return None
+
+    def _list_passing_channels(self, channels: Collection[int]) -> list[int]:
+        """Return the measured `channels` that reach the threshold, best first."""
+        terms = self.scores.terms
+        passed = [channel for channel in channels if terms[channel] >= self.scores.threshold]
+        return sorted(passed, key=terms.__getitem__, reverse=True)
+
     def _speculate(self) -> Fusion:
         """Plan an iteration that fits the predicted result."""
         scores = self.scores
@@ -236,8 +258,10 @@ class _Evaluation:
         is_late = self.fusion.iteration >= _SPECULATION_ITERATION_LIMIT
         if is_late or len(contenders) > _MAX_CONTENDER_COUNT:
             base = [channel for channel in base if channel in scores.terms]
-            if is_late or len(estimates) > limit or contenders <= scores.terms.keys():
+            if is_late or contenders <= scores.terms.keys():
                 return self._plan_stepwise(base, estimates)
+            if len(estimates) > limit:  # Probably saturated, which measuring alone can show.
+                return self._build_next(_build_query(base, [], 0, (), ranking, None), None, 0)
             base, contenders = members, set()
 
         candidates, width = self._plan_proposals(level, members, estimates)
@@ -341,21 +365,13 @@ class _Evaluation:
         unmeasured = {c: term for c, term in voted.items() if c not in self.scores.terms}
         return unmeasured | self.estimates | self.replay.remaining
 
-    def _force_progress(self) -> Fusion | Occupancy | None:
-        """End a crowded frame with the channels that pass the test, and bound any other frame."""
-        scores = self.scores
-        limit = self.shape.max_support_size
-        outsiders = self.fusion.query.channels[len(self.base) :]
-        passed = [channel for channel in outsiders if scores.terms[channel] >= scores.threshold]
-        passed.sort(key=scores.terms.__getitem__, reverse=True)
-        support = (self.base + passed)[:limit]
-        if len(support) == limit or self.votes.measure_crowding(support) >= _CERTAIN_CROWDING:
-            return scores.build_occupancy(support, is_crowded=True)
-        if self.fusion.iteration < REVISION_ITERATION_LIMIT:
-            return None
-        if not passed:
-            return scores.build_occupancy(support, is_crowded=False)
-        return self._plan_stepwise([*self.base, passed[0]], self._estimate_stepwise_terms())
+    def _force_progress(self) -> Fusion | Occupancy:
+        """Take one irrevocable SOMP step."""
+        passed = self._list_passing_channels(self.fusion.query.channels[len(self.base) :])
+        support = (self.base + passed[:1])[: self.shape.max_support_size]
+        if not passed or len(support) == self.shape.max_support_size:
+            return self.scores.build_occupancy(support, is_crowded=False)
+        return self._plan_stepwise(support, self._estimate_stepwise_terms())
 
     def _plan_stepwise(self, base: list[int], estimates: dict[int, float]) -> Fusion:
         """Plan an iteration that fits `base` and explores the likeliest next steps."""
