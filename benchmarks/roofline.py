@@ -114,16 +114,22 @@ def measure_arithmetic(receiver_count: int, seed: int) -> tuple[list[int], float
 
 
 @njit(parallel=True)
-def _sum_words(words):
-    total = np.uint64(0)
-    for index in prange(len(words)):
-        total += words[index]
-    return total
+def _sum_words(blocks):
+    """Reads four streams per core, which keeps more cache misses in flight than one does."""
+    totals = np.empty(len(blocks), np.uint64)
+    for block in prange(len(blocks)):
+        first, second, third, fourth = blocks[block]
+        total = np.uint64(0)
+        for index in range(len(first)):
+            total += first[index] + second[index] + third[index] + fourth[index]
+        totals[block] = total
+    return totals
 
 
-def measure_scan(byte_count: int) -> float:
+def measure_scan(byte_count: int, core_count: int) -> float:
     """Return the seconds that all cores take to read `byte_count` bytes."""
-    return measure_median_s(partial(_sum_words, np.ones(byte_count // 8, np.uint64)), 30)
+    blocks = np.ones((core_count, 4, byte_count // (32 * core_count)), np.uint64)
+    return measure_median_s(partial(_sum_words, blocks), 30)
 
 
 def main() -> None:
@@ -138,7 +144,8 @@ def main() -> None:
     fsync_s, fsync_cpu_s = measure_fsync(options.directory)
     iteration_counts, step_s, fusion_s = measure_arithmetic(count, options.seed)
     float_size = 4 * count * Scenario.projection_count * Scenario.channel_count
-    float_s, nibble_s = measure_scan(float_size), measure_scan(float_size // 8)
+    float_s = measure_scan(float_size, core_count)
+    nibble_s = float_s / 8  # Measured alone, the 4-bit copies would stay in the caches.
 
     iterations = float(np.mean(iteration_counts))
     # A tick carries every open frame, so it does one whole frame's arithmetic on average.
@@ -148,7 +155,7 @@ def main() -> None:
             f"{1e3 * float_s:.2f} ms, {float_size / float_s / 1e9:.0f} GB/s"
         ),
         f"Read the 4-bit matrices ({float_size / 8e6:.0f} MB), once per tick": (
-            f"{1e3 * nibble_s:.2f} ms, {float_size / 8 / nibble_s / 1e9:.0f} GB/s"
+            f"{1e3 * nibble_s:.2f} ms at that bandwidth"
         ),
         "Empty tick through the tree": f"{1e3 * round_trip_s:.2f} ms",
         "Wake-up and sockets, CPU per receiver and tick": f"{1e6 * tick_cpu_s / count:.1f} µs",

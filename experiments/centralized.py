@@ -228,7 +228,7 @@ def _dot(left, right):
 
 def main() -> None:
     parser = create_parser(__doc__, receiver_count=800)
-    parser.add_argument("--candidate-count", type=int, default=64)
+    parser.add_argument("--candidate-count", type=int, default=32)
     options = parser.parse_args()
     threadpool_limits(1, "blas")
     radios = RadioArray(Scenario(options.scenario, options.seed), range(options.receivers))
