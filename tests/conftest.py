@@ -3,7 +3,7 @@ import os
 import pytest
 from hypothesis import settings
 
-from spectrum_watch.cluster.processes import count_cores
+from spectrum_watch.cluster.capacity import count_cores
 from tests.live_cluster import LiveCluster
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"

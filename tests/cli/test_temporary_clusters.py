@@ -151,7 +151,9 @@ def test_verify_accepts_a_replay_and_detects_wrong_or_missing_maps(replayed, tmp
 
 
 def test_demo_shows_maps_and_their_accuracy():
-    output = run_command("demo", "--receivers", 32, "--duration", 1).stdout
+    result = run_command("demo", "--receivers", 32, "--duration", 1)
+    output = result.stdout
+    assert '"level"' not in result.stderr
     assert "Dashboard: http://127.0.0.1:" in output
     assert "100 (100 ok)" in output
     assert "Equal to centralized SOMP" in output

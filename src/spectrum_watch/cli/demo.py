@@ -1,13 +1,18 @@
-"""The `demo` command."""
+"""The `demo` command. It estimates what the machine carries, and shrinks if maps fall behind."""
 
-import os
+import logging
+import shlex
+import sys
 import tempfile
+import time
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
+from spectrum_watch.api import OccupancyMap
 from spectrum_watch.cli.options import (
     ScenarioOption,
     SeedOption,
@@ -16,28 +21,56 @@ from spectrum_watch.cli.options import (
     show_progress,
 )
 from spectrum_watch.cli.reporting import complete_summary, print_summary
-from spectrum_watch.configuration import Band
+from spectrum_watch.cluster.capacity import count_cores, measure_memory_bytes
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Timing
 
-FULL_RECEIVER_COUNT = 800
-MIN_RECEIVER_COUNT = 40
-RECEIVERS_PER_CORE = 40
+if TYPE_CHECKING:
+    from spectrum_watch.simulation.evaluation import Tally
+
+MIN_RECEIVER_COUNT = 32
+RECEIVERS_PER_CORE = 27
 RESERVED_CORE_COUNT = 2
+"""For the roles whose cost does not depend on the roster."""
 BYTES_PER_RECEIVER = 16 << 20
+MAX_FRAME_PERIOD_MS = 40
+
+LATE_FRAME_COUNT = 20
+"""A map is late after this many frame periods: 200 ms at the full frame rate."""
+BACKLOG_TIMEOUT_S = 3
+TRIAL_MAP_COUNT = 1000
+"""After this many maps a backlog no longer restarts the demo, since the user may be exploring."""
+
 UNATTENDED_DURATION_S = 20
 SAMPLE_COUNT = 200
 
+TimedMap = tuple[OccupancyMap, float]
+"""A map and its latency in milliseconds."""
 
-def choose_receiver_count() -> int:
-    """Return the largest roster, up to the full one, that this machine carries in real time."""
-    by_cores = (len(os.sched_getaffinity(0)) - RESERVED_CORE_COUNT) * RECEIVERS_PER_CORE
-    by_memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // BYTES_PER_RECEIVER
-    return max(MIN_RECEIVER_COUNT, min(FULL_RECEIVER_COUNT, by_cores, by_memory))
+
+class Load(NamedTuple):
+    receiver_count: int = 800
+    frame_period_ms: int = 10
+
+    def __str__(self) -> str:
+        return f"{self.receiver_count} receivers at {1000 // self.frame_period_ms} frames/s"
+
+
+FULL_LOAD = Load()
+
+
+class BacklogError(Exception):
+    """Every map has been late for `BACKLOG_TIMEOUT_S`."""
 
 
 def demo(
     scenario: ScenarioOption = "mixed",
     receivers: Annotated[
-        int | None, typer.Option(min=1, max=16_384, help="Default: 800 if the machine allows.")
+        int | None,
+        typer.Option(
+            min=MIN_RECEIVER_COUNT,
+            max=MAX_RECEIVER_COUNT,
+            help="Default: 800, or as many as the machine carries.",
+        ),
     ] = None,
     duration: Annotated[
         float | None, typer.Option(help="Seconds. Default: until Ctrl-C in a terminal, else 20.")
@@ -45,49 +78,102 @@ def demo(
     seed: SeedOption = 0,
 ) -> None:
     """Run a temporary cluster with simulated radios, and show maps as they arrive."""
-    from spectrum_watch.cluster.provisioning import Layout, create_cluster
-    from spectrum_watch.simulation.evaluation import Tally, summarize_latency
-    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.evaluation import Tally
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
 
-    if duration is None and not console.is_terminal:
+    logging.getLogger().setLevel(logging.ERROR)  # The nodes inherit the level and the terminal.
+    if duration is None and not sys.stdout.isatty():
         duration = UNATTENDED_DURATION_S
-    frame_count = None if duration is None else count_frames(duration, Band())
     source = ScenarioSource(Scenario(scenario, seed))
-    receiver_count = receivers or choose_receiver_count()
-    if receivers is None and receiver_count < FULL_RECEIVER_COUNT:
+    loads = [Load(receivers)] if receivers else list_loads(count_cores(), measure_memory_bytes())
+    if not receivers and loads[0] != FULL_LOAD:
         console.print(
-            f"This machine is too small for {FULL_RECEIVER_COUNT} receivers, so the demo uses "
-            f"{receiver_count}. A smaller roster misses more weak channels."
+            f"This machine is too small for {FULL_LOAD}, so the demo uses {loads[0]}. "
+            "A smaller roster misses more weak channels."
         )
-    tally = Tally(source, SAMPLE_COUNT)
-    console.print("Starting the cluster. The first run also compiles its kernels.")
+    for load in loads:
+        tally = Tally(source, SAMPLE_COUNT)
+        try:
+            _run_cluster(load, tally, duration, may_shrink=load != loads[-1])
+            break
+        except BacklogError:
+            console.print(f"\nThis machine falls behind with {load}, so the demo shrinks.")
+    if tally.totals["maps"]:
+        console.print(f"\nSummary for {load}", style="bold")
+        print_summary(complete_summary(tally, load.receiver_count))
+
+
+def list_loads(core_count: int, memory_bytes: int) -> list[Load]:
+    """Return the largest load that should fit, then ever smaller ones to fall back to."""
+    receiver_count = min(
+        FULL_LOAD.receiver_count,
+        (core_count - RESERVED_CORE_COUNT) * RECEIVERS_PER_CORE,
+        memory_bytes // BYTES_PER_RECEIVER,
+    )
+    loads = []
+    while receiver_count > MIN_RECEIVER_COUNT:
+        loads.append(Load(receiver_count))
+        receiver_count //= 2
+    frame_period_ms = FULL_LOAD.frame_period_ms * (1 if core_count > 1 else 2)
+    while frame_period_ms <= MAX_FRAME_PERIOD_MS:
+        loads.append(Load(MIN_RECEIVER_COUNT, frame_period_ms))
+        frame_period_ms *= 2
+    return loads
+
+
+def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[TimedMap]:
+    """Yield `maps`, or raise `BacklogError`. A burst of late maps that drains is no backlog."""
+    on_time_at = time.monotonic()
+    for index, (item, latency_ms) in enumerate(maps):
+        if latency_ms <= LATE_FRAME_COUNT * frame_period_ms:
+            on_time_at = time.monotonic()
+        elif index < TRIAL_MAP_COUNT and time.monotonic() - on_time_at > BACKLOG_TIMEOUT_S:
+            raise BacklogError
+        yield item, latency_ms
+
+
+def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_shrink: bool) -> None:
+    from spectrum_watch.cluster.provisioning import Layout, create_cluster
+    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+
+    band = Band(frame_period_ms=load.frame_period_ms)
+    frame_count = None if duration_s is None else count_frames(duration_s, band)
+    timing = Timing(tick_period_ms=load.frame_period_ms)
+    layout = Layout(create_locations(range(load.receiver_count)), band, timing)
+    console.print(f"Starting {load}. The first run also compiles for about 20 s.")
     with tempfile.TemporaryDirectory(prefix="spectrum-watch-") as directory:
-        cluster = create_cluster(Path(directory), Layout(create_locations(range(receiver_count))))
-        with SimulatedCluster(cluster, source) as simulation, suppress(KeyboardInterrupt):
-            with show_progress("Starting receivers", receiver_count) as set_completed:
+        cluster = create_cluster(Path(directory), layout)
+        with SimulatedCluster(cluster, tally.source) as simulation, suppress(KeyboardInterrupt):
+            with show_progress("Connecting receivers", load.receiver_count) as set_completed:
                 simulation.wait_until_ready(set_completed)
             console.print(f"Dashboard: {cluster.get_api_urls()[0]}/", style="bold")
-            console.print(
-                f"In another terminal: spectrum-watch status -C {directory}", soft_wrap=True
+            # Under `make demo` the command is not on PATH.
+            command = [sys.executable, "-m", "spectrum_watch", "status", "-C", directory]
+            console.print(f"In another terminal: {shlex.join(command)}", soft_wrap=True)
+            maps = follow_maps(cluster, simulation.start_radios(frame_count))
+            if may_shrink:
+                maps = detect_backlog(maps, load.frame_period_ms)
+            _print_maps(maps, tally, 1000 // load.frame_period_ms)
+
+
+def _print_maps(maps: Iterable[TimedMap], tally: "Tally", maps_per_line: int) -> None:
+    from spectrum_watch.simulation.evaluation import summarize_latency
+
+    console.print("Each line shows one map, then figures for its second. Ctrl-C stops.\n")
+    console.print(
+        "time (UTC)    status        channels  receivers    p50 ms  p99 ms  false  missed",
+        style="bold",
+    )
+    previous = tally.totals.copy()
+    for item, latency_ms in maps:
+        tally.add_map(item.frame, item, latency_ms)
+        if tally.totals["maps"] % maps_per_line == 0:
+            latency = summarize_latency(tally.latencies_ms[-maps_per_line:])
+            change, previous = tally.totals - previous, tally.totals.copy()
+            print(
+                f"{item.time[11:-1]}  {item.status:12}  {len(item.channels or ()):8}  "
+                f"{item.contributor_count:9}  {latency.p50_ms:8}  {latency.p99_ms:6}  "
+                f"{change['false']:5}  {change['missed']:6}",
+                flush=True,
             )
-            console.print("Each line shows one map, then figures for its second. Ctrl-C stops.\n")
-            console.print(
-                "time (UTC)    status        channels  receivers    p50 ms  p99 ms  false  missed",
-                style="bold",
-            )
-            previous = tally.totals.copy()
-            for item, latency_ms in follow_maps(cluster, simulation.start_radios(frame_count)):
-                tally.add_map(item.frame, item, latency_ms)
-                if tally.totals["maps"] % 100 == 0:
-                    latency = summarize_latency(tally.latencies_ms[-100:])
-                    change, previous = tally.totals - previous, tally.totals.copy()
-                    print(
-                        f"{item.time[11:-1]}  {item.status:12}  {len(item.channels or ()):8}  "
-                        f"{item.contributor_count:9}  {latency.p50_ms:8}  {latency.p99_ms:6}  "
-                        f"{change['false']:5}  {change['missed']:6}",
-                        flush=True,
-                    )
-    console.print()
-    print_summary(complete_summary(tally, receiver_count))

@@ -1,0 +1,58 @@
+"""How the demo chooses and reduces its load. `test_temporary_clusters.py` runs it."""
+
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from spectrum_watch.cli import demo
+from spectrum_watch.cli.demo import BacklogError, Load, detect_backlog, list_loads
+
+
+@pytest.mark.parametrize(
+    ("core_count", "memory_gib", "expected"),
+    [
+        (64, 256, (800, 10)),
+        (32, 64, (800, 10)),
+        (32, 4, (256, 10)),
+        (2, 8, (32, 10)),
+        (1, 1, (32, 20)),
+    ],
+)
+def test_loads_start_within_the_machine_and_descend(core_count, memory_gib, expected):
+    loads = list_loads(core_count, memory_gib << 30)
+    assert (loads[0], loads[-1]) == (expected, (32, 40))
+    rates = [load.receiver_count / load.frame_period_ms for load in loads]
+    assert rates == sorted(set(rates), reverse=True)
+
+
+def count_accepted_maps(monkeypatch, latencies_ms):
+    """One map arrives every 10 ms."""
+    clock = itertools.count(0, 0.01)
+    monkeypatch.setattr(demo, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    return len(list(detect_backlog([(None, latency) for latency in latencies_ms], 10)))
+
+
+def test_only_a_lasting_early_backlog_is_detected(monkeypatch):
+    assert count_accepted_maps(monkeypatch, ([900] * 250 + [50]) * 3) == 753
+    assert count_accepted_maps(monkeypatch, [50] * 1000 + [900] * 1000) == 2000
+    with pytest.raises(BacklogError):
+        count_accepted_maps(monkeypatch, [50] * 100 + [201] * 310)
+
+
+def test_backlog_restarts_with_a_smaller_load_and_says_so(monkeypatch, capsys, caplog):
+    caplog.set_level("WARNING")  # Restores the level that the command raises.
+    attempts = []
+
+    def run_cluster(load, tally, duration_s, *, may_shrink):
+        attempts.append(load)
+        if may_shrink:
+            raise BacklogError
+
+    monkeypatch.setattr(demo, "_run_cluster", run_cluster)
+    monkeypatch.setattr(demo, "count_cores", lambda: 2)
+    demo.demo()
+    assert attempts == [Load(32, 10), Load(32, 20), Load(32, 40)]
+    output = " ".join(capsys.readouterr().out.split())
+    assert "the demo uses 32 receivers at 100 frames/s" in output
+    assert "falls behind with 32 receivers at 50 frames/s" in output
