@@ -3,6 +3,8 @@
 import os
 import signal
 import socket
+import subprocess
+import sys
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -29,12 +31,17 @@ def list_session(session_id):
     return pids
 
 
+def restore_signals():
+    """A background job inherits an ignored SIGINT, and one under nohup an ignored SIGHUP."""
+    for number in (signal.SIGINT, signal.SIGHUP):
+        signal.signal(number, signal.SIG_DFL)
+
+
 @contextmanager
 def run_supervisor(cluster):
-    # A shell starts background jobs with SIGINT ignored, which children would inherit.
-    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
-    process = start_command("up", cluster.directory, start_new_session=True)
-    signal.signal(signal.SIGINT, previous)
+    process = start_command(
+        "up", cluster.directory, start_new_session=True, preexec_fn=restore_signals
+    )
     try:
         addresses = [get_address(cluster, node) for node in cluster.configuration.list_nodes()]
         wait_until(lambda: all(map(is_listening, addresses)))
@@ -47,7 +54,9 @@ def read_pid(cluster):
     return int(wait_until(cluster.get_pid_path(RECEIVER).read_text))
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGKILL], ids=repr)
+@pytest.mark.parametrize(
+    "number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGKILL], ids=repr
+)
 def test_no_process_outlives_the_supervisor(cluster, number):
     with run_supervisor(cluster) as process:
         assert len(list_session(process.pid)) > len(cluster.configuration.list_nodes())
@@ -80,3 +89,31 @@ def test_node_that_cannot_start_stops_the_cluster_with_the_cause(cluster):
         result = run_command("up", cluster.directory, check=False)
     assert result.returncode == 2
     assert f"cannot listen on 127.0.0.1:{address[1]}" in result.stderr
+
+
+CRASH_ONCE = """
+import pathlib, sys, time
+from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Cluster, NodeId, Role
+
+cluster, node = Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.HOLDER, 0)
+first, second = cluster.directory / "first", cluster.directory / "second"
+
+def crash_once(_):
+    if not first.exists():
+        first.touch()
+        raise RuntimeError("a bug")
+    second.touch()
+
+with Supervisor(cluster, [node], crash_once) as supervisor:
+    while not second.exists():
+        supervisor.check_health()
+        time.sleep(0.05)
+"""
+
+
+def test_node_that_crashes_during_startup_is_restarted(cluster):
+    command = [sys.executable, "-c", CRASH_ONCE, cluster.directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+    assert "holder-0 exited with status 1; restarting it" in result.stderr

@@ -54,6 +54,8 @@ def main() -> None:
     # Hundreds of processes share the cores, and a process with threads must not fork.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:  # Under nohup it stays ignored.
+        signal.signal(signal.SIGHUP, signal.default_int_handler)
     configure_logging("spectrum-watch")
     logging.getLogger("httpx").setLevel(logging.WARNING)
     try:

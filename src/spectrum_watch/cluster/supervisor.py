@@ -15,9 +15,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Self
 
+from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import load_role, run_node
 from spectrum_watch.cluster.processes import (
+    INPUT_ERROR_STATUS,
     fork_child,
     has_exited,
     stop_children,
@@ -29,6 +31,7 @@ RESTART_DELAY_S = 1.0
 STARTUP_PERIOD_S = 30.0
 STOP_TIMEOUT_S = 5.0
 NODES_PER_MONITOR = 100
+MIN_PROCESS_BYTES = 4 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -49,12 +52,16 @@ class Supervisor:
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
         self._monitors: list[int] = []
+        self._url_path = cluster.directory / "run" / "api_url"
 
     def __enter__(self) -> Self:
+        band = self._cluster.configuration.band
+        receiver_bytes = MIN_PROCESS_BYTES + 4 * band.projection_count * band.channel_count
+        receiver_count = sum(node.role is Role.RECEIVER for node in self._nodes)
+        require_memory(receiver_count * receiver_bytes, f"{receiver_count} receivers")
         self._lock = lock_directory(self._cluster.directory / "run")
         try:
-            url = self._cluster.get_api_urls()[0]
-            write_file(self._cluster.directory / "run" / "api_url", f"{url}\n".encode())
+            self._remove_run_files()  # After a SIGKILL, their pids may name other processes.
             for role in list(Role)[::-1]:
                 nodes = [node for node in self._nodes if node.role is role]
                 if nodes and role in (Role.AGGREGATOR, Role.RECEIVER):
@@ -63,6 +70,7 @@ class Supervisor:
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
                     self._monitors.append(fork_child(partial(self._monitor, share)))
+            write_file(self._url_path, f"{self._cluster.get_api_urls()[0]}\n".encode())
         except BaseException:
             self.__exit__()
             raise
@@ -70,14 +78,16 @@ class Supervisor:
 
     def __exit__(self, *_: object) -> None:
         stop_children(self._monitors, 2 * STOP_TIMEOUT_S)
-        for node in self._nodes:
-            self._cluster.get_pid_path(node).unlink(missing_ok=True)
-        (self._cluster.directory / "run" / "api_url").unlink(missing_ok=True)
+        self._remove_run_files()
         os.close(self._lock)
 
     def check_health(self) -> None:
         if any(map(has_exited, self._monitors)):
             raise InputError("a node could not start; the log gives the cause")
+
+    def _remove_run_files(self) -> None:
+        for path in (self._url_path, *map(self._cluster.get_pid_path, self._nodes)):
+            path.unlink(missing_ok=True)
 
     def _monitor(self, nodes: Sequence[NodeId]) -> None:
         os.close(self._lock)
@@ -101,8 +111,9 @@ class Supervisor:
                     time.sleep(0.01)
                     continue
                 node, code = running.pop(pid), os.waitstatus_to_exitcode(status)
-                if code > 0 and node not in restarted and time.monotonic() < startup_end:
-                    return  # It would fail again, whereas a killed node recovers.
+                is_starting = node not in restarted and time.monotonic() < startup_end
+                if is_starting and code == INPUT_ERROR_STATUS:
+                    return  # It would fail again, whereas a killed or crashed node recovers.
                 logger.warning("%s exited with status %d; restarting it", node, code)
                 restarted.add(node)
                 start_times[node] = time.monotonic() + RESTART_DELAY_S

@@ -4,6 +4,7 @@ A radio's matrix depends only on (seed, receiver id) and its measurement only on
 id, frame), however the radios are divided among processes.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
@@ -12,6 +13,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
@@ -124,9 +126,9 @@ class RadioArray:
         self._conditions = SCENARIOS[scenario.name]
         self._receiver_ids = np.array(receiver_ids, np.int64)
         self._positions = compute_positions(receiver_ids)
-        self._columns = np.empty(
-            (len(receiver_ids), scenario.channel_count, scenario.projection_count), np.float32
-        )
+        shape = (len(receiver_ids), scenario.channel_count, scenario.projection_count)
+        require_memory(4 * math.prod(shape), f"{len(receiver_ids)} matrices")
+        self._columns = np.empty(shape, np.float32)
         for columns, receiver_id in zip(self._columns, receiver_ids, strict=True):
             columns[:] = scenario.generate_columns(receiver_id)
         self._noise_factors = None
