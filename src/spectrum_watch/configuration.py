@@ -179,7 +179,7 @@ class Cluster:
             return cls(directory, msgspec.toml.decode(text, type=Configuration))
         except FileNotFoundError:
             raise InputError(f"{path} does not exist; `spectrum-watch init` writes it") from None
-        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
             raise InputError(f"{path}: {error}") from None
 
     def get_data_directory(self, node: NodeId) -> Path:
@@ -202,10 +202,13 @@ class Cluster:
 
     def read_tokens(self, access: Literal["read", "admin"]) -> list[str]:
         """Return the tokens in this copy of the directory. `#` starts a comment."""
+        path = self.get_token_path(access)
         try:
-            lines = self.get_token_path(access).read_text(encoding="utf-8-sig").splitlines()
+            lines = path.read_text(encoding="utf-8-sig").splitlines()
         except FileNotFoundError:
             return []
+        except UnicodeDecodeError as error:
+            raise InputError(f"{path}: {error}") from None
         return [token for line in lines if (token := line.partition("#")[0].strip())]
 
     def read_token(self, access: Literal["read", "admin"]) -> str | None:

@@ -31,6 +31,8 @@ def cluster(tmp_path):
         ("127.0.0.1", "0.0.0.0", "non-loopback host '0.0.0.0' but tls = false"),
         ("latitude = 0.0", "latitude = 91", r"receivers\[0\]\.latitude"),
         ("latitude = 0.0", "lattitude = 9", "unknown field `lattitude`"),
+        pytest.param("tls = false", f"tls = {'[' * 10_000}", "", id="deep nesting"),
+        pytest.param("port = 20001", f"port = {'1' * 10_000}", "", id="huge integer"),
         ("cluster_id", "# cluster_id", "missing required field `cluster_id`"),
     ],
 )
@@ -52,6 +54,12 @@ def test_client_token_skips_comments(cluster):
     text = "# Revoked: old\n\nfirst  # The analysts.\nsecond\n"
     cluster.get_token_path("read").write_text(text, encoding="utf-8-sig")
     assert cluster.read_token("read") == "first"
+
+
+def test_token_file_in_another_encoding_is_named(cluster):
+    cluster.get_token_path("read").write_text("token", encoding="utf-16")
+    with pytest.raises(InputError, match="tokens/read: 'utf-8' codec"):
+        cluster.read_token("read")
 
 
 def test_ipv6_gateway_has_a_valid_url(tmp_path):

@@ -17,6 +17,7 @@ from spectrum_watch.protocol import bitmaps, control, fusion, ingest, reads, rep
 from spectrum_watch.protocol.framing import HEARTBEAT, Message, encode_message
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 from spectrum_watch.recovery.query import Query, decode_queries, encode_queries
+from tests.protocol.fuzzing import mutate_bytes
 
 MESSAGE_TYPES = [
     value
@@ -42,14 +43,6 @@ def list_channels():
 
 def add_header(body):
     return struct.pack(">I", len(body)) + body
-
-
-def mutate_bytes(random, data):
-    data = bytearray(data)
-    for _ in range(random.randint(1, 3)):
-        index = random.randrange(len(data) + 1)
-        data[index : index + random.randrange(3)] = random.randbytes(random.randrange(3))
-    return bytes(data)
 
 
 def generate_value(random, depth=0):

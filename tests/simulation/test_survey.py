@@ -74,6 +74,13 @@ def test_file_saved_by_a_spreadsheet(tmp_path):
     assert list_channels(parse_survey(tmp_path, text)) == [[7]]
 
 
+@pytest.mark.parametrize(("quote", "separator"), [('"', '"," '), ('"', '";"'), ("", ",  ")])
+def test_quoted_or_padded_cells(tmp_path, quote, separator):
+    rows = format_sweep({7}).replace(", ", separator).splitlines()
+    text = "".join(f"{quote}{row}{quote}\n" for row in rows)
+    assert list_channels(parse_survey(tmp_path, text)) == [[7]]
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [

@@ -28,7 +28,7 @@ MAX_TITLE_ROW_COUNT = 20
 # Osmocom's rtl_power repeats the last bin, and its cropping can leave two more.
 MAX_EXTRA_LEVEL_COUNT = 3
 
-_ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t]) ?"?\d\d?:\d\d')
+_ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t])[ "]*\d\d?:\d\d')
 
 
 class _Row(NamedTuple):
