@@ -21,7 +21,7 @@ from spectrum_watch.cli.options import (
 def dataset(
     directory: Annotated[Path, typer.Argument(help="Where to write.", show_default=False)],
     scenario: ScenarioOption = "mixed",
-    frame_count: Annotated[int, typer.Option("--frames", min=1)] = 500,
+    frame_count: Annotated[int, typer.Option("--frames", min=1, help="Frames to write.")] = 500,
     receiver_count: ReceiverCountOption = 800,
     channel_count: ChannelCountOption = 4096,
     projection_count: ProjectionCountOption = 64,

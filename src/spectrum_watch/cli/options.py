@@ -1,6 +1,7 @@
 """Options and helpers that several commands share."""
 
 import math
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,7 +13,7 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.configuration import Band, Cluster
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster
 from spectrum_watch.errors import InputError
 
 console = Console(markup=False, highlight=False)
@@ -54,9 +55,15 @@ ScenarioOption = Annotated[
 SeedOption = Annotated[int, typer.Option(min=0, help="Determines matrices, traffic and noise.")]
 MatrixKindOption = Annotated[str, typer.Option(help="gaussian, or bernoulli for entries of ±1.")]
 ScaleOption = Annotated[float, typer.Option(help="A factor applied to every measurement.")]
-ReceiverCountOption = Annotated[int, typer.Option("--receivers", min=1, max=16_384)]
-ChannelCountOption = Annotated[int, typer.Option("--channels", min=16, max=32_768)]
-ProjectionCountOption = Annotated[int, typer.Option("--projections", min=8, max=256)]
+ReceiverCountOption = Annotated[
+    int, typer.Option("--receivers", min=1, max=MAX_RECEIVER_COUNT, help="The roster's size.")
+]
+ChannelCountOption = Annotated[
+    int, typer.Option("--channels", min=16, max=32_768, help="N: channels in the band.")
+]
+ProjectionCountOption = Annotated[
+    int, typer.Option("--projections", min=8, max=256, help="M: values in a measurement.")
+]
 SampleOption = Annotated[
     int, typer.Option("--sample", min=0, help="How many maps to compare with centralized SOMP.")
 ]
@@ -85,6 +92,16 @@ def count_frames(duration_s: float, band: Band) -> int:
     if not 0 < duration_s < 1e9:
         raise InputError(f"--duration must be a positive number of seconds, got {duration_s}")
     return math.ceil(round(duration_s * 1000 / band.frame_period_ms, 6))
+
+
+def parse_radios(text: str | None, receiver_count: int) -> range:
+    """Return the receiver ids of `--radios FIRST-LAST`, or all of them."""
+    if text is None:
+        return range(receiver_count)
+    match = re.fullmatch(r"(\d{1,9})-(\d{1,9})", text)
+    if not match or not int(match[1]) <= int(match[2]) < receiver_count:
+        raise InputError(f"--radios must be FIRST-LAST within 0-{receiver_count - 1}, got {text!r}")
+    return range(int(match[1]), int(match[2]) + 1)
 
 
 def print_json(value: object) -> None:

@@ -16,6 +16,7 @@ from spectrum_watch.cli.options import (
     SeedOption,
     console,
     count_frames,
+    parse_radios,
     print_json,
     show_progress,
 )
@@ -35,6 +36,9 @@ def simulate(
     matrix_kind: MatrixKindOption = "gaussian",
     scale: ScaleOption = 1,
     host: Annotated[str | None, typer.Option(help="Feed only this machine's receivers.")] = None,
+    radio_ids: Annotated[
+        str | None, typer.Option("--radios", help="FIRST-LAST: feed only these receivers.")
+    ] = None,
 ) -> None:
     """Feed a running cluster from simulated radios."""
     from spectrum_watch.simulation.harness import choose_frames
@@ -48,9 +52,13 @@ def simulate(
     definition = Scenario(
         scenario, seed, band.projection_count, band.channel_count, matrix_kind, scale
     )
-    receiver_ids = [number for number, site in enumerate(sites) if host in (None, site.host)]
+    receiver_ids = [
+        number
+        for number in parse_radios(radio_ids, len(sites))
+        if host in (None, sites[number].host)
+    ]
     if not receiver_ids:
-        raise InputError(f"no receiver of {directory} has host {host!r}")
+        raise InputError(f"no selected receiver of {directory} has host {host!r}")
     with RadioFleet(cluster, ScenarioSource(definition), receiver_ids) as radios:
         deadline = time.monotonic() + RADIO_READY_TIMEOUT_S
         console.print(f"Connecting {len(receiver_ids)} radios.")
