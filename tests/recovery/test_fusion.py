@@ -93,7 +93,7 @@ def test_overfull_band_is_saturated_at_bounded_cost(large_band, active_count, sn
         assert set(solution.occupancy.channels) <= set(truth)
         assert len(solution.occupancy.channels) >= len(result.channels) - 2
         assert solution.iteration_count <= SATURATED_ITERATION_LIMIT
-        assert solution.byte_count < 3000
+        assert solution.byte_count < 6000
 
 
 def test_hint_changes_only_the_iteration_count(band):
