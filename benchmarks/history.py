@@ -29,10 +29,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from spectrum_watch.api import Licence
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.formats.licences import Licence
 from spectrum_watch.gateway.history import counts, database, strips
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.history import write_history

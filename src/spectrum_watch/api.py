@@ -16,6 +16,8 @@ from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 FROM_FRAME_HEADER = "spectrum-from-frame"
 """The response header that names a stream's first frame."""
+MAX_LIST_SIZE = 10_000
+"""The most emissions or alerts in a page."""
 
 MapStatus = Literal["ok", "saturated", "insufficient"]
 ExclusionReason = Literal["offline", "late", "no_measurement", "invalid", "quarantined"]
@@ -26,6 +28,10 @@ ExportFormat = Literal["csv", "jsonl", "sigmf", "evidence"]
 
 STATUS_NAMES = {status: cast(MapStatus, status.name.lower()) for status in Status}
 REASON_NAMES = {reason: cast(ExclusionReason, reason.name.lower()) for reason in Exclusion}
+
+
+def count_ids(ranges: Ranges) -> int:
+    return sum(last - first + 1 for first, last in ranges)
 
 
 class OccupancyMap(Struct, frozen=True, gc=False):
@@ -49,7 +55,7 @@ class OccupancyMap(Struct, frozen=True, gc=False):
 
     @property
     def contributor_count(self) -> int:
-        return sum(last - first + 1 for first, last in self.contributors)
+        return count_ids(self.contributors)
 
 
 def expand_record(
@@ -87,7 +93,7 @@ class ErrorBody(Struct):
 
 
 class HolderReport(Struct):
-    """A record holder. `days_until_full` extrapolates its growth over the last hour."""
+    """A record holder. `days_until_full` extrapolates its median growth over the last hour."""
 
     id: int
     state: Literal["serving", "recovering", "unreachable"]
@@ -283,15 +289,15 @@ class EmissionPage(Struct):
     next_cursor: str | None
 
 
-class Licence(Struct):
+class Licence(Struct, frozen=True):
     """Permission to transmit in `[low_hz, high_hz)` during `[valid_from, valid_until)`."""
 
     id: str
     holder: str
     low_hz: float
     high_hz: float
-    valid_from: datetime | None
-    valid_until: datetime | None
+    valid_from: datetime | None = None
+    valid_until: datetime | None = None
 
 
 class LicenceList(Struct):

@@ -70,7 +70,9 @@ def test_emissions_flag_gaps(run):
     assert burst.split()[2:4] == ["0.01", "109.500"]
 
 
-def test_emissions_span_pages(run):
+def test_emissions_span_pages(run, monkeypatch):
+    monkeypatch.setattr("spectrum_watch.cli.queries.MAX_LIST_SIZE", 400)
+    assert len(run("emissions", *select_frames(0, FRAME_COUNT)).splitlines()) == 1 + 1002
     items = parse_lines(run("emissions", *select_frames(0, FRAME_COUNT), "--json"))
     assert len({item["id"] for item in items}) == len(items) == 1002
 
@@ -81,6 +83,13 @@ def test_occupancy_comparison(run):
     assert ["Coverage", "100.000%", "75.000%"] in rows
     assert ["20", "120.500", "100.000%", "50.000%", "0.000%", "+50.000"] in rows
     assert ["9", "109.500", "100.000%", "0.000%", "0.333%", "-0.333"] in rows
+
+
+def test_report_is_printed_when_its_comparison_precedes_the_log(mock):
+    arguments = ["occupancy", *select_frames(0, 100), "--compare-from", "frame:5"]
+    result = CliRunner().invoke(app, [*arguments, "--url", mock.urls[0]])
+    assert "Band occupancy" in result.stdout
+    assert "--compare-from" in str(result.exception) and "log starts" in str(result.exception)
 
 
 def test_receiver_history(run):

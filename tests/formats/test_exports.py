@@ -3,11 +3,13 @@ import hashlib
 import io
 import json
 
+import msgspec
 import pytest
 import sigmf
 
 from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.formats.emissions import EmissionTracker
 from spectrum_watch.formats.evidence import generate_bundle, verify_bundle
 from spectrum_watch.formats.maps_csv import generate_csv
 from spectrum_watch.formats.sigmf import generate_sigmf
@@ -79,7 +81,10 @@ def test_incomplete_input_fails_the_export(segments, message):
 
 def load_annotations(tmp_path, from_frame, to_frame):
     path = tmp_path / "export.sigmf-meta"
-    path.write_bytes(b"".join(generate_sigmf(BAND, SEGMENTS, from_frame, to_frame)))
+    tracker = EmissionTracker()
+    emissions = [item for record in RECORDS for item in tracker.add_record(record)[0]]
+    blocks = [([], []), (RECORDS[:3], emissions), (RECORDS[3:], [])]
+    path.write_bytes(b"".join(generate_sigmf(BAND, blocks, range(from_frame, to_frame))))
     metadata = json.loads(path.read_text())
     sigmf.validate.validate(metadata)
     sigmf.fromfile(path).validate()
@@ -96,9 +101,7 @@ def load_annotations(tmp_path, from_frame, to_frame):
     ]
 
 
-@pytest.mark.parametrize("batch_record_count", [1, 2, 512])
-def test_sigmf_validates_and_is_sorted_by_start(tmp_path, monkeypatch, batch_record_count):
-    monkeypatch.setattr("spectrum_watch.formats.sigmf.BATCH_RECORD_COUNT", batch_record_count)
+def test_sigmf_validates_and_is_sorted_by_start(tmp_path):
     assert load_annotations(tmp_path, FIRST, END) == [
         ("emission", 1, 6, 103, 105, 3),
         ("emission", 2, 1, 227, 228, None),
@@ -109,7 +112,8 @@ def test_sigmf_validates_and_is_sorted_by_start(tmp_path, monkeypatch, batch_rec
 
 def test_sigmf_clips_spans_to_the_range(tmp_path):
     assert load_annotations(tmp_path, FIRST + 4, FIRST + 5) == [
-        ("insufficient", 0, 1, 100, 228, None)
+        ("emission", 0, 1, 103, 105, 3),
+        ("insufficient", 0, 1, 100, 228, None),
     ]
     assert load_annotations(tmp_path, FIRST, FIRST + 1) == []
 
@@ -153,3 +157,14 @@ def test_edited_map_fails_even_with_a_recomputed_checksum(tmp_path, bundle):
     summary = summary.replace(json.loads(summary)["sha256"].encode(), checksum.encode())
     with pytest.raises(InputError, match="line 2 does not match"):
         verify_bytes(tmp_path, b"".join([*lines, summary]))
+
+
+def test_previous_hash_cannot_hide_a_part_of_the_first_record(tmp_path):
+    """The final hash would match the service's, for a record that it never saved."""
+    forged = ENCODED[1]
+    genuine = encode_record(msgspec.structs.replace(RECORDS[0], attachments=(forged,)))
+    segment = Segment(0, HASHES[0] + genuine.removesuffix(forged), [forged])
+    data = b"".join(generate_bundle(CONFIGURATION, [segment], FIRST + 1, FIRST + 2))
+    assert extend_hash(HASHES[0], genuine).hex().encode() in data
+    with pytest.raises(InputError, match="previous_hash"):
+        verify_bytes(tmp_path, data)

@@ -4,9 +4,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.licences import MAX_FILE_BYTES, Licence, LicenceTable, parse_licences
+from spectrum_watch.formats.licences import MAX_FILE_BYTES, LicenceTable, parse_licences
 
 START, END = datetime(2027, 1, 2, tzinfo=UTC), datetime(2028, 1, 1, tzinfo=UTC)
 HEADER = "id,holder,low (MHz),high (MHz),valid from,valid until\n"
@@ -33,6 +34,11 @@ def test_saved_forms_give_the_same_licence(text):
     assert parse_licences(text.encode()) == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
 
 
+def test_holder_called_total_and_dated_expiry_are_licences():
+    text = "holder,id,low MHz,high MHz,status,expiry\nTotal,A,1,2,Expired,2027-12-31\nTotal,,1,2"
+    assert parse_licences(text.encode()) == [Licence("A", "Total", 1e6, 2e6, None, END)]
+
+
 def test_dates_and_holder_are_optional():
     text = b"id,low_hz,high_hz,expires\nA,1e6,2e6,\nA,3e6,4e6,n/a\nB,5e6,6e6,9999-12-31"
     assert [item.valid_until and item.valid_until.year for item in parse_licences(text)] == [
@@ -51,7 +57,10 @@ def test_dates_and_holder_are_optional():
         ("id;low kHz;high kHz\nA;1.805;1.880", "line 2.*'1.805' could be 1805 Hz or 1805000 Hz"),
         ("id,low MHz,start MHz,high MHz\nA,1,1,2", "both mean"),
         ("id,low MHz,high MHz\nA,100,5,101,5", "line 2 has more than"),
-        ("id,low MHz,high MHz,status\nA,1,2,Revoked", "not in force"),
+        ("id,low MHz,high MHz,status\nA,1,2,Revoked", "'Revoked' does not show .* in force"),
+        ("id,low MHz,high MHz,status\nA,1,2,Pending", "'Pending' does not show .* in force"),
+        ("id,low MHz,high MHz,status,expiry\nA,1,2,Expired,", "'Expired' does not show"),
+        ("id,low MHz,high MHz,Expiry Dt\nA,1,2,2020-01-01", "'Expiry Dt' is not recognized"),
         (HEADER + "A,B,1,2,01/02/2027,", "'01/02/2027' could be 2027-02-01 or 2027-01-02"),
         (HEADER + "A,B,1,2,2027-01-01 08:00,", "no time zone"),
         (HEADER + "A,B,1,2,,2027-02-30", "is not a date"),

@@ -150,7 +150,8 @@ def test_emission_links_to_its_frame(page):
 
 
 def test_occupancy_leaves_out_unobserved_frames(page):
-    page.goto(f"/#occupancy?to={BAND.format_time(END_FRAME)}")
+    page.goto(f"/#occupancy?to={BAND.format_time(END_FRAME)}&offset=1d")
+    expect(page.locator("main")).to_contain_text("before the log starts")
     expect(page.get_by_role("row", name="488.525")).to_contain_text("80.00%0.125%")
 
 

@@ -12,14 +12,23 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from spectrum_watch import api
+from spectrum_watch.api import Licence
 from spectrum_watch.formats.emissions import EmissionTracker
-from spectrum_watch.formats.licences import Licence
 from spectrum_watch.gateway.errors import CorruptIndexError
-from spectrum_watch.gateway.history import events, indexer, occupancy, receivers, waterfall
+from spectrum_watch.gateway.exports import generate_export
+from spectrum_watch.gateway.history import (
+    alerts,
+    blocks,
+    emissions,
+    indexer,
+    occupancy,
+    receivers,
+    waterfall,
+)
+from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.history.strips import total_minutes
-from spectrum_watch.gateway.routes.parameters import parse_key
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import BAND, MemoryLog, create_configuration
@@ -206,11 +215,11 @@ def test_emission_pages_equal_one_pass(history, data):
     min_frame_count = data.draw(st.sampled_from([0, 30, 1000, 1001]))
     found, cursor = [], None
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(events, "MAX_REPLAYED_BLOCKS", 3)
+        patch.setattr(blocks, "MAX_REPLAYED_BLOCKS", 3)
         while True:
             limit = 900 if found else 2
             arguments = frames, channels, min_frame_count, cursor, limit
-            encoded = events.read_emissions(history.reader, *arguments)
+            encoded = emissions.read_emissions(history.reader, *arguments)
             page = msgspec.json.decode(encoded, type=api.EmissionPage)
             found += page.emissions
             if page.next_cursor is None:
@@ -230,6 +239,35 @@ def test_emission_pages_equal_one_pass(history, data):
         [getattr(item, name) for name in fields] for item in expected
     ]
     assert all(item.ongoing == (item.end_frame == history.log.end_frame) for item in found)
+
+
+@settings(examples, max_examples=10)
+@given(data=st.data())
+def test_sigmf_export_equals_one_pass(history, data):
+    frames, _ = history.draw_query(data)
+    chunks = generate_export(history.reader, history.log.configuration, "sigmf", frames)
+    annotations = msgspec.json.decode(b"".join(chunks))["annotations"]
+    starts = [item["core:sample_start"] for item in annotations]
+    assert starts == sorted(starts)
+    frame_samples = history.band.width_hz * history.band.frame_period_ms / 1000
+    found, statuses = [], np.full(len(frames), Status.OK)
+    for item in annotations:
+        start = round(item["core:sample_start"] / frame_samples)
+        end = start + round(item["core:sample_count"] / frame_samples)
+        if item["core:label"] == "emission":
+            found.append((start, end, item["core:freq_lower_edge"] / 1e6 - 100))
+        else:
+            statuses[start:end] = Status[item["core:label"].upper()]
+    assert (statuses == history.select(history.status, frames.start, frames.stop)).all()
+    assert found == [
+        (
+            max(item.start_frame, frames.start) - frames.start,
+            min(item.end_frame, frames.stop) - frames.start,
+            item.first_channel,
+        )
+        for item in history.emissions
+        if item.start_frame < frames.stop and item.end_frame > frames.start
+    ]
 
 
 @settings(examples, max_examples=15)
@@ -280,17 +318,17 @@ def test_each_unlicensed_emission_alerts_once(tmp_path):
     for seed in (1, 2):
         (tmp_path / str(seed)).mkdir()
         reader = build_index(log, tmp_path / str(seed), seed)
-        alerts, cursor = [], (0, 0)
+        found, cursor = [], (0, 0)
         while cursor:
-            encoded = events.read_alerts(reader, range(first_frame, log.end_frame), cursor, seed)
+            encoded = alerts.read_alerts(reader, range(first_frame, log.end_frame), cursor, seed)
             page = msgspec.json.decode(encoded, type=api.AlertPage)
-            alerts += page.alerts
+            found += page.alerts
             cursor = page.next_cursor and parse_key(page.next_cursor)
-        assert [(item.id, item.emission_id) for item in alerts] == [
+        assert [(item.id, item.emission_id) for item in found] == [
             (f"{first_frame + offset}-{channel}", f"{first_frame + start}-{channel}")
             for offset, channel, start in expected
         ]
-        assert alerts[1].unlicensed_channels == [30, 31]
+        assert found[1].unlicensed_channels == [30, 31]
 
 
 def test_index_of_another_log_is_detected(tmp_path):

@@ -8,6 +8,7 @@ from itertools import islice
 from pathlib import Path
 
 import httpx
+import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -88,6 +89,18 @@ def test_pages_are_half_open_and_expand_insufficient_runs(client):
     assert client.get("/v1/maps").json()["next_frame"] == FIRST_FRAME + 1000
 
 
+def test_page_is_selected_by_a_time_with_nanoseconds(client):
+    page = client.get("/v1/maps?from_time=2027-01-08T04:00:03.171234567Z&limit=1").json()
+    assert [item["time"] for item in page["maps"]] == ["2027-01-08T04:00:03.170Z"]
+
+
+def test_methods(client):
+    assert client.head("/healthz").status_code == client.head("/readyz").status_code == 200
+    response = client.get("/v1/roster")
+    assert (response.status_code, response.headers["allow"]) == (405, "POST")
+    assert client.get("/v1/absent").json() == {"detail": "Not Found"}
+
+
 def test_frame_beyond_the_gateway_is_never_reported_absent(client):
     assert client.get("/v1/maps", params={"from_frame": END_FRAME}).status_code == 503
 
@@ -160,13 +173,19 @@ def test_reports_accept_times_and_frequencies(client):
 @pytest.mark.parametrize(
     ("path", "cause"),
     [
-        ("/v1/maps?from_frame=9&to_frame=3", "after to_frame"),
+        ("/v1/maps?from_frame=9&to_frame=3", "after its end"),
+        ("/v1/maps?form_frame=9", "form_frame: unknown parameter"),
+        ("/v1/maps/stream?to_frame=9", "to_frame: unknown parameter"),
+        ("/v1/licences?frame=9", "frame: unknown parameter"),
+        ("/v1/occupancy?from_time=20270108", "not RFC 3339"),
+        ("/v1/occupancy?from_time=2027-01-08T05:00:00+01:00", "%2B"),
+        ("/v1/occupancy?from_frame=9&to_frame=9", "empty"),
         ("/v1/maps?from_frame=abc", "from_frame"),
-        ("/v1/occupancy?from=2027-01-08T04:00:00Z", "from: Extra"),
-        ("/v1/occupancy?from_time=2027-01-08T04:00:00", "timezone"),
+        ("/v1/occupancy?from=2027-01-08T04:00:00Z", "from: unknown parameter"),
+        ("/v1/occupancy?from_time=2027-01-08T04:00:00", "time zone"),
         ("/v1/occupancy?from_time=9999-01-08T04:00:00Z", "future"),
-        ("/v1/occupancy?to_time=0001-01-01T00:00:00Z", "empty"),
-        ("/v1/occupancy?to_frame=5", "log starts later"),
+        ("/v1/occupancy?to_time=0001-01-01T00:00:00Z", "after its end"),
+        ("/v1/occupancy?to_frame=5", "before the log starts"),
         ("/v1/occupancy?from_frame=1&from_time=2027-01-08T04:00:00Z", "not both"),
         ("/v1/occupancy?period_minutes=7", "period_minutes"),
         ("/v1/waterfall?last_channel=64", "0 to 63"),
@@ -234,7 +253,22 @@ def test_refused_change_reaches_no_coordinator(client, mock):
         assert client.put("/v1/licences", content=body, headers=ADMIN).status_code == status
     for body in ({"action": "retire", "receiver_ids": [40]}, {"action": "x", "receiver_ids": [1]}):
         assert client.post("/v1/roster", json=body, headers=ADMIN).status_code == 400
-    assert not mock.coordinator.changes
+    response = client.put("/v1/licences?dry_run=1", content=LICENCES, headers=ADMIN)
+    assert response.status_code == 400 and not mock.coordinator.changes
+
+
+def test_receivers_are_reloaded_unless_the_file_is_malformed(client, mock):
+    path = mock.cluster.directory / "cluster.toml"
+    original = path.read_text()
+    extended = msgspec.toml.decode(original)
+    extended["receivers"].append({"host": "127.0.0.4", "port": 1})
+    for text, expected_count in (
+        (msgspec.toml.encode(extended).decode(), 41),
+        ("[", 41),
+        (original, 40),
+    ):
+        path.write_text(text)
+        assert len(client.get("/v1/fleet").json()["receivers"]) == expected_count
 
 
 def test_licences_and_alerts_survive_the_loss_of_a_gateway(tmp_path):

@@ -12,7 +12,15 @@ import pytest
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.formats.evidence import verify_bundle
-from spectrum_watch.gateway.history import changes, events, indexer, occupancy, receivers, waterfall
+from spectrum_watch.gateway.history import (
+    alerts,
+    changes,
+    emissions,
+    indexer,
+    occupancy,
+    receivers,
+    waterfall,
+)
 from spectrum_watch.gateway.history.database import open_writer, read_position
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.holder.blocks import decode_block
@@ -119,8 +127,8 @@ def test_gateway_index_answers_like_a_rebuilt_one(cluster, expected, tmp_path):
         return [
             changes.read_changes(reader, frames.stop),
             changes.read_licences(reader, frames.stop),
-            events.read_alerts(reader, frames, None, 1000),
-            events.read_emissions(reader, frames, channels, 1, None, 1000),
+            alerts.read_alerts(reader, frames, None, 1000),
+            emissions.read_emissions(reader, frames, channels, 1, None, 1000),
             occupancy.read_occupancy(reader, frames, channels, 15),
             receivers.read_receiver_history(reader, 9, frames, 1000),
             waterfall.read_waterfall(reader, frames, channels, 100, 100, end_frame),

@@ -81,13 +81,13 @@ def emissions(
     """List emissions by start, with their end, bandwidth and gaps. JSON is one line each."""
     parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
-    items, limit = _iterate_emissions(subscriber, parameters), queries.resolve_limit(limit)
+    limit = queries.resolve_limit(limit)
+    pages = queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters, limit)
+    items = (item for page in pages for item in page.emissions)
     if as_json:
         for item in islice(items, limit):
             print_json(item)
-    elif rows := list(islice(items, limit)):
-        _print_emissions(rows)
-    else:
+    elif not _print_emissions(islice(items, limit)):
         print("No emission matches.")
     if limit and next(items, None):
         tables.print_limit_notice(limit)
@@ -120,18 +120,28 @@ def occupancy(
 
     now = datetime.now(UTC)
     reports = [get_report(queries.parse_interval(start, end, now))]
-    if compare_from is not None:
-        if (frame := queries.resolve_frame(subscriber, compare_from, now)) is None:
-            raise InputError("--compare-from must be in the past")
-        frame_count = reports[0].interval.to_frame - reports[0].interval.from_frame
-        reports.append(get_report({"from_frame": frame, "to_frame": frame + frame_count}))
+    try:
+        if compare_from is not None:
+            if (frame := queries.resolve_frame(subscriber, compare_from, now)) is None:
+                raise InputError("the time must be in the past")
+            frame_count = reports[0].interval.to_frame - reports[0].interval.from_frame
+            reports.append(get_report({"from_frame": frame, "to_frame": frame + frame_count}))
+    except InputError as error:
+        raise InputError(f"--compare-from: {error}") from None
+    finally:
+        _print_reports(reports, top, bool(period_minutes), as_json)
+
+
+def _print_reports(
+    reports: list[OccupancyReport], channel_count: int, has_periods: bool, as_json: bool
+) -> None:
     if as_json:
         for report in reports:
             print_json(report)
         return
     _print_totals(reports)
-    _print_busiest_channels(reports, top)
-    if period_minutes:
+    _print_busiest_channels(reports, channel_count)
+    if has_periods:
         print()
         print_table(
             ("Period start", ">Occupancy", ">Coverage"),
@@ -142,13 +152,8 @@ def occupancy(
         )
 
 
-def _iterate_emissions(subscriber: Subscriber, parameters: dict[str, Any]) -> Iterator[Emission]:
-    for page in queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters):
-        yield from page.emissions
-
-
-def _print_emissions(items: Iterable[Emission]) -> None:
-    print_table(
+def _print_emissions(items: Iterable[Emission]) -> int:
+    return print_table(
         ("Start", "End", ">Seconds", ">Centre MHz", ">Width kHz", ">Peak score", "Flags"),
         (
             (

@@ -89,7 +89,7 @@ def alerts(
         return
     limit = queries.resolve_limit(limit)
     parameters = queries.parse_interval(start or "-1m", end)
-    pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters)
+    pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters, limit)
     items = (alert for page in pages for alert in page.alerts)
     alert_count = 0
     for alert in islice(items, limit):

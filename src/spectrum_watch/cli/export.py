@@ -134,6 +134,9 @@ def save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:
             os.fsync(file.fileno())
         check_destination()
         partial_path.replace(path)
+        directory_descriptor = os.open(path.parent, os.O_RDONLY)
+        os.fsync(directory_descriptor)
+        os.close(directory_descriptor)
     finally:
         partial_path.unlink(missing_ok=True)
     return path.stat().st_size

@@ -11,7 +11,7 @@ from typing import Annotated, Any, Concatenate, Literal, TypeVar
 
 import typer
 
-from spectrum_watch.api import AlertPage, EmissionPage
+from spectrum_watch.api import MAX_LIST_SIZE, AlertPage, EmissionPage
 from spectrum_watch.cli.options import (
     AuthorityOption,
     ClusterOption,
@@ -131,9 +131,14 @@ def resolve_frame(subscriber: Subscriber, text: str, now: datetime | None = None
 
 
 def iterate_pages(
-    subscriber: Subscriber, path: str, page_type: type[Page], parameters: dict[str, Any]
+    subscriber: Subscriber,
+    path: str,
+    page_type: type[Page],
+    parameters: dict[str, Any],
+    limit: int | None,
 ) -> Iterator[Page]:
     """Yield every page. The first one fixes the interval, so a growing log cannot prolong it."""
+    parameters = parameters | {"limit": min((limit or MAX_LIST_SIZE) + 1, MAX_LIST_SIZE)}
     while True:
         page = subscriber.get_object(path, page_type, parameters, timeout_s=QUERY_TIMEOUT_S)
         yield page

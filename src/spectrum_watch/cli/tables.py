@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Sequence
+from itertools import islice
 
 from rich.cells import cell_len
 
@@ -9,24 +10,33 @@ from spectrum_watch.api import ChannelRange, Interval, Licence
 from spectrum_watch.cli.options import console
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 
+BATCH_ROW_COUNT = 1000
 
-def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Print nothing if there are no rows. A heading that starts with ">" aligns right."""
-    lines = [[heading.removeprefix(">") for heading in headings]]
-    lines += [[_replace_unprintable(str(cell)) for cell in row] for row in rows]
-    if len(lines) == 1:
-        return
-    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
-    heading_line, *row_lines = (
-        "  ".join(
+
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> int:
+    """Return the row count, and print nothing if it is 0. A heading with ">" aligns right.
+
+    Rows are printed in batches, in constant memory, so a column can widen further down.
+    """
+    labels = [heading.removeprefix(">") for heading in headings]
+    widths, row_count = list(map(cell_len, labels)), 0
+
+    def format_line(cells: Sequence[str]) -> str:
+        return "  ".join(
             _pad_cell(cell, width, heading.startswith(">"))
-            for cell, width, heading in zip(line, widths, headings, strict=True)
+            for cell, width, heading in zip(cells, widths, headings, strict=True)
         ).rstrip()
-        for line in lines
-    )
-    console.print(heading_line, style="bold", soft_wrap=True)
-    text = "\n".join(row_lines)
-    print(text.encode(sys.stdout.encoding, "backslashreplace").decode(sys.stdout.encoding))
+
+    lines = ([_replace_unprintable(str(cell)) for cell in row] for row in rows)
+    while batch := list(islice(lines, BATCH_ROW_COUNT)):
+        for index, column in enumerate(zip(*batch, strict=True)):
+            widths[index] = max(widths[index], *map(_get_width, column))
+        if not row_count:
+            console.print(format_line(labels), style="bold", soft_wrap=True)
+        text = "\n".join(map(format_line, batch))
+        print(text.encode(sys.stdout.encoding, "backslashreplace").decode(sys.stdout.encoding))
+        row_count += len(batch)
+    return row_count
 
 
 def print_licences(licences: Iterable[Licence]) -> None:
@@ -86,8 +96,12 @@ def format_ids(ids: Iterable[int]) -> str:
     return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
 
 
+def _get_width(text: str) -> int:
+    return len(text) if text.isascii() else cell_len(text)
+
+
 def _pad_cell(text: str, width: int, is_right_aligned: bool) -> str:
-    padding = " " * (width - cell_len(text))
+    padding = " " * (width - _get_width(text))
     return padding + text if is_right_aligned else text + padding
 
 

@@ -9,20 +9,20 @@ import hashlib
 from collections.abc import Iterable, Iterator
 from itertools import chain, tee
 from pathlib import Path
-from typing import BinaryIO, Literal, NamedTuple
+from typing import Annotated, BinaryIO, Literal, NamedTuple
 
 import msgspec
 
+from spectrum_watch.api import REASON_NAMES, STATUS_NAMES
 from spectrum_watch.configuration import Band, Configuration
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.formats.log_range import Entry, TimeFormatter, iterate_entries, join_chunks
+from spectrum_watch.formats.log_range import Entry, iterate_entries, join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Frame, Status, extend_hash
 
 MAX_LINE_BYTES = 64 * 2**20
 _SUMMARY_PREFIX = b'{"record_count":'
-_STATUS_NAMES = [status.name.lower() for status in Status]
 
 _encode = msgspec.json.Encoder().encode
 
@@ -41,8 +41,8 @@ class Manifest(msgspec.Struct, frozen=True):
     band: Band
     from_frame: Frame
     to_frame: Frame
-    previous_hash: str
-    """The chain hash before the first record."""
+    previous_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    """The chain hash before the first record. A longer one could hide a part of that record."""
     receivers: list[Site]
     """Indexed by receiver id."""
 
@@ -115,7 +115,6 @@ def verify_bundle(path: Path) -> Bundle:
 def _generate_lines(manifest_line: bytes, band: Band, entries: Iterable[Entry]) -> Iterator[bytes]:
     yield manifest_line
     checksum = hashlib.sha256(manifest_line)
-    format_time = TimeFormatter(band).format_time
     record_count, final_hash = 0, ""
     for record, data, _, record_hash in entries:
         is_observed = record.status is not Status.INSUFFICIENT
@@ -123,12 +122,12 @@ def _generate_lines(manifest_line: bytes, band: Band, entries: Iterable[Entry]) 
         fields = _RecordLine(
             record.frame,
             record.frame_count,
-            format_time(record.frame),
-            _STATUS_NAMES[record.status],
+            band.format_time(record.frame),
+            STATUS_NAMES[record.status],
             record.channels if is_observed else None,
             [tenths / 10 for tenths in record.score_tenths] if is_observed else None,
             record.contributors,
-            {reason.name.lower(): ranges for reason, ranges in record.excluded},
+            {REASON_NAMES[reason]: ranges for reason, ranges in record.excluded},
             final_hash,
             data,
         )

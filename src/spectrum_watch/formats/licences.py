@@ -8,9 +8,9 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime
 from itertools import islice
 
-import msgspec
 import numpy as np
 
+from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.cells import Cell, parse_dates, parse_frequencies
@@ -31,28 +31,23 @@ _FIELD_PATTERNS = {
     "centre": f"{_FREQUENCY}|{_FREQUENCY}?(centre|center|assigned|carrier){_FREQUENCY}?",
     "bandwidth": "(channel|necessary|occupied)?(bandwidth|width|bw)",
     "valid_from": "validfrom|effective(date|from)?|(start|from|issue|grant)date|issued",
-    "valid_until": "valid(until|to|through)|expires|(expiry|expiration)(date)?|(end|to)date",
+    "valid_until": (
+        "valid(until|till?|to|through|thru)|(dateof)?expir(es|y|ation)(date|on)?|(end|to)date"
+    ),
     "status": f"{_LICENCE}?status",
 }
 _FREQUENCY_LAYOUTS = (("low", "high"), ("range",), ("centre", "bandwidth"))
 _NO_DATE = re.compile(r"|-+|n/?a|none|null|never|indefinite|perpetual|unlimited", re.IGNORECASE)
-_WITHDRAWN = re.compile(r"revoked|cancell?ed|suspended|surrendered|terminated", re.IGNORECASE)
+_IN_FORCE = re.compile(
+    r"|active|valid|granted|issued|licen[cs]ed|approved|renewed|current|live|in force",
+    re.IGNORECASE,
+)
+_VALIDITY_WORD = re.compile(r"expir|valid|until", re.IGNORECASE)
 _TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
 _CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f]")
 _RANGE_SEPARATOR = re.compile(r" ?(?:(?<![eE])[-\u2013\u2014]|\.\.|to) ?")
 
 Row = dict[str, Cell]
-
-
-class Licence(msgspec.Struct, frozen=True):
-    """Permission to transmit in `[low_hz, high_hz)` during `[valid_from, valid_until)`."""
-
-    id: str
-    holder: str
-    low_hz: float
-    high_hz: float
-    valid_from: datetime | None = None
-    valid_until: datetime | None = None
 
 
 class LicenceTable:
@@ -183,6 +178,13 @@ def _map_columns(line: int, header: list[str]) -> dict[str, tuple[int, str | Non
             f"line {line}: the header needs 'id', and either 'low (MHz)' and 'high (MHz)', or "
             f"'range (MHz)', or 'centre (MHz)' and 'bandwidth (kHz)'; found {str(header)[:200]}"
         )
+    for name in header if "valid_until" not in columns else ():
+        # Ignoring a column of expiry dates would keep every licence in force for ever.
+        if _VALIDITY_WORD.search(name) and not _classify_column(name)[0]:
+            raise InputError(
+                f"line {line}: column {name[:80]!r} is not recognized; rename it to 'valid from' "
+                "or 'valid until', or delete it"
+            )
     for other_layout in _FREQUENCY_LAYOUTS:
         for field in other_layout if other_layout != layout else ():
             columns.pop(field, None)
@@ -191,18 +193,19 @@ def _map_columns(line: int, header: list[str]) -> dict[str, tuple[int, str | Non
 
 def _read_rows(text: str, delimiter: str, header_line: int, header: list[str]) -> Iterator[Row]:
     columns = _map_columns(header_line, header)
-    last_index = max(index for index, _ in columns.values())
     for line, cells in _split_rows(text, delimiter, True):
         if line <= header_line or not any(cells) or cells == header:
             continue
-        if _TOTAL.fullmatch(cells[0]) or (cells[0].startswith("#") and not any(cells[1:])):
+        cells += [""] * (len(header) - len(cells))
+        # A row with an id of its own is a licence, even if its holder is called "Total".
+        is_total = _TOTAL.fullmatch(cells[0]) and cells[columns["id"][0]] in ("", cells[0])
+        if is_total or (cells[0].startswith("#") and not any(cells[1:])):
             continue
         if any(cells[len(header) :]):
             raise InputError(
                 f"line {line} has more than the header's {len(header)} cells; "
                 f"put quotation marks around a value that contains {delimiter!r}"
             )
-        cells += [""] * (last_index + 1 - len(cells))
         yield _check_row(
             {
                 field: Cell(line, header[index], cells[index], unit)
@@ -218,10 +221,14 @@ def _check_row(row: Row) -> Row:
             raise cell.create_error(f"is longer than {MAX_CELL_LENGTH} characters")
         if field.startswith("valid_") and _NO_DATE.fullmatch(cell.text):
             del row[field]
-        elif field == "status" and _WITHDRAWN.fullmatch(cell.text):
-            raise cell.create_error("is not in force; delete the row, or give its end date instead")
         elif not cell.text and field not in ("holder", "status"):
             raise cell.create_error("is empty; fill it in, or delete the row")
+    status = row.get("status")
+    has_expired = status and status.text.lower() == "expired" and "valid_until" in row
+    if status and not has_expired and not _IN_FORCE.fullmatch(status.text):
+        raise status.create_error(
+            "does not show that the licence is in force; write 'active', or delete the row"
+        )
     if "range" in row:
         cell = row.pop("range")
         edges = _RANGE_SEPARATOR.split(cell.text)

@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, decode_record, extend_hash
@@ -54,18 +53,3 @@ def join_chunks(pieces: Iterable[bytes]) -> Iterator[bytes]:
             yield bytes(buffer)
             buffer.clear()
     yield bytes(buffer)
-
-
-class TimeFormatter:
-    """`Band.format_time` for ascending frames, with the calendar work done once per second."""
-
-    def __init__(self, band: Band) -> None:
-        self._band = band
-        self._second = -1
-        self._prefix = ""
-
-    def format_time(self, frame: int) -> str:
-        second, millisecond = divmod(frame * self._band.frame_period_ms, 1000)
-        if second != self._second:
-            self._second, self._prefix = second, self._band.format_time(frame)[: -len("000Z")]
-        return f"{self._prefix}{millisecond:03}Z"

@@ -3,8 +3,9 @@
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
+from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids
 from spectrum_watch.configuration import Band
-from spectrum_watch.formats.log_range import TimeFormatter, iterate_entries, join_chunks
+from spectrum_watch.formats.log_range import iterate_entries, join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Exclusion, Status
@@ -29,22 +30,20 @@ def _generate_rows(
         f"{(band.start_hz + (channel + 0.5) * band.channel_width_hz) / 1e6:.6f}"
         for channel in range(band.channel_count)
     ]
-    status_texts = [status.name.lower() for status in Status]
-    format_time = TimeFormatter(band).format_time
     yield HEADER.encode()
     for record, _, _, record_hash in iterate_entries(segments, from_frame, to_frame):
         channels = record.channels
         # An empty count, unlike 0, keeps an unobserved frame out of a spreadsheet's averages.
         count = "" if record.status is Status.INSUFFICIENT else len(channels)
         cells = (
-            f"{status_texts[record.status]},{count},"
+            f"{STATUS_NAMES[record.status]},{count},"
             f"{' '.join([channel_texts[channel] for channel in channels])},"
             f"{' '.join([frequency_texts[channel] for channel in channels])},"
             f"{' '.join(map(_format_score, record.score_tenths))},"
             f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()}"
         )
         for frame in range(max(record.frame, from_frame), min(record.end_frame, to_frame)):
-            yield f"{frame},{format_time(frame)},{cells}\r\n".encode()
+            yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()
 
 
 @lru_cache(maxsize=2**16)
@@ -54,16 +53,12 @@ def _format_score(tenths: int) -> str:
 
 @lru_cache(maxsize=256)
 def _format_roster(contributors: Ranges, excluded: tuple[tuple[Exclusion, Ranges], ...]) -> str:
-    contributor_count = _count_ids(contributors)
-    roster_size = contributor_count + sum(_count_ids(ranges) for _, ranges in excluded)
+    contributor_count = count_ids(contributors)
+    roster_size = contributor_count + sum(count_ids(ranges) for _, ranges in excluded)
     reasons = " ".join(
-        _format_ranges(ranges, f"{reason.name.lower()}:") for reason, ranges in excluded
+        _format_ranges(ranges, f"{REASON_NAMES[reason]}:") for reason, ranges in excluded
     )
     return f"{contributor_count},{roster_size},{_format_ranges(contributors)},{reasons}"
-
-
-def _count_ids(ranges: Ranges) -> int:
-    return sum(last - first + 1 for first, last in ranges)
 
 
 def _format_ranges(ranges: Ranges, prefix: str = "") -> str:

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import AsyncGenerator
 
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.events import Key, read_alert_events
+from spectrum_watch.gateway.history.alerts import read_alert_events
+from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.stream import HEARTBEAT

@@ -71,8 +71,8 @@ def create_application(gateway: Gateway) -> FastAPI:
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)
-    if DASHBOARD_DIRECTORY.is_dir():
-        application.mount("/", _Dashboard(directory=DASHBOARD_DIRECTORY, html=True))
+    # As a mount it would also match the API's paths, and turn status 405 into 404.
+    application.router.default = _Dashboard(directory=DASHBOARD_DIRECTORY, html=True)
     application.openapi()  # Now, because building it at the first request would pause the stream.
     return application
 
@@ -81,6 +81,12 @@ async def _report_error(request: Request, error: Exception) -> Response:
     if isinstance(error, UnavailableError):
         return JsonResponse(ErrorBody(str(error)), 503, {"retry-after": "1"})
     if isinstance(error, RequestValidationError):
-        causes = (f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
+        causes = (f"{item['loc'][-1]}: {_describe_cause(item)}" for item in error.errors())
         return JsonResponse(ErrorBody("; ".join(causes)), 400)
     return JsonResponse(ErrorBody(str(error)), 400)
+
+
+def _describe_cause(error: dict[str, Any]) -> str:
+    if error["type"] == "extra_forbidden":
+        return "unknown parameter; /openapi.json lists the known ones"
+    return str(error["msg"]).removeprefix("Value error, ")

@@ -1,13 +1,18 @@
 """The state that a gateway's request handlers share."""
 
 import asyncio
+import logging
 
-from spectrum_watch.configuration import Cluster, NodeId
+import msgspec
+
+from spectrum_watch.configuration import Cluster, Configuration, NodeId
+from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.alerts import AlertFeed
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.maps import read_events
 from spectrum_watch.gateway.pool import WorkerPool
+
+logger = logging.getLogger(__name__)
 
 
 class Gateway:
@@ -23,14 +28,35 @@ class Gateway:
         self.report_pool = WorkerPool(self.log, directory, size=4)
         self.export_pool = WorkerPool(self.log, directory, size=4)
         self.alerts = AlertFeed(self.index, self.stream_pool)
+        self._configuration = cluster.configuration
+        self._modified_at_ns = 0
 
     def start(self) -> None:
+        self.load_configuration()
         self.log.start()
         self.index.start()
-        # An empty job, so that the first request does not wait for a worker's imports.
-        self._warm_up = asyncio.create_task(self.stream_pool.call(read_events, 0, 0))
+        self._preloads = asyncio.gather(
+            self.stream_pool.preload("spectrum_watch.gateway.maps"),
+            self.report_pool.preload("spectrum_watch.gateway.history.occupancy"),
+        )
 
     def stop(self) -> None:
+        self._preloads.cancel()
         self.index.stop()
         for pool in (self.stream_pool, self.report_pool, self.export_pool):
             pool.close()
+
+    def load_configuration(self) -> Configuration:
+        """Return the initial configuration, with the receivers that `cluster.toml` lists now."""
+        directory = self.cluster.directory
+        try:
+            modified_at_ns = (directory / "cluster.toml").stat().st_mtime_ns
+            if modified_at_ns != self._modified_at_ns:
+                self._modified_at_ns = modified_at_ns
+                receivers = Cluster.load(directory).configuration.receivers
+                self._configuration = msgspec.structs.replace(
+                    self._configuration, receivers=receivers
+                )
+        except (OSError, InputError) as error:
+            logger.warning("keeping the previous receiver list: %s", error)
+        return self._configuration

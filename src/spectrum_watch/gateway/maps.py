@@ -6,8 +6,8 @@ from itertools import islice
 import msgspec
 
 from spectrum_watch.api import MapPage, OccupancyMap, expand_record
+from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import decode_record, extend_hash
 
 _encoder = msgspec.json.Encoder()
 encode_json = _encoder.encode
@@ -15,11 +15,9 @@ encode_json = _encoder.encode
 
 def iterate_maps(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[OccupancyMap]:
     band = reader.configuration.band
-    for segment in reader.iterate_segments(from_frame, to_frame):
-        record_hash = segment.previous_hash
-        for data in segment.records:
-            record_hash = extend_hash(record_hash, data)
-            yield from expand_record(band, decode_record(data), record_hash, from_frame, to_frame)
+    segments = reader.iterate_segments(from_frame, to_frame)
+    for record, _, _, record_hash in iterate_entries(segments, from_frame, to_frame):
+        yield from expand_record(band, record, record_hash, from_frame, to_frame)
 
 
 def encode_events(maps: Iterable[OccupancyMap]) -> bytes:

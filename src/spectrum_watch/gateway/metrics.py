@@ -19,7 +19,7 @@ class ClusterCollector(Collector):
         self._gateway = gateway
 
     def collect(self) -> Iterator[Metric]:
-        now, log = time.monotonic(), self._gateway.log
+        now = time.monotonic()
         status = build_status(self._gateway, now)
         for name, description, value in _list_gauges(status):
             if value is not None:
@@ -31,7 +31,7 @@ class ClusterCollector(Collector):
             seconds = {quantile: value / 1000 for quantile, value in quantiles.items()}
             description = "Frame end to this gateway, over the latest records."
             yield _create_gauge("map_latency_seconds", description, "quantile", seconds)
-        regions = build_fleet(log.configuration, log.follower, now).regions
+        regions = build_fleet(self._gateway, now).regions
         coverage = {item.region: item.coverage for item in regions}
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
         serving = {item.id: item.state == "serving" for item in status.holders}

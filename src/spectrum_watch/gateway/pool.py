@@ -16,7 +16,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.worker import LogReader, Reply
+from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
 
@@ -129,6 +129,11 @@ class WorkerPool:
                 yield reply[1]
         if reply[0] is Reply.RAISE:
             raise reply[1]
+
+    async def preload(self, module_name: str) -> None:
+        """Start a worker, so that the first request does not wait for its imports."""
+        with suppress(UnavailableError):
+            await self.call(import_job_module, module_name)
 
     def close(self) -> None:
         while self._idle:

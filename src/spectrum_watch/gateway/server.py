@@ -1,6 +1,7 @@
 """Runs a gateway: one event loop for the holders' links and HTTP, and workers for the rest."""
 
 import gc
+import logging
 import signal
 import socket
 import ssl
@@ -14,6 +15,8 @@ from spectrum_watch.gateway.application import create_application
 from spectrum_watch.gateway.gateway import Gateway
 
 STALLED_CLIENT_TIMEOUT_MS = 60_000
+
+logger = logging.getLogger(__name__)
 
 
 class _HttpServer(uvicorn.Server):
@@ -32,6 +35,8 @@ def run_gateway(cluster: Cluster, node: NodeId) -> None:
 
 async def _serve(cluster: Cluster, node: NodeId, listener: socket.socket) -> None:
     gateway = Gateway(cluster, node)
+    if not cluster.read_tokens("read") and not cluster.read_tokens("admin"):
+        logger.warning("%s has no token, so only local reads work", cluster.get_token_path("read"))
     has_tls = cluster.configuration.tls
     settings = uvicorn.Config(
         create_application(gateway),

@@ -1,18 +1,20 @@
-"""Builds the status and fleet reports from what the follower has heard. No I/O."""
+"""Builds the status and fleet reports from what the follower has heard."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from statistics import median
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
-from spectrum_watch.gateway.follower import DISK_SAMPLE_INTERVAL_S, Follower, HolderView
+from spectrum_watch.gateway.follower import Follower, HolderView
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
+from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
 
 SECONDS_PER_DAY = 86_400
 LOW_DISK_DAYS = 7
+MIN_DISK_SAMPLE_COUNT = 12
 MAX_INDEX_LAG = 6000
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
@@ -22,7 +24,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     record = follower.tail.get_last_record()
     roster_size = record.get_roster().bit_count() if record else len(configuration.receivers)
     quorum = compute_quorum(roster_size)
-    contributor_count = _count_ids(record.contributors) if record else None
+    contributor_count = api.count_ids(record.contributors) if record else None
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
     active_number, active = _get_active(follower, now)
     reachable = follower.get_coordinators(now)
@@ -38,7 +40,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         last_indexed_frame=_get_last_frame(configuration, gateway.index.end_frame),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
-        connected_receiver_count=_count_ids(active.connected),
+        connected_receiver_count=api.count_ids(active.connected),
         roster_size=roster_size,
         quorum=quorum,
         contributor_count=contributor_count,
@@ -64,7 +66,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     return status
 
 
-def build_fleet(configuration: Configuration, follower: Follower, now: float) -> api.Fleet:
+def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
+    configuration, follower = gateway.load_configuration(), gateway.log.follower
     record = follower.tail.get_last_record()
     states: dict[int, api.ReceiverState] = {}
     if record is not None:
@@ -94,7 +97,7 @@ def build_fleet(configuration: Configuration, follower: Follower, now: float) ->
     ]
     roster_size = len(states) or len(receivers)
     quorum = compute_quorum(roster_size)
-    count = _count_ids(record.contributors) if record else 0
+    count = api.count_ids(record.contributors) if record else 0
     frame = record.end_frame - 1 if record else None
     return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers)
 
@@ -106,10 +109,6 @@ def _get_active(follower: Follower, now: float) -> tuple[int | None, Coordinator
 
 def _get_last_frame(configuration: Configuration, end_frame: int) -> int | None:
     return end_frame - 1 if end_frame > configuration.first_frame else None
-
-
-def _count_ids(ranges: Ranges) -> int:
-    return convert_to_bitmap(ranges).bit_count()
 
 
 def _expand_ids(ranges: Ranges) -> list[int]:
@@ -133,13 +132,21 @@ def _describe_holder(number: int, holder: HolderView, now: float) -> api.HolderR
     report.last_saved_frame = holder.end_frame - 1 if holder.end_frame else None
     report.used_bytes, report.free_bytes = status.used_bytes, status.free_bytes
     report.problem = status.problem
-    if holder.disk_samples:
-        sampled_at, used_bytes = holder.disk_samples[0]
-        if now - sampled_at >= DISK_SAMPLE_INTERVAL_S and status.used_bytes > used_bytes:
-            growth = (status.used_bytes - used_bytes) / (now - sampled_at) * SECONDS_PER_DAY
-            report.growth_bytes_per_day = round(growth)
-            report.days_until_full = round(status.free_bytes / growth, 1)
+    if (growth := estimate_growth(list(holder.disk_samples)) * SECONDS_PER_DAY) > 0:
+        report.growth_bytes_per_day = round(growth)
+        report.days_until_full = round(status.free_bytes / growth, 1)
     return report
+
+
+def estimate_growth(samples: Sequence[tuple[float, int]]) -> float:
+    """Return the typical bytes per second of (time, bytes) samples, or 0 if they are too few.
+
+    The median ignores a single step, such as the write-ahead log's first megabytes.
+    """
+    if len(samples) < MIN_DISK_SAMPLE_COUNT:
+        return 0
+    pairs = zip(samples, samples[len(samples) // 4 :], strict=False)
+    return median((last[1] - first[1]) / (last[0] - first[0]) for first, last in pairs)
 
 
 def _list_problems(

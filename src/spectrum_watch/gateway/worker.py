@@ -6,6 +6,7 @@ socket pair, which makes pickle safe here.
 """
 
 import gc
+import importlib
 import logging
 import os
 import signal
@@ -66,6 +67,10 @@ def _trim_segment(segment: Segment, from_frame: int, to_frame: int) -> Segment:
     end = bisect_left(records, to_frame, key=lambda data: decode_record(data).frame)
     previous_hash = reduce(extend_hash, records[:first], segment.previous_hash)
     return Segment(0, previous_hash, records[first:end])
+
+
+def import_job_module(reader: LogReader, name: str) -> None:
+    importlib.import_module(name)
 
 
 def serve_jobs(connection: Connection) -> None:

@@ -37,7 +37,7 @@ export function showAlerts(context) {
 export function renderLicences(licences) {
   const formatLimit = (time) => (time ? formatTime(time) : "–");
   return createTable(
-    ["Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until"],
+    ["Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until (exclusive)"],
     licences.map((item) => [
       item.id,
       item.holder,

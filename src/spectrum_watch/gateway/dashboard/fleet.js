@@ -151,7 +151,7 @@ async function renderHistory(receiverId, live) {
     createElement(
       "div.metrics",
       {},
-      counts.map(([fate, count]) => createMetric(fate, formatCount(count), "frames")),
+      counts.map(([fate, count]) => createMetric(fate.replaceAll("_", " "), formatCount(count), "frames")),
     ),
     createElement(
       "div.scroll",

@@ -24,7 +24,7 @@ import * as forms from "./forms.js";
 const PERIODS_MINUTES = [1, 5, 15, 60, 1440];
 const MAX_PERIOD_COUNT = 300;
 const TOP_CHANNEL_COUNT = 20;
-const COLORS = { current: "var(--accent)", busyHour: "#ffffff60", unobserved: "#ff6b7a38" };
+const COLORS = { current: "var(--accent)", busyHour: "#ffffff60", unobserved: "#e0344890" };
 
 const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
 
@@ -40,12 +40,13 @@ export function showOccupancy(context) {
     const offsetFrames = Math.round(forms.parseDuration(values.offset) / live.band.framePeriodMs);
     selection.period_minutes = choosePeriod(selection, live);
     const reports = [await getJson("v1/occupancy", selection)];
+    let comparisonError = "";
     if (offsetFrames) {
       const { from_frame, to_frame } = reports[0].interval;
       const earlier = { from_frame: from_frame - offsetFrames, to_frame: to_frame - offsetFrames };
-      reports.push(
-        await getJson("v1/occupancy", { ...selection, from_time: null, to_time: null, ...earlier }),
-      );
+      await getJson("v1/occupancy", { ...selection, from_time: null, to_time: null, ...earlier })
+        .then((comparison) => reports.push(comparison))
+        .catch((error) => (comparisonError = createPanel("Comparison", forms.createError(error))));
     }
     const [report] = reports;
     const width = root.clientWidth - 54;
@@ -53,6 +54,7 @@ export function showOccupancy(context) {
       ...reports.map((item, index) =>
         createPanel(index ? "Comparison" : "Interval", renderTotals(item)),
       ),
+      comparisonError,
       createPanel(
         "Channel occupancy (FCO) by frequency in MHz",
         renderChannelChart(report, live.band, width),

@@ -15,9 +15,10 @@ import msgspec
 import zstandard
 
 from spectrum_watch import api
+from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.licences import Licence, LicenceTable, parse_licences
+from spectrum_watch.formats.licences import LicenceTable, parse_licences
 from spectrum_watch.gateway.history.database import compress, decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -105,10 +106,6 @@ def _decode_licensing(band: Band, frame: int, data: bytes) -> Licensing:
     return Licensing(band, frame, decode_attachment(data).licences or [])
 
 
-def describe_licences(licences: list[Licence]) -> list[api.Licence]:
-    return msgspec.convert(licences, list[api.Licence], from_attributes=True)
-
-
 def prepare_licences(reader: LogReader, csv_data: bytes) -> tuple[bytes, int]:
     """Return the attachment for a licence file, and its licence count."""
     licences = parse_licences(csv_data)
@@ -120,7 +117,7 @@ def read_licences(reader: LogReader, end_frame: int) -> bytes:
         licensing = load_licensing(database, reader.configuration.band, end_frame - 1)
     if licensing is None:
         return encode_json(api.LicenceList(None, []))
-    return encode_json(api.LicenceList(licensing.frame, describe_licences(licensing.licences)))
+    return encode_json(api.LicenceList(licensing.frame, licensing.licences))
 
 
 def read_changes(reader: LogReader, end_frame: int) -> bytes:

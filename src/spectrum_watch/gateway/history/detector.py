@@ -34,6 +34,11 @@ class _Checkpoint(msgspec.Struct, array_like=True):
 INITIAL_CHECKPOINT = msgspec.msgpack.encode(_Checkpoint())
 
 
+def restore_tracker(checkpoint: bytes) -> EmissionTracker:
+    state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+    return EmissionTracker(state.open_emissions, state.previous_frame_ok)
+
+
 class Detector:
     """`database` must hold the attachments of each record before that record is added."""
 
@@ -41,7 +46,7 @@ class Detector:
         self, database: sqlite3.Connection, band: Band, frame: int, checkpoint: bytes
     ) -> None:
         state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
-        self.tracker = EmissionTracker(state.open_emissions, state.previous_frame_ok)
+        self.tracker = restore_tracker(checkpoint)
         self._database = database
         self._band = band
         self._alerted_channels = set(state.alerted_channels)

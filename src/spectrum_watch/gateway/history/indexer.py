@@ -16,6 +16,7 @@ import msgspec
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.history import counts
+from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES
 from spectrum_watch.gateway.history.changes import index_attachments
 from spectrum_watch.gateway.history.database import (
     Position,
@@ -38,8 +39,6 @@ from spectrum_watch.protocol.records import (
     extend_hash,
 )
 
-BLOCK_FRAMES = 1000
-"""A block is the records that start in one aligned run of this many frames."""
 BATCH_FRAMES = 12_000
 POLL_INTERVAL_S = 0.1
 MAX_BATCH_DURATION_MS = 600_000

@@ -7,10 +7,10 @@ import numpy as np
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import counts
-from spectrum_watch.gateway.history.changes import describe_licences, load_licensing
+from spectrum_watch.gateway.history.changes import load_licensing
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
-from spectrum_watch.gateway.history.events import find_emissions
+from spectrum_watch.gateway.history.emissions import find_emissions
 from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -65,18 +65,15 @@ def read_activity(
         for channel in channels
         for licence in (licensing.table.find_licences(channel, frame) if licensing else ())
     )
+    is_observed = vector[0] == len(requested)
     activity = api.Activity(
-        "active"
-        if samples.occupied_count
-        else "idle"
-        if vector[0] == len(requested)
-        else "unknown",
+        "active" if samples.occupied_count else "idle" if is_observed else "unknown",
         api.describe_interval(band, frames),
         api.describe_channels(band, channels),
         _count_statuses(vector, frames),
         samples,
         page.emissions,
-        describe_licences(list(licences)),
+        list(licences),
     )
     return encode_json(activity)
 

@@ -4,19 +4,24 @@ Bodies are read by hand: FastAPI would buffer a declared one, of any size, befor
 """
 
 import msgspec
-from fastapi import APIRouter, HTTPException, Request, Response
+from fastapi import APIRouter, Depends, HTTPException, Request, Response
 
 from spectrum_watch.api import RosterChange, SavedChange
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.licences import MAX_FILE_BYTES
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.history.changes import encode_attachment, prepare_licences
+from spectrum_watch.gateway.routes.parameters import refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import RosterAction
 
 MAX_ROSTER_BODY_BYTES = 1 << 18
 
-router = APIRouter(tags=["administration"], responses=describe_responses(SavedChange))
+router = APIRouter(
+    tags=["administration"],
+    responses=describe_responses(SavedChange),
+    dependencies=[Depends(refuse_parameters)],
+)
 
 
 @router.put(
@@ -46,11 +51,11 @@ async def change_roster(gateway: CurrentGateway, request: Request) -> Response:
         change = msgspec.json.decode(body, type=RosterChange)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"malformed roster change: {error}") from None
-    configuration = gateway.log.configuration
+    configuration = gateway.load_configuration()
     if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
         raise InputError(
-            f"no receiver {highest_id}: {gateway.node} started with {count} receivers in its "
-            "configuration; provision the receiver and restart the gateway"
+            f"no receiver {highest_id}: the cluster.toml of {gateway.node} has {count} receivers; "
+            "provision the receiver, and copy the file to the gateway's machine"
         )
     action, ids = RosterAction[change.action.upper()], tuple(change.receiver_ids)
     frame = await gateway.log.save_change(encode_attachment(roster_change=change), action, ids)

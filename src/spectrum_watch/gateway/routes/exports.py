@@ -35,8 +35,11 @@ async def export_maps(
         refuse_future(log, end_frame)
         await log.wait_for_frame(end_frame - 1)
     frames = await query.get_saved_frames(log)
+    if export_format == "sigmf":
+        await gateway.index.wait_for_end(frames.stop)
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
-    chunks = gateway.export_pool.iterate(generate_export, export_format, frames)
+    configuration = gateway.load_configuration()
+    chunks = gateway.export_pool.iterate(generate_export, configuration, export_format, frames)
     return ChunkedResponse(chunks, media_type, headers)

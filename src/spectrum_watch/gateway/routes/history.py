@@ -4,14 +4,22 @@ import math
 from collections.abc import Callable
 from typing import Annotated, Concatenate, ParamSpec
 
-from fastapi import APIRouter, Header, Path, Query, Response
-from pydantic import AwareDatetime, Field
+from fastapi import APIRouter, Depends, Header, Path, Query, Response
+from pydantic import Field
 
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.history import changes, events, occupancy, receivers, waterfall
+from spectrum_watch.gateway.history import (
+    alerts,
+    changes,
+    emissions,
+    occupancy,
+    receivers,
+    waterfall,
+)
+from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.routes.parameters import (
     KEY_PATTERN,
     Frame,
@@ -19,10 +27,12 @@ from spectrum_watch.gateway.routes.parameters import (
     IntervalParameters,
     Parameters,
     SpectrumParameters,
+    StreamParameters,
+    Time,
     clip_to_log,
     convert_to_channels,
     convert_to_frame,
-    parse_key,
+    refuse_parameters,
 )
 from spectrum_watch.gateway.routes.responses import (
     EVENT_STREAM,
@@ -46,7 +56,7 @@ router = APIRouter(tags=["history"])
 class ActivityParameters(Parameters):
     frequency_hz: Hertz
     bandwidth_hz: Hertz = Field(0, description="Centred on frequency_hz.")
-    time: AwareDatetime | None = Field(None, description="RFC 3339. Default: the latest map.")
+    time: Time | None = Field(None, description="RFC 3339. Default: the latest map.")
     frame: Frame | None = Field(None, description="Instead of time.")
     tolerance_s: float = Field(0, ge=0, le=1e8, description="Also look this far to each side.")
 
@@ -58,16 +68,12 @@ class OccupancyParameters(SpectrumParameters):
 class EmissionParameters(SpectrumParameters):
     min_duration_s: float = Field(0, ge=0, le=1e9)
     cursor: Cursor = None
-    limit: int = Field(1000, ge=1, le=10_000)
+    limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
 
 class AlertParameters(IntervalParameters):
     cursor: Cursor = None
-    limit: int = Field(1000, ge=1, le=10_000)
-
-
-class AlertStreamParameters(Parameters):
-    from_frame: Frame | None = None
+    limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
 
 class ReceiverParameters(IntervalParameters):
@@ -125,7 +131,7 @@ async def get_emissions(
     cursor = parse_key(query.cursor) if query.cursor else None
     min_frame_count = _count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit
-    return await _answer(gateway, frames.stop, events.read_emissions, *arguments)
+    return await _answer(gateway, frames.stop, emissions.read_emissions, *arguments)
 
 
 @router.get("/v1/waterfall", responses=describe_responses(api.Waterfall))
@@ -147,7 +153,7 @@ async def get_receiver_history(
     query: Annotated[ReceiverParameters, Query()],
 ) -> Response:
     """Tell which of a receiver's measurements were used, and why the others were not."""
-    if receiver_id >= (count := len(gateway.log.configuration.receivers)):
+    if receiver_id >= (count := len(gateway.load_configuration().receivers)):
         raise InputError(f"no receiver {receiver_id}: the configuration has {count} receivers")
     frames = await query.get_saved_frames(gateway.log)
     job = receivers.read_receiver_history
@@ -161,13 +167,13 @@ async def get_alerts(
     """List the alerts raised in an interval."""
     frames = await query.get_saved_frames(gateway.log)
     cursor = parse_key(query.cursor) if query.cursor else None
-    return await _answer(gateway, frames.stop, events.read_alerts, frames, cursor, query.limit)
+    return await _answer(gateway, frames.stop, alerts.read_alerts, frames, cursor, query.limit)
 
 
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))
 async def stream_alerts(
     gateway: CurrentGateway,
-    query: Annotated[AlertStreamParameters, Query()],
+    query: Annotated[StreamParameters, Query()],
     last_event_id: Annotated[str | None, Header(pattern=KEY_PATTERN)] = None,
 ) -> Response:
     """Send one server-sent event per alert.
@@ -183,7 +189,11 @@ async def stream_alerts(
     return EventResponse(gateway, alert_events, {api.FROM_FRAME_HEADER: str(cursor[0])})
 
 
-@router.get("/v1/licences", responses=describe_responses(api.LicenceList))
+@router.get(
+    "/v1/licences",
+    responses=describe_responses(api.LicenceList),
+    dependencies=[Depends(refuse_parameters)],
+)
 async def get_licences(gateway: CurrentGateway) -> Response:
     """Return the licence table that was loaded last."""
     gateway.log.require_holder()
@@ -191,7 +201,11 @@ async def get_licences(gateway: CurrentGateway) -> Response:
     return await _answer(gateway, end_frame, changes.read_licences, end_frame)
 
 
-@router.get("/v1/changes", responses=describe_responses(api.ChangeList))
+@router.get(
+    "/v1/changes",
+    responses=describe_responses(api.ChangeList),
+    dependencies=[Depends(refuse_parameters)],
+)
 async def get_changes(gateway: CurrentGateway) -> Response:
     """List the latest 1,000 roster and licence changes."""
     gateway.log.require_holder()

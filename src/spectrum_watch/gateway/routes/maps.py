@@ -3,11 +3,12 @@
 from typing import Annotated
 
 from fastapi import APIRouter, Header, Query, Response
+from pydantic import Field
 
 from spectrum_watch.api import FROM_FRAME_HEADER, MapPage, OccupancyMap
-from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.maps import read_page
+from spectrum_watch.gateway.routes.parameters import IntervalParameters, StreamParameters
 from spectrum_watch.gateway.routes.responses import (
     EVENT_STREAM,
     EventResponse,
@@ -18,28 +19,25 @@ from spectrum_watch.gateway.stream import generate_map_events
 
 MAX_PAGE_SIZE = 1000
 
-FrameParameter = Annotated[int | None, Query(ge=0, lt=2**63)]
+
+class PageParameters(IntervalParameters):
+    limit: int = Field(MAX_PAGE_SIZE, ge=1, le=MAX_PAGE_SIZE)
+
 
 router = APIRouter(tags=["maps"])
 
 
 @router.get("/v1/maps", responses=describe_responses(MapPage))
-async def get_maps(
-    gateway: CurrentGateway,
-    from_frame: FrameParameter = None,
-    to_frame: FrameParameter = None,
-    limit: Annotated[int, Query(ge=1, le=MAX_PAGE_SIZE)] = MAX_PAGE_SIZE,
-) -> Response:
+async def get_maps(gateway: CurrentGateway, query: Annotated[PageParameters, Query()]) -> Response:
     """Return the first maps of `[from_frame, to_frame)`. Continue from `next_frame`.
 
     A page is empty only if the range is. If `from_frame` has not reached this gateway, the
     request waits for 2 s and then gets status 503.
     """
-    if from_frame is not None and to_frame is not None and from_frame > to_frame:
-        raise InputError(f"from_frame ({from_frame}) is after to_frame ({to_frame})")
     log = gateway.log
-    from_frame = max(from_frame or 0, log.configuration.first_frame)
-    end_frame = from_frame + limit if to_frame is None else min(from_frame + limit, to_frame)
+    frames = query.get_frames(log.configuration.band)
+    from_frame = max(frames.start, log.configuration.first_frame)
+    end_frame = min(from_frame + query.limit, frames.stop)
     if from_frame >= end_frame:
         return JsonResponse(MapPage([], from_frame))
     await log.wait_for_frame(from_frame)
@@ -50,7 +48,7 @@ async def get_maps(
 @router.get("/v1/maps/stream", responses=describe_responses(OccupancyMap, EVENT_STREAM))
 async def stream_maps(
     gateway: CurrentGateway,
-    from_frame: FrameParameter = None,
+    query: Annotated[StreamParameters, Query()],
     last_event_id: Annotated[int | None, Header(ge=0, lt=2**63)] = None,
 ) -> Response:
     """Send one server-sent event per map, with the frame as its id.
@@ -59,10 +57,9 @@ async def stream_maps(
     """
     log = gateway.log
     log.require_holder()
+    from_frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
     if last_event_id is not None:
         from_frame = last_event_id + 1
-    elif from_frame is None:
-        from_frame = log.follower.saved_end_frame
     from_frame = max(from_frame, log.configuration.first_frame)
     events = generate_map_events(log, gateway.stream_pool, from_frame)
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)})

@@ -25,8 +25,7 @@ async def get_status(gateway: CurrentGateway) -> Response:
 @router.get("/v1/fleet", responses=describe_responses(Fleet))
 async def get_fleet(gateway: CurrentGateway) -> Response:
     """Return each receiver's location and state, and the coverage of each region."""
-    log = gateway.log
-    return JsonResponse(build_fleet(log.configuration, log.follower, time.monotonic()))
+    return JsonResponse(build_fleet(gateway, time.monotonic()))
 
 
 @router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
@@ -35,12 +34,14 @@ async def get_metrics(gateway: CurrentGateway) -> Response:
     return Response(generate_latest(ClusterCollector(gateway)), media_type=CONTENT_TYPE_LATEST)
 
 
+@health_router.head("/healthz", include_in_schema=False)
 @health_router.get("/healthz")
 async def check_liveness() -> Response:
     """Succeed if the gateway's process responds."""
     return Response("ok\n", media_type="text/plain")
 
 
+@health_router.head("/readyz", include_in_schema=False)
 @health_router.get("/readyz")
 async def check_readiness(gateway: CurrentGateway) -> Response:
     """Succeed if the gateway reaches a serving holder, and so can serve maps."""

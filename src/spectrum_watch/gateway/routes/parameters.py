@@ -5,16 +5,31 @@ import time
 from datetime import datetime, timedelta
 from typing import Annotated
 
-from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
+import msgspec
+from fastapi import Query
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 from spectrum_watch.configuration import UNIX_EPOCH, Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.gateway.history.events import Key
 from spectrum_watch.gateway.log import MapLog
 
 KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,5}$"
-END_OF_LOG = 2**48
+END_OF_LOG = 2**63 - 1
 
+
+def _parse_time(text: str) -> datetime:
+    """Pydantic would read `20270108` as Unix time, and so select the whole log."""
+    try:
+        instant: datetime = msgspec.convert(text, Annotated[datetime, msgspec.Meta(tz=True)])
+    except msgspec.ValidationError:
+        raise ValueError(
+            f"{text[:80]!r} is not RFC 3339 with a time zone, such as 2027-01-08T14:30:00Z; "
+            "in a URL, write + as %2B"
+        ) from None
+    return instant
+
+
+Time = Annotated[datetime, BeforeValidator(_parse_time)]
 Frame = Annotated[int, Field(ge=0, le=END_OF_LOG)]
 Hertz = Annotated[float, Field(ge=0, le=1e13)]
 
@@ -27,14 +42,22 @@ class Parameters(BaseModel):
             raise InputError(f"give {first_name} or {second_name}, not both")
 
 
+async def refuse_parameters(query: Annotated[Parameters, Query()]) -> None:
+    """Keep a guess such as `?dry_run=1` from being ignored."""
+
+
+class StreamParameters(Parameters):
+    from_frame: Frame | None = Field(None, description="Default: the next frame that is saved.")
+
+
 class IntervalParameters(Parameters):
     from_frame: Frame | None = Field(None, description="Default: the log's first frame.")
     to_frame: Frame | None = Field(None, description="Exclusive. Default: the log's end.")
-    from_time: AwareDatetime | None = Field(None, description="RFC 3339, instead of from_frame.")
-    to_time: AwareDatetime | None = Field(None, description="RFC 3339, instead of to_frame.")
+    from_time: Time | None = Field(None, description="RFC 3339, instead of from_frame.")
+    to_time: Time | None = Field(None, description="RFC 3339, instead of to_frame.")
 
     def get_frames(self, band: Band) -> range:
-        """Return every frame that overlaps the interval."""
+        """Return every frame that overlaps the interval, which may be none."""
         self.refuse_both("from_frame", "from_time")
         self.refuse_both("to_frame", "to_time")
         start, stop = self.from_frame or 0, END_OF_LOG if self.to_frame is None else self.to_frame
@@ -42,8 +65,8 @@ class IntervalParameters(Parameters):
             start = convert_to_frame(band, self.from_time)
         if self.to_time is not None:
             stop = -((UNIX_EPOCH - self.to_time) // timedelta(milliseconds=band.frame_period_ms))
-        if start >= stop:
-            raise InputError(f"the interval is empty: it starts at frame {start}, ends at {stop}")
+        if start > stop:
+            raise InputError(f"the interval starts at frame {start}, after its end at frame {stop}")
         return range(start, stop)
 
     async def get_saved_frames(self, log: MapLog) -> range:
@@ -84,8 +107,9 @@ def convert_to_channels(band: Band, low_hz: float, high_hz: float) -> range:
     end = math.floor(low) + 1 if low == high else math.ceil(high)
     channels = range(max(math.floor(low), 0), min(end, band.channel_count))
     if low_hz > high_hz or not channels:
+        edges = " to ".join(dict.fromkeys(f"{hz:.12g}" for hz in (low_hz, high_hz)))
         raise InputError(
-            f"{low_hz:.12g} to {high_hz:.12g} Hz selects nothing in the band, {band.start_hz:.12g} "
+            f"{edges} Hz selects nothing in the band, {band.start_hz:.12g} "
             f"to {band.start_hz + band.width_hz:.12g} Hz"
         )
     return channels
@@ -94,9 +118,11 @@ def convert_to_channels(band: Band, low_hz: float, high_hz: float) -> range:
 async def clip_to_log(log: MapLog, frames: range) -> range:
     """Return the part of `frames` that is saved, which is never empty."""
     band, first_frame = log.configuration.band, log.configuration.first_frame
+    if not frames:
+        raise InputError(f"the interval is empty: it starts and ends at frame {frames.start}")
     if frames.stop <= first_frame:
         start_time = band.format_time(first_frame)
-        raise InputError(f"the log starts later, at frame {first_frame} ({start_time})")
+        raise InputError(f"the interval ends before the log starts, at {start_time}")
     start = max(frames.start, first_frame)
     refuse_future(log, start)
     await log.wait_for_frame(start)
@@ -113,8 +139,3 @@ def refuse_future(log: MapLog, frame: int) -> None:
             f"frame {frame} is in the future; the log ends at frame {end_frame} "
             f"({band.format_time(end_frame)})"
         )
-
-
-def parse_key(text: str) -> Key:
-    frame, channel = text.split("-")
-    return int(frame), int(channel)
