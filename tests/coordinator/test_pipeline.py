@@ -131,6 +131,50 @@ def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):
     check_maps(cluster.run_for(1)[5:], ((0, 39),))
 
 
+def test_returning_receiver_that_stalls_again_delays_no_map(cluster):
+    cluster.set_connected(range(39))
+    cluster.run_for(0.5)
+    cluster.set_connected(range(40))
+    cluster.run_for(0.15)
+    cluster.delays_s[39] = math.inf
+    cluster.run_for(0.5)
+    assert "coordinator_straggler_timeouts" not in cluster.observer.status.counters
+
+
+def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
+    cluster.delays_s = dict.fromkeys(range(40), 0.4)
+    for step in range(10 * round(INSUFFICIENT_TIMEOUT_S + 2)):
+        cluster.set_connected(set(range(40)) - {step % 40})
+        cluster.run_for(0.1)
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+    assert cluster.current_frame - cluster.observer.records[-1].frame < BAND.get_frame(2)
+
+
+def test_slow_fleet_with_an_old_backlog_loses_no_frame(cluster):
+    cluster.delays_s = dict.fromkeys(range(40), 1.5)
+    cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)
+    cluster.delays_s = {}
+    assert cluster.get_latency_s(cluster.run_for(4)[-1]) < 0.2
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
+def test_fleet_that_is_connected_but_silent_is_insufficient_with_bounded_delay(cluster):
+    cluster.delays_s = dict.fromkeys(range(20), math.inf)
+    records = cluster.run_for(8 * INSUFFICIENT_TIMEOUT_S)
+    assert {record.status for record in records} == {Status.INSUFFICIENT}
+    assert cluster.current_frame - records[-1].end_frame < BAND.get_frame(
+        2 * INSUFFICIENT_TIMEOUT_S
+    )
+
+
+def test_insufficient_map_does_not_wait_for_its_successor(cluster):
+    frame = cluster.current_frame + 2
+    outcomes = {-1: Outcome.STORED, 0: Outcome.INVALID, 1: Outcome.WAITING}
+    cluster.get_outcome = lambda _, key: outcomes[(key > frame) - (key < frame)]
+    latest = cluster.run_for(1)[-1]
+    assert (latest.frame, latest.status) == (frame, Status.INSUFFICIENT)
+
+
 def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
     cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].stop()
     check_maps(cluster.run_for(1), ((0, 39),))

@@ -64,11 +64,17 @@ class Fleet:
             view.unanswered_since = min(view.unanswered_since, now)
         return list(self._views)
 
-    def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
+    def note_answer(self, aggregator: NodeId) -> None:
+        """Any answer counts: under load, that to a poll queues behind megabytes of sums."""
         view = self._views[aggregator]
-        view.counters, view.unanswered_since = membership.counters, math.inf
+        view.unanswered_since = math.inf
         if not view.is_responsive:
             view.is_responsive = self._is_stale = True
+
+    def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
+        self.note_answer(aggregator)
+        view = self._views[aggregator]
+        view.counters = membership.counters
         for receiver_id, health in membership.changes.items():
             bit = 1 << receiver_id
             if health is None or health.fingerprint is None:

@@ -61,6 +61,7 @@ class Coordinator(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
+            self._fleet.note_answer(peer)
             if self._pipeline and message.epoch == self._epoch:
                 self._pipeline.add_sums(message, now)
         elif type(message) is Membership:
@@ -82,7 +83,7 @@ class Coordinator(StateMachine):
             self._wait_for_fleet(now)
         elif self._pipeline:
             if rerouted:
-                self._pipeline.forget_routes(rerouted)
+                self._pipeline.forget_routes(rerouted, now)
             self._run_pipeline(self._pipeline, now)
         deadline = self._proposer.advance(now)
         self._follow_election(now)
@@ -126,7 +127,7 @@ class Coordinator(StateMachine):
             self._send_tick(pipeline, now)
         else:
             pipeline.settle_jobs(now)
-        if self._proposer.has_capacity and (records := pipeline.take_records()):
+        if self._proposer.has_capacity and (records := pipeline.take_records(now)):
             if changes := self._unappended_changes:
                 attachments = tuple(change.attachment for _, change in changes)
                 records[0] = replace(records[0], attachments=attachments)
@@ -179,7 +180,7 @@ class Coordinator(StateMachine):
     def _report_status(self) -> None:
         problems, counters = self._fleet.collect_health()
         counters.update({f"coordinator_{name}": count for name, count in self.counters.items()})
-        lagging = self._pipeline.lagging & self._fleet.usable if self._pipeline else 0
+        lagging = self._pipeline.stragglers.lagging & self._fleet.usable if self._pipeline else 0
         status = CoordinatorStatus(
             active=self._pipeline is not None,
             aggregators=sorted(node.number for node in self._fleet.assignments),

@@ -17,6 +17,7 @@ from spectrum_watch.coordinator.fleet import Fleet
 from spectrum_watch.coordinator.job import Attempt, Job
 from spectrum_watch.coordinator.pacing import TickWindow
 from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.coordinator.stragglers import Stragglers
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import MAX_SPAN_COUNT, Outcome, Sums, Work
@@ -33,7 +34,8 @@ HINT_FRAME_COUNT = 4
 HINT_SHARE = 0.9
 """The share of expected answers with which an iteration may end as a hint."""
 PROBE_PART_COUNT = 8
-MIN_INSUFFICIENT_RANGE_MS = 100
+RANGE_DELAY_S = 0.1
+"""How long an `insufficient` record waits for equal successors to join it."""
 SILENCE_TIMEOUT_FACTOR = 6
 """A frame short of its quorum waits this many straggler timeouts for receivers that are silent."""
 
@@ -65,11 +67,11 @@ class Pipeline:
         self._outage_since = math.inf
         self._follows_insufficient = False
         self._open_range: MapRecord | None = None
+        self._range_deadline = now
         self.window = TickWindow(
             configuration.timing.tick_period_ms / 1000, self._straggler_timeout_s
         )
-        self.lagging = 0
-        """Receivers that are not waited for until they answer in time again."""
+        self.stragglers = Stragglers()
 
     def start_tick(
         self, number: int, clock_frame: int, saved_end_frame: int, now: float
@@ -91,7 +93,7 @@ class Pipeline:
                     self._shape, choose_hint(list(self._recent))
                 )
                 queries.append(job.fusion.query)
-        self.window.add_tick(number, self._fleet.usable & ~self.lagging, now)
+        self.window.add_tick(number, self._fleet.usable & ~self.stragglers.lagging, now)
         self._ticks[number] = entries
         self._ticks.pop(number - MAX_TICK_COUNT, None)
         frames = [job.frame for job in due[: len(queries)]]
@@ -105,14 +107,13 @@ class Pipeline:
         if any(not 0 <= item[0] < len(entries) for item in (*message.sums, *message.outcomes)):
             raise ProtocolError(f"sums name a span that tick {message.number} lacks")
         round_trip_s = now - entries[0][1].sent_at
-        is_in_time = round_trip_s < self._straggler_timeout_s
         replied = 0
         for index, bitmap, data in message.sums:
             job, attempt = entries[index]
             contributors = decode_bitmap(bitmap)
             replied |= contributors
-            if is_in_time:
-                self.lagging &= ~contributors
+            if job.attempt is attempt or round_trip_s < self._straggler_timeout_s:
+                self.stragglers.note_timely_answers(contributors, now)
             if job.attempt is attempt and job.fusion is not None:
                 if contributors & (attempt.contributors | ~self._roster.enabled):
                     # A sum cannot be taken apart, so ask again rather than lose the others in it.
@@ -131,9 +132,9 @@ class Pipeline:
             replied |= receivers
         self.window.add_replies(message.number, replied, max(round_trip_s - message.held_s, 0))
 
-    def forget_routes(self, rerouted: int) -> None:
+    def forget_routes(self, rerouted: int, now: float) -> None:
         """Stop waiting for receivers whose requests may have been lost."""
-        self.lagging |= rerouted
+        self._stop_waiting(rerouted, now)
         for job in self._list_unfinished_jobs():
             if job.attempt:
                 job.attempt.asked &= ~rerouted
@@ -151,25 +152,29 @@ class Pipeline:
             elif is_tick:
                 self._settle_shortfall(job, attempt, now)
 
-    def take_records(self) -> list[MapRecord]:
+    def take_records(self, now: float) -> list[MapRecord]:
         """Remove the finished frames at the head, joining equal `insufficient` neighbours."""
         records = []
         for record in self._pop_finished_records():
             held, self._open_range = self._open_range, None
             if held and replace(record, frame=held.frame, frame_count=held.frame_count) == held:
                 record = replace(held, frame_count=held.frame_count + record.frame_count)
-            elif held:
-                records.append(held)
+            else:
+                records += [held] if held else []
+                self._range_deadline = now + RANGE_DELAY_S
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient:
                 self._open_range = record
             else:
                 records.append(record)
         held = self._open_range
-        if held and held.frame_count * self._band.frame_period_ms >= MIN_INSUFFICIENT_RANGE_MS:
+        if held and now >= self._range_deadline:
             records.append(held)
             self._open_range = None
         return records
+
+    def _stop_waiting(self, receivers: int, now: float) -> None:
+        self.stragglers.add_receivers(receivers, now)
 
     def _pop_finished_records(self) -> Iterator[MapRecord]:
         while self._jobs and (record := self._jobs[0].record):
@@ -203,7 +208,7 @@ class Pipeline:
             self._outage_since = math.inf
         # A large batch is slow for every receiver, so the wait grows with the quorum's own time.
         timeout = max(self._straggler_timeout_s, 2 * (attempt.quorum_at - attempt.sent_at))
-        stragglers = attempt.asked & ~attempt.settled & ~self.lagging
+        stragglers = attempt.asked & ~attempt.settled & ~self.stragglers.lagging
         is_waiting = stragglers and now < attempt.quorum_at + timeout
         if is_waiting:
             is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
@@ -211,7 +216,7 @@ class Pipeline:
                 return
         elif stragglers:
             self._counters["straggler_timeouts"] += 1
-            self.lagging |= stragglers
+            self._stop_waiting(stragglers, now)
         result = job.fusion.evaluate(attempt.total)
         if not isinstance(result, Occupancy):
             job.fusion, job.attempt, job.retry_count = result, None, 0
@@ -226,7 +231,7 @@ class Pipeline:
         waited_s = now - attempt.sent_at
         has_timed_out = waited_s >= self._straggler_timeout_s
         silence_timeout_s = SILENCE_TIMEOUT_FACTOR * self._straggler_timeout_s
-        silent = attempt.asked & ~attempt.settled
+        silent, waiting = attempt.asked & ~attempt.settled, attempt.outcomes[Outcome.WAITING]
         lacking = attempt.outcomes[Outcome.SKIPPED] | attempt.outcomes[Outcome.INVALID]
         if (self._roster.enabled & ~lacking).bit_count() < self._quorum:
             if has_timed_out or not silent:
@@ -235,15 +240,21 @@ class Pipeline:
         if silent and not has_timed_out:
             return
         self._outage_since = min(self._outage_since, now)
-        self.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all of it.
-        possible = attempt.contributors | attempt.outcomes[Outcome.STORED] | silent
+        self.stragglers.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all.
+        answering = attempt.contributors | attempt.outcomes[Outcome.STORED]
+        possible = answering | silent
         unasked = self._fleet.usable & ~attempt.asked & ~attempt.settled
-        if unasked and (possible | unasked).bit_count() >= self._quorum:
+        is_expired = waited_s >= 2 * silence_timeout_s * 2**job.retry_count
+        # Reissuing a query that is merely slow adds load and discards its answers, and closing its
+        # frame loses a map. So it expires only after a timeout that doubles, and twice to close.
+        is_slow = (answering | (silent & ~waiting)).bit_count() >= self._quorum
+        if unasked and not is_slow and (possible | unasked).bit_count() >= self._quorum:
             job.attempt = None
-        elif self._is_overdue(job, attempt, now):
-            if possible.bit_count() < self._quorum or waited_s >= silence_timeout_s:
+        elif self._is_overdue(job, attempt, now) and not (is_slow and job.retry_count == 0):
+            has_waited = is_expired if is_slow else waited_s >= silence_timeout_s
+            if possible.bit_count() < self._quorum or has_waited:
                 self._finish(job, attempt, None)
-        elif waited_s >= 2 * silence_timeout_s * 2**job.retry_count:
+        elif is_expired:
             job.attempt, job.retry_count = None, job.retry_count + 1
 
     def _is_overdue(self, job: Job, attempt: Attempt, now: float) -> bool:

@@ -1,0 +1,31 @@
+"""The receivers that no iteration waits for. Their answers still count if they arrive in time."""
+
+from collections import deque
+
+PROBATION_S = 0.3
+"""A receiver that returns is busy with its radio's resends. Waiting for it again after its first
+timely answer would cost another straggler timeout. See journal/overload.md."""
+
+
+class Stragglers:
+    def __init__(self) -> None:
+        self.lagging = 0
+        self._probations: deque[tuple[float, int]] = deque()
+        """(end time, receivers), oldest first."""
+
+    def add_receivers(self, receivers: int, now: float) -> None:
+        self._end_probations(now)
+        self.lagging |= receivers
+        self._probations.append((now + PROBATION_S, receivers))
+
+    def note_timely_answers(self, receivers: int, now: float) -> None:
+        """Wait for `receivers` again, except those on probation."""
+        if receivers := receivers & self.lagging:
+            self._end_probations(now)
+            for _, on_probation in self._probations:
+                receivers &= ~on_probation
+            self.lagging &= ~receivers
+
+    def _end_probations(self, now: float) -> None:
+        while self._probations and self._probations[0][0] <= now:
+            self._probations.popleft()
