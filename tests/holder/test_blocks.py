@@ -1,9 +1,12 @@
 import pytest
+import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
 
 from spectrum_watch.holder.blocks import (
     MAX_BLOCK_BYTES,
+    MAX_DECOMPRESSED_BYTES,
+    Block,
     DamagedBlockError,
     count_block_records,
     decode_block,
@@ -55,3 +58,11 @@ def test_large_records_end_a_block_early():
     assert count_block_records([bytes(MAX_BLOCK_BYTES // 2)] * 9) == 3
     assert count_block_records([bytes(2 * MAX_BLOCK_BYTES)] * 2) == 1
     assert count_block_records([b"x"] * 9) == 9
+
+
+@pytest.mark.parametrize("declares_size", [True, False])
+def test_oversized_block_is_refused_without_decompressing_it(declares_size):
+    compressor = zstandard.ZstdCompressor(write_content_size=declares_size)
+    data = encode_record([compressor.compress(bytes(MAX_DECOMPRESSED_BYTES + 1))])
+    with pytest.raises(DamagedBlockError, match=r"would decompress|content size"):
+        decode_block(Block(GENESIS, GENESIS, data))

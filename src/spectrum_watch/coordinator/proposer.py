@@ -13,6 +13,7 @@ from random import Random
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.cluster_clock import ClusterClock
+from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.machine import StateMachine
@@ -78,7 +79,7 @@ class Proposer(StateMachine):
         """Set by the coordinator: it reaches 60% of the receivers."""
         self.last_record: MapRecord | None = None
         """The end of the adopted and proposed log. Valid while `epoch` is not None."""
-        self.saved_end_frame = configuration.first_frame
+        self.saved_end_frame = self._first_frame = configuration.first_frame
         self._node = node
         self._random = random
         self._holders = configuration.list_nodes(Role.HOLDER)
@@ -129,6 +130,8 @@ class Proposer(StateMachine):
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         term = self._term
         if type(message) is PreVote:
+            if message.sent_at > now:
+                raise ProtocolError(f"a pre-vote has sent_at {message.sent_at}, later than {now}")
             self._clock.add_sample(peer.number, message.sent_at, message.unix_time, now)
             self._highest_epoch = max(self._highest_epoch, message.promise)
             self._pre_votes[peer] = message
@@ -219,6 +222,8 @@ class Proposer(StateMachine):
     # Rounds.
 
     def _handle_promise(self, term: Term, peer: NodeId, promise: Promise, now: float) -> None:
+        if self._log is None:
+            self._check_promised_log(promise)
         follower = term.followers.get(peer)
         if follower is None or follower.promise.nonce != promise.nonce:
             follower = term.followers[peer] = Follower(promise, term.round)
@@ -236,6 +241,17 @@ class Proposer(StateMachine):
                 follower.accepted = promise.end
             else:
                 follower.synchronized_round = None
+
+    def _check_promised_log(self, promise: Promise) -> None:
+        """Refuse a log that could not be adopted, while its sender is still known."""
+        record = promise.last_saved_record
+        saved_frame = self._first_frame if record is None else decode_record(record).end_frame
+        end = LogWindow(promise.saved, promise.records).end
+        if saved_frame != promise.saved.frame or end != promise.end:
+            raise ProtocolError(
+                f"a promise's records do not lead to saved frame {promise.saved.frame} "
+                f"and end frame {promise.end.frame}"
+            )
 
     def _get_counted_replies(self, term: Term, round_number: int) -> list[Promise]:
         """Return the replies that prove a promise held, under one nonce, when the round was sent.

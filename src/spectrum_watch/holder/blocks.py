@@ -19,6 +19,8 @@ from spectrum_watch.protocol.replication import Position
 BLOCK_RECORD_COUNT = 512
 MAX_BLOCK_BYTES = 4 << 20
 """A block ends with the record that takes it past this size."""
+MAX_DECOMPRESSED_BYTES = 64 << 20
+"""That last record may have 8 MiB of attachments, and a column takes 4 bytes per value."""
 
 _PLANE_COUNT = 4
 _COLUMN_FIELDS = (5, 6, 7)
@@ -64,8 +66,10 @@ def encode_block(start: Position, end: Position, records: list[bytes]) -> Block:
 def decode_block(block: Block) -> list[bytes]:
     """Return the block's records after checking them against its chain hashes."""
     try:
-        # A stream ignores the size in the frame header, which may be the damaged part.
-        parts = [_decompressor.decompressobj().decompress(p) for p in _decode_parts(block.data)]
+        frames = _decode_parts(block.data)
+        if (size := sum(map(zstandard.frame_content_size, frames))) > MAX_DECOMPRESSED_BYTES:
+            raise DamagedBlockError(block, f"it would decompress to {size} bytes")
+        parts = list(map(_decompressor.decompress, frames))  # Each stops at its declared size.
         if len(parts) == 1:
             records = _decode_parts(parts[0])
         else:

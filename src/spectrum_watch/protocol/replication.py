@@ -3,13 +3,18 @@
 A holder sends `Promise` and `Accepted` only after the state that they report is on its disk.
 """
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
 
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import Frame
 
-Epoch = tuple[int, int]
+Seconds = Annotated[float, Meta(ge=0, le=1e11)]
+"""The bounds also refuse NaN."""
+
+Epoch = tuple[Annotated[int, Meta(ge=0, lt=2**62)], Annotated[int, Meta(ge=0, le=2**63 - 1)]]
 """(counter, random), fresh for each candidacy."""
 
 NO_EPOCH: Epoch = (0, 0)
@@ -25,15 +30,15 @@ class Position(NamedTuple):
 class Probe(Message, frozen=True, tag=30):
     """Ask for a pre-vote and the holder's clock. It changes nothing at the holder."""
 
-    sent_at: float
+    sent_at: Seconds
     preempts: bool
     """The sender reaches enough receivers to replace a leader that yields."""
 
 
 class PreVote(Message, frozen=True, tag=31):
-    sent_at: float
+    sent_at: Seconds
     """Copied from the `Probe`."""
-    unix_time: float
+    unix_time: Seconds
     granted: bool
     recovering: bool
     promise: Epoch
@@ -46,7 +51,7 @@ class Prepare(Message, frozen=True, tag=32):
     round: int
     confirmed_round: int
     """The last round that succeeded. Zero before the election, which asks for `Promise.records`."""
-    lease_s: float
+    lease_s: Annotated[float, Meta(ge=0, le=1e6)]
     """How long to deny pre-votes after `epoch` or `confirmed_round` increases."""
     yields: bool
     """The sender reaches too few receivers."""
