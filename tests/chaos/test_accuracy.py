@@ -1,11 +1,11 @@
-"""The sampled recomputation notices a wrong channel, and one receiver in 800 counted twice."""
+"""The recomputation notices a wrong channel, and one receiver in 800 counted twice."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.chaos.accuracy import MAX_SCORE_ERROR, AccuracyChecker, compute_scores
-from spectrum_watch.chaos.history import SavedMap
+from spectrum_watch.chaos.history import History, SavedMap
 from spectrum_watch.recovery.reference import run_reference
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
@@ -46,9 +46,7 @@ def test_scores_equal_their_definition(signals):
 
 def test_wrong_channels_are_a_mismatch(signals, correct_map):
     wrong_map = replace(correct_map, channels=correct_map.channels[1:])
-    accuracy = AccuracyChecker(signals).check_maps([correct_map, wrong_map])
-    assert accuracy.match_rate == 0.5
-    assert accuracy.score_error < MAX_SCORE_ERROR
+    assert AccuracyChecker(signals).compute_match_rate([correct_map, wrong_map]) == 0.5
 
 
 @pytest.mark.parametrize("receiver_id", [0, 400, 799])
@@ -58,5 +56,8 @@ def test_receiver_counted_twice(signals, correct_map, receiver_id):
         signals.get_measurements(7)[receiver_id],
     )
     scores = correct_map.scores + terms / np.sqrt(RECEIVER_COUNT * VARIANCE)
-    accuracy = AccuracyChecker(signals).check_maps([replace(correct_map, scores=scores.tolist())])
-    assert accuracy.score_error > MAX_SCORE_ERROR
+    checker, history = AccuracyChecker(signals), History(RECEIVER_COUNT, 0.01, range(20), None)
+    history.add_map(correct_map)
+    assert checker.find_largest_score_error(history, history.frames) < MAX_SCORE_ERROR
+    history.add_map(replace(correct_map, scores=scores.tolist()))
+    assert MAX_SCORE_ERROR < checker.find_largest_score_error(history, history.frames) < np.inf

@@ -76,7 +76,7 @@ def test_wrong_delivery_order(indices, frame):
 )
 def test_changed_or_early_map(field, promise):
     history = create_history()
-    history.deliveries["subscriber"][field][500] -= 1
+    history.deliveries["subscriber"][field][500] -= 1 if field == "digest" else 0.07
     assert list_violations(history) == {(promise, FRAME)}
 
 
@@ -146,6 +146,7 @@ def test_acknowledged_future_frame():
 def create_outage(drain_rate):
     """Return a window in which no map arrives from 11 s to 13 s."""
     history = create_history()
+    del history.deliveries["re-read"]
     times = history.deliveries["subscriber"]["time"]
     times[100:] = np.maximum(times[100:], 13.001 + np.arange(900) * PERIOD_S / drain_rate)
     return requirements.Window(history, ["subscriber"], 10, 20)
@@ -154,6 +155,19 @@ def create_outage(drain_rate):
 @pytest.mark.parametrize(("drain_rate", "is_met"), [(1.9, False), (2.1, True)])
 def test_drain_rate(drain_rate, is_met):
     assert requirements.require_drain_rate(13, create_outage(drain_rate)).is_met == is_met
+
+
+def test_drain_rate_includes_the_wait_for_the_first_map():
+    assert requirements.require_drain_rate(13, create_outage(10)).is_met
+    assert not requirements.require_drain_rate(11.5, create_outage(10)).is_met
+
+
+def test_excluding_healthy_receivers_fails():
+    window = create_outage(10)
+    assert requirements.require_full_maps(window).is_met
+    for frame in range(FRAME, FRAME + 11):
+        window.history.add_map(replace(create_map(frame), **exclude_last("late")))
+    assert not requirements.require_full_maps(window).is_met
 
 
 def test_outage_requirements():

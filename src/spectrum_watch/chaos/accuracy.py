@@ -1,16 +1,19 @@
-"""Recomputes sampled maps from their listed contributors' measurements.
+"""Recomputes maps from their listed contributors' measurements.
 
 Channels come from centralized SOMP. Scores come from the definition, in plain NumPy: a receiver
 that was counted twice, or summed but not listed, shifts them by its own terms.
 """
 
+import os
 from collections.abc import Sequence
-from typing import NamedTuple
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.chaos.history import SavedMap
+from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
+from spectrum_watch.cluster.capacity import count_cores
+from spectrum_watch.cluster.processes import fork_child
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.sources import Signals
 
@@ -18,17 +21,6 @@ MIN_MATCH_RATE = 0.99
 MAX_SCORE_ERROR = 0.12
 """The root mean square over a map's channels, in standard deviations. Rounding terms to 8 bits and
 scores to tenths explains about 0.05. Counting one of 800 receivers twice adds about 0.3."""
-SCORE_SAMPLE_STRIDE = 10
-
-
-class Accuracy(NamedTuple):
-    sample_count: int
-    mismatched_frames: list[int]
-    score_error: float
-
-    @property
-    def match_rate(self) -> float:
-        return 1 - len(self.mismatched_frames) / max(self.sample_count, 1)
 
 
 class AccuracyChecker:
@@ -36,27 +28,38 @@ class AccuracyChecker:
         self._signals = signals
         self._reference = Reference(signals.matrices)
 
-    def check_maps(self, maps: Sequence[SavedMap]) -> Accuracy:
-        """Check every map's channels and some maps' scores. None may be `insufficient`."""
+    def compute_match_rate(self, maps: Sequence[SavedMap]) -> float:
+        """Return the share of `maps` with SOMP's channels. None may be `insufficient`."""
         if not maps:
-            return Accuracy(0, [], 0)
+            return 0
         measurements = np.array([self._signals.get_measurements(item.frame) for item in maps])
         ids = np.arange(measurements.shape[1])
         masks = np.array([np.isin(ids, item.list_contributors()) for item in maps])
-        mismatched_frames = [
-            item.frame
-            for item, result in zip(maps, self._reference.run(measurements, masks), strict=True)
-            if item.channels != list(result.channels)
-        ]
-        errors = [0.0]
-        for item, values, mask in list(zip(maps, measurements, masks, strict=True))[
-            ::SCORE_SAMPLE_STRIDE
-        ]:
-            if item.channels:
-                columns = self._signals.matrices[:, :, item.channels]
-                scores = compute_scores(columns[mask], values[mask])
-                errors.append(np.sqrt(np.mean((scores - np.array(item.scores)) ** 2)))
-        return Accuracy(len(maps), mismatched_frames, float(np.max(errors)))
+        results = self._reference.run(measurements, masks)
+        pairs = zip(maps, results, strict=True)
+        return sum(item.channels == list(result.channels) for item, result in pairs) / len(maps)
+
+    def compute_score_error(self, item: SavedMap) -> float:
+        if not item.channels:
+            return 0
+        ids = item.list_contributors()
+        columns = self._signals.matrices[:, :, item.channels][ids]
+        scores = compute_scores(columns, self._signals.get_measurements(item.frame)[ids])
+        return float(np.sqrt(np.mean((scores - np.array(item.scores)) ** 2)))
+
+    def find_largest_score_error(self, history: History, frames: range) -> float:
+        """Check every map, on every core. The result is infinite if a worker fails."""
+        worker_count = count_cores()
+        errors = allocate_shared((worker_count,), np.float64)
+        errors[:] = np.inf
+
+        def check_share(index: int) -> None:
+            maps = history.iterate_maps(frames[index::worker_count])
+            errors[index] = np.max([0, *map(self.compute_score_error, maps)])
+
+        for pid in [fork_child(partial(check_share, index)) for index in range(worker_count)]:
+            os.waitpid(pid, 0)
+        return float(errors.max())
 
 
 def compute_scores(

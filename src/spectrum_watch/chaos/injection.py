@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import ssl
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -204,7 +205,9 @@ def _intercept_sockets(control: Any) -> None:
 
 
 def _corrupt_answers() -> None:
+    from spectrum_watch.receiver import server
     from spectrum_watch.recovery.pursuit import LocalPursuit
 
+    server.MIN_EXPRESS_FRAME_COUNT = sys.maxsize  # The express path does not call `answer`.
     answer = LocalPursuit.answer
     LocalPursuit.answer = lambda *arguments: b"\xff" * len(answer(*arguments))  # type: ignore[method-assign]

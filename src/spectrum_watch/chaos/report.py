@@ -17,7 +17,7 @@ from spectrum_watch.simulation.sources import Source
 SAMPLE_PERIOD_S = 120
 EXAMPLES_PER_PROMISE = 3
 _HEADER = f"{'':<34}{'p50':>6}{'p99':>6}{'max':>7}{'insuff.':>8}{'full':>8}"
-_COLUMN_FIGURES = ("p99 ms", "max ms", "insufficient")
+_COLUMN_FIGURES = ("p99 ms", "max ms", "insufficient", "full share")
 
 
 class Report:
@@ -48,13 +48,12 @@ class Report:
         frames = [item.frame for item in window.iterate_maps() if item.channels is not None]
         count = min(sample_count * math.ceil(duration_s / SAMPLE_PERIOD_S), len(frames))
         sample = [frames[index * len(frames) // count] for index in range(count)]
-        accuracy = checker.check_maps(
-            [next(window.history.iterate_maps(range(frame, frame + 1))) for frame in sample]
-        )
+        maps = [next(window.history.iterate_maps(range(frame, frame + 1))) for frame in sample]
+        score_error = checker.find_largest_score_error(window.history, window.frames)
         figures = [
-            Figure("sampled", accuracy.sample_count, minimum=1),
-            Figure("match rate", accuracy.match_rate, minimum=MIN_MATCH_RATE),
-            Figure("score error", accuracy.score_error, maximum=MAX_SCORE_ERROR),
+            Figure("sampled", len(maps), minimum=1),
+            Figure("match rate", checker.compute_match_rate(maps), minimum=MIN_MATCH_RATE),
+            Figure("score error", score_error, maximum=MAX_SCORE_ERROR),
         ]
         self.lines.append(f"{schedule}: {self._judge(schedule, figures)}")
 
@@ -64,7 +63,7 @@ class Report:
         p50, p99, maximum = map(window.get_latency_ms, (50, 99, 100))
         self.lines.append(
             f"  {phase.name:<32}{p50:6.0f}{p99:6.0f}{maximum:7.0f}{window.count_insufficient():8}"
-            f"{window.count_complete() / max(len(window.frames), 1):8.1%}  "
+            f"{window.get_full_share():8.1%}  "
             + self._judge(f"{phase.schedule}, {phase.name}", figures)
         )
 

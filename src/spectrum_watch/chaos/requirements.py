@@ -12,6 +12,7 @@ from spectrum_watch.chaos.history import VALID, History, SavedMap
 
 DEADLINE_MS = 200
 MAX_DRIFT_MS = 50
+MIN_FULL_SHARE = 0.99
 
 
 class Figure(NamedTuple):
@@ -88,13 +89,19 @@ class Window:
     def count_insufficient(self) -> int:
         return sum(item.status == "insufficient" for item in self.iterate_maps())
 
-    def count_complete(self) -> int:
-        """Count the maps that exclude no receiver except as `invalid`."""
-        return sum(item.excluded.keys() <= {"invalid"} for item in self.iterate_maps())
+    def get_full_share(self) -> float:
+        """Return the share of the maps that exclude no receiver except as `invalid`."""
+        count = sum(item.excluded.keys() <= {"invalid"} for item in self.iterate_maps())
+        return count / max(len(self.frames), 1)
 
 
-def require_p99(window: Window) -> Figure:
-    return Figure("p99 ms", window.get_latency_ms(99), maximum=DEADLINE_MS, is_timing=True)
+def require_p99(window: Window, limit_ms: float = DEADLINE_MS) -> Figure:
+    return Figure("p99 ms", window.get_latency_ms(99), maximum=limit_ms, is_timing=True)
+
+
+def require_full_maps(window: Window) -> Figure:
+    """Without this, excluding healthy receivers as `late` would meet every latency limit."""
+    return Figure("full share", window.get_full_share(), minimum=MIN_FULL_SHARE, is_timing=True)
 
 
 def require_maximum(limit_ms: float, window: Window) -> Figure:
@@ -132,18 +139,19 @@ def require_only_insufficient(start_time: float, end_time: float, window: Window
 
 
 def require_silence(start_time: float, end_time: float, window: Window) -> Figure:
-    outage = window.select(start_time, end_time)
+    """Check that no client got a map that was both measured and published between the times."""
+    outage = Window(window.history, list(window.history.deliveries), start_time, end_time)
     count = int((outage.arrival_times.min(axis=0) < end_time).sum())
     return Figure("published meanwhile", count, maximum=0)
 
 
 def require_drain_rate(end_time: float, window: Window) -> Figure:
-    """Measure from the first map after `end_time` until a map meets the deadline again."""
+    """Measure from `end_time`, so recovery counts too, until a map meets the deadline again."""
     times = window.arrival_times.max(axis=0)
     is_backlog = times > end_time
     is_backlog &= np.cumsum(is_backlog & (window.latencies_ms <= DEADLINE_MS)) == 0
     backlog = times[is_backlog]
-    elapsed_s = max(np.ptp(backlog), 1e-3) if len(backlog) else np.inf
+    elapsed_s = backlog.max() - end_time if len(backlog) else np.inf
     rate = len(backlog) * window.history.frame_period_s / elapsed_s
     return Figure("drain x real time", rate, minimum=2, is_timing=True)
 

@@ -78,10 +78,9 @@ def run_schedules(
         fleet.start(frames)
         subscribers = stack.enter_context(Subscribers(cluster, frames))
         client = stack.enter_context(connect_gateways(cluster, cluster.get_api_urls(), 5))
-        testbed = Testbed(
-            cluster, source, injector, client, subscribers, radios, frame_offsets, duration_s
-        )
-        failures = _inject_faults(testbed, names, is_external=bool(external_radios))
+        parts = cluster, source, injector, client, subscribers, radios, frame_offsets
+        testbed = Testbed(*parts, duration_s, is_external=bool(external_radios))
+        failures = _inject_faults(testbed, names)
         frames = range(frames.start, band.get_frame(time.time()))
         time.sleep(ACKNOWLEDGEMENT_WAIT_S)
         wait_until(partial(subscribers.have_received, frames.stop), RECOVERY_TIMEOUT_S)
@@ -95,16 +94,16 @@ def run_schedules(
     return Run(history, testbed.phases, failures)
 
 
-def _inject_faults(testbed: Testbed, names: Sequence[str], *, is_external: bool) -> list[str]:
+def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:
     try:
         time.sleep(1)
-        if not is_external:
+        if not testbed.is_external:
             testbed.wait_for_recovery()
         for name in names:
             # A schedule draws the same faults alone as after other schedules.
             testbed.schedule, testbed.random = name, Random(f"{testbed.source.scenario.seed}{name}")
             SCHEDULES[name](testbed)
-        if not is_external:
+        if not testbed.is_external:
             testbed.wait_for_scrubs()
     except (RecoveryError, GatewayUnavailableError) as error:
         return [f"{testbed.schedule or 'start'}: {error}; the remaining faults were not run"]

@@ -18,7 +18,9 @@ from spectrum_watch.chaos.peers import run_bad_peers
 from spectrum_watch.chaos.recording import connect_gateways
 from spectrum_watch.chaos.requirements import (
     Figure,
+    Phase,
     Window,
+    require_full_maps,
     require_maximum,
     require_no_backlog,
     require_no_insufficient,
@@ -38,8 +40,11 @@ Fault = AbstractContextManager[object]
 NODE_ROLES = [role for role in Role if role is not Role.RADIO]
 
 
-def observe(testbed: Testbed) -> None:
-    with testbed.record_phase("no injected fault", recovers=False):
+def run_without_faults(testbed: Testbed) -> None:
+    limits = require_p99, require_no_backlog, require_no_insufficient, require_full_maps
+    # Whoever runs an external cluster injects its faults.
+    with testbed.record_phase("no injected fault", recovers=False) as phase:
+        phase.requirements += () if testbed.is_external else limits
         time.sleep(testbed.get_duration(10))
 
 
@@ -64,10 +69,8 @@ def run_receiver_outages(testbed: Testbed) -> None:
 
 
 def run_pauses_and_churn(testbed: Testbed) -> None:
-    with testbed.record_phase("10 pauses and 5 kills per second", require_no_insufficient) as phase:
-        phase.requirements.append(
-            lambda window: Figure("p99 ms", window.get_latency_ms(99), 0, 150, is_timing=True)
-        )
+    limits = partial(require_p99, limit_ms=150), require_no_backlog, require_no_insufficient
+    with testbed.record_phase("10 pauses and 5 kills per second", *limits):
         _disturb_receivers(testbed, testbed.get_duration(20), pauses=True, kills=True)
 
 
@@ -104,15 +107,15 @@ def run_quorum_loss(testbed: Testbed) -> None:
     spare_count = roster_size - quorum
     down = testbed.choose_nodes(Role.RECEIVER, max(math.ceil(0.45 * roster_size), spare_count + 1))
     timeout_ms = testbed.cluster.configuration.timing.insufficient_timeout_ms
+    bound = partial(require_maximum, timeout_ms + 1000)
     with ExitStack() as outage:
-        with testbed.record_phase(f"{quorum} up", require_no_insufficient, recovers=False):
+        with testbed.record_phase(f"{quorum} up", bound, require_no_insufficient, recovers=False):
             outage.enter_context(testbed.injector.keep_down(down[:spare_count]))
             time.sleep(4)
         for name, nodes, duration_s in (
             (f"{quorum - 1} up", down[spare_count : spare_count + 1], timeout_ms / 1000 + 3),
             ("45% down", down[spare_count + 1 :], testbed.get_duration(60)),
         ):
-            bound = partial(require_maximum, timeout_ms + 1000)
             with testbed.record_phase(name, bound, recovers=False) as phase:
                 outage.enter_context(testbed.injector.keep_down(nodes))
                 start_time = time.time() + TRANSITION_S
@@ -121,7 +124,7 @@ def run_quorum_loss(testbed: Testbed) -> None:
                     partial(requirements.require_only_insufficient, start_time, time.time())
                 )
         phase.requirements.append(require_no_backlog)
-        with testbed.record_phase("all back"):
+        with testbed.record_phase("all back", bound):
             outage.close()
 
 
@@ -184,10 +187,7 @@ def run_full_holder_disk(testbed: Testbed) -> None:
     holders = testbed.list_nodes(Role.HOLDER)
     full, *minority = testbed.choose_nodes(Role.HOLDER, len(holders) - len(holders) // 2)
     with testbed.record_phase("holder") as phase, testbed.injector.fill_disk(full):
-        is_reported = wait_until(
-            lambda: testbed.client.get_status().holders[full.number].problem, REPORT_TIMEOUT_S
-        )
-        phase.figures.append(Figure("says why", is_reported, minimum=1))
+        _expect_write_error(phase, lambda: testbed.client.get_status().holders[full.number].problem)
         with testbed.injector.freeze(minority):  # Now a map needs the full holder's vote.
             start_time = time.time()
             time.sleep(1.5)
@@ -207,12 +207,11 @@ def run_full_disks(testbed: Testbed) -> None:
         with testbed.injector.fill_disk(node):
             start_time = time.time()
             time.sleep(3)
-            is_reported = wait_until(
-                lambda: testbed.client.get_fleet().receivers[node.number].problem, REPORT_TIMEOUT_S
+            _expect_write_error(
+                phase, lambda: testbed.client.get_fleet().receivers[node.number].problem
             )
             end_time = time.time()
         time.sleep(1.5)
-        phase.figures.append(Figure("says why", is_reported, minimum=1))
         phase.requirements += [
             lambda window: Figure(
                 "acknowledged meanwhile", count_acknowledgements(window, start_time, end_time), 0, 0
@@ -221,6 +220,11 @@ def run_full_disks(testbed: Testbed) -> None:
                 "afterwards", count_acknowledgements(window, end_time, phase.ended_at), minimum=1
             ),
         ]
+
+
+def _expect_write_error(phase: Phase, get_problem: Callable[[], str | None]) -> None:
+    is_reported = wait_until(lambda: "cannot write" in (get_problem() or ""), REPORT_TIMEOUT_S)
+    phase.figures.append(Figure("says why", is_reported, minimum=1))
 
 
 def run_clock_steps(testbed: Testbed) -> None:
@@ -387,7 +391,7 @@ def _step_clock(testbed: Testbed, node: NodeId, offset_s: float) -> Iterator[Non
 
 
 SCHEDULES: dict[str, Callable[[Testbed], None]] = {
-    "none": observe,
+    "none": run_without_faults,
     "pauses": run_pauses,
     "receivers": run_receiver_outages,
     "servers": run_server_outages,

@@ -43,6 +43,8 @@ class Testbed:
     radio_frame_offsets: NDArray[np.int64]
     duration_s: float | None
     """Replaces the default duration of each sustained fault."""
+    is_external: bool
+    """Whether another process started the cluster, so that `injector` cannot reach it."""
     random: Random = field(default_factory=Random)
     schedule: str = ""
     phases: list[Phase] = field(default_factory=list)

@@ -5,6 +5,8 @@ from tests.simulator.checkers.contributors import list_contributors
 from tests.simulator.cluster import GATEWAY
 from tests.simulator.world import UNIX_OFFSET_S, ViolationError
 
+CLOCK_ERROR_S = 0.01
+
 
 class OrderChecker:
     def __init__(self, cluster, saved_maps):
@@ -38,5 +40,5 @@ class OrderChecker:
                 f"with {count} of {roster_size} receivers"
             )
         end_time = self._cluster.configuration.band.get_start_time(record.end_frame)
-        if end_time > UNIX_OFFSET_S + self._cluster.world.now + 1:
+        if end_time > UNIX_OFFSET_S + self._cluster.world.now + CLOCK_ERROR_S:
             raise ViolationError(f"promise 3: future frame {record.end_frame - 1} was closed")
