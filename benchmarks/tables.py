@@ -22,7 +22,10 @@ Columns = dict[str, Callable[[Result], object]]
 
 
 def get_link_rate(result: Result, link: tuple[str, str], unit: str) -> float:
-    """Return the `bytes` or `messages` per second over all links between two roles."""
+    """Return the `bytes` or `messages` per second over all links between two roles.
+
+    Nodes count from their start, so the idle ticks before the first frame inflate a short run.
+    """
     return result["traffic_per_frame"][f"{link[0]}_{unit}_to_{link[1]}"] * FRAMES_PER_SECOND
 
 
@@ -54,9 +57,6 @@ CLUSTER: Columns = LATENCY | {
 TREE: Columns = CLUSTER | {
     "Aggregator cores": lambda result: result["cores"]["aggregator"],
     "Coordinator cores": lambda result: result["cores"]["coordinator"],
-    "Ticks/s": lambda result: (
-        f"{get_link_rate(result, LINKS[1], 'messages') / result['receiver_count']:.0f}"
-    ),
     "MB/s to coordinator": lambda result: f"{get_link_rate(result, LINKS[2], 'bytes') / 1e6:.1f}",
 }
 CENTRALIZED: Columns = LATENCY | {
@@ -87,7 +87,7 @@ def format_runs(columns: Columns, results: list[Result]) -> str:
         for get_value in columns.values():
             try:
                 yield get_value(result)
-            except KeyError:
+            except (KeyError, TypeError):
                 yield "-"
 
     return format_table(["Run", *columns], map(format_row, results))
