@@ -64,7 +64,3 @@ def stop_children(pids: Collection[int], timeout_s: float) -> None:
 def has_exited(pid: int) -> bool:
     """Leaves the child unreaped, so that its pid stays valid for `stop_children`."""
     return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0))
