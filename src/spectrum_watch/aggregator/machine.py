@@ -32,7 +32,9 @@ MAX_OPEN_TICK_COUNT = 1024
 """Answers to older ticks are dropped; the coordinator reissues what it still needs."""
 
 FLUSH_DELAY_S = 0.002
-"""How long after the latest answer an incomplete tick is flushed."""
+FLUSH_DELAY_PER_FRAME_S = 0.0007
+"""How long after the latest answer an incomplete tick is flushed. Answers to a large tick arrive
+further apart, and each flush costs the coordinator a sum per frame."""
 
 
 @dataclass(slots=True)
@@ -41,6 +43,7 @@ class _OpenTick:
     tick: Tick
     answered: dict[int, int]
     """For each receiver that owes an answer, the spans that it has answered so far."""
+    flush_delay_s: float
     first_answer_at: float | None = None
     answers: list[tuple[int, int, bytes]] = field(default_factory=list)
     outcomes: dict[tuple[int, Outcome], int] = field(default_factory=dict)
@@ -111,7 +114,8 @@ class Aggregator(StateMachine):
         targets = [node for node in self._receivers if assigned >> node.number & 1]
         self.outbox += [(node, request) for node in targets]
         owing = dict.fromkeys([node.number for node in targets], 0)
-        self._ticks[self._sequence] = _OpenTick(coordinator, tick, owing)
+        flush_delay_s = max(FLUSH_DELAY_S, FLUSH_DELAY_PER_FRAME_S * len(work.frames))
+        self._ticks[self._sequence] = _OpenTick(coordinator, tick, owing, flush_delay_s)
         self._ticks.pop(self._sequence - MAX_OPEN_TICK_COUNT, None)
         self._flush_times.pop(self._sequence - MAX_OPEN_TICK_COUNT, None)
 
@@ -129,7 +133,7 @@ class Aggregator(StateMachine):
             entry.answered[receiver_id] = previous | answer.answered
         else:
             del entry.answered[receiver_id]
-        self._flush_times[answer.sequence] = now + FLUSH_DELAY_S if entry.answered else now
+        self._flush_times[answer.sequence] = now + entry.flush_delay_s if entry.answered else now
 
     def _collect_outcomes(
         self, entry: _OpenTick, receiver_id: int, outcomes: dict[Outcome, int]

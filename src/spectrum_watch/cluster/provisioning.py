@@ -31,7 +31,7 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 LOOPBACK = ("127.0.0.1",)
-RECEIVERS_PER_AGGREGATOR = 50
+RECEIVERS_PER_AGGREGATOR = 100
 PORT_RANGE = (10_000, 32_768)
 """Below Linux's ephemeral ports, so that no outgoing connection takes a stopped node's port."""
 

@@ -18,6 +18,7 @@ from typing import Self
 from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import load_role, run_node
+from spectrum_watch.cluster.placement import assign_cores
 from spectrum_watch.cluster.processes import (
     INPUT_ERROR_STATUS,
     fork_child,
@@ -51,6 +52,7 @@ class Supervisor:
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
+        self._cores = assign_cores(cluster.configuration, self._nodes)
         self._monitors: list[int] = []
         self._url_path = cluster.directory / "run" / "api_url"
 
@@ -124,6 +126,8 @@ class Supervisor:
     def _run_node(
         self, node: NodeId, run: Callable[[Cluster, NodeId], None], is_restart: bool
     ) -> None:
+        if node in self._cores:
+            os.sched_setaffinity(0, {self._cores[node]})
         if self._prepare_node:
             self._prepare_node(node)
         # A restart is how a node takes up an edit of cluster.toml, such as a new receiver.

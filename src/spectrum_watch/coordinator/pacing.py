@@ -9,11 +9,11 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-ANSWERED_SHARE = 0.98
-"""A tick leaves the window when this share of the expected receivers has replied."""
-
-MIN_WINDOW = 2
-"""With one tick in flight, the cores would idle while the slowest of them finishes."""
+BULK_SHARE = 0.9
+"""A tick may follow another when this share of the expected receivers has replied to it..."""
+TAIL_SHARE = 0.98
+"""...and this share to the one before. So no core idles while the slowest finishes a tick, and the
+slowest cannot fall further behind."""
 
 SAMPLE_COUNT = 256
 
@@ -22,7 +22,10 @@ SAMPLE_COUNT = 256
 class _TickInFlight:
     sent_at: float
     silent: int
-    allowed_silent_count: int
+    expected_count: int
+
+    def lacks(self, share: float) -> bool:
+        return self.silent.bit_count() > (1 - share) * self.expected_count
 
 
 class TickWindow:
@@ -34,21 +37,27 @@ class TickWindow:
 
     def add_tick(self, number: int, expected: int, now: float) -> None:
         if expected:
-            allowed_count = int((1 - ANSWERED_SHARE) * expected.bit_count())
-            self._ticks[number] = _TickInFlight(now, expected, allowed_count)
+            self._ticks[number] = _TickInFlight(now, expected, expected.bit_count())
 
     def add_replies(self, number: int, receivers: int, round_trip_s: float) -> None:
         """`round_trip_s` runs from the tick to the first reply among `receivers`."""
         self._round_trips_s.append(round_trip_s)
         if tick := self._ticks.get(number):
             tick.silent &= ~receivers
-            if tick.silent.bit_count() <= tick.allowed_silent_count:
-                del self._ticks[number]
+
+    def forget_receivers(self, receivers: int) -> None:
+        """Let no tick wait for `receivers`."""
+        for tick in self._ticks.values():
+            tick.silent &= ~receivers
 
     def is_open(self, now: float) -> bool:
+        self._ticks = {
+            number: tick
+            for number, tick in self._ticks.items()
+            if tick.lacks(TAIL_SHARE) and now < tick.sent_at + self._timeout_s
+        }
         if not self._ticks:
             return True
-        oldest = now - self._timeout_s
-        self._ticks = {key: tick for key, tick in self._ticks.items() if tick.sent_at > oldest}
-        network_delay_s = min(self._round_trips_s, default=0)
-        return len(self._ticks) < MIN_WINDOW + math.floor(network_delay_s / self._tick_period_s)
+        in_network_count = math.floor(min(self._round_trips_s, default=0) / self._tick_period_s)
+        in_bulk_count = sum(tick.lacks(BULK_SHARE) for tick in self._ticks.values())
+        return in_bulk_count <= in_network_count and len(self._ticks) <= in_network_count + 1

@@ -54,6 +54,12 @@ class Link:
             raise
         return cls(connection, now, peer)
 
+    def queue(self, data: bytes) -> None:
+        """Add a message to the next `send`."""
+        self.sent_bytes += len(data)
+        self.sent_messages += 1
+        self.unsent += data
+
     def send(self, data: bytes, now: float) -> None:
         self.sent_at = now
         self.sent_bytes += len(data)

@@ -57,7 +57,7 @@ class Server:
         self._links: dict[int, Link] = {}
         self._dial_times = dict.fromkeys(dial, 0.0)
         self._redial_delays = dict.fromkeys(self._dial_times, MIN_REDIAL_DELAY_S)
-        self._maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
+        self.maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
         self._warned_at -= WARNING_INTERVAL_S
         self._traffic: Counter[str] = Counter()
         self._client_context = self._server_context = None
@@ -107,10 +107,10 @@ class Server:
             elif self._listener is not None and descriptor == self._listener.fileno():
                 self._accept(self._listener, now)
         # Running a little early lets maintenance share a wake-up with a timer of equal period.
-        if now >= self._maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
+        if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
             self._maintain_links(now)
         deadline = self.advance(now)
-        return deadline if deadline < self._maintenance_time else self._maintenance_time
+        return deadline if deadline < self.maintenance_time else self.maintenance_time
 
     def advance(self, now: float) -> float:
         deadline = self.machine.advance(now)
@@ -164,12 +164,15 @@ class Server:
     def send_outbox(self, now: float) -> None:
         previous, data = None, b""
         outbox = self.machine.outbox
-        for peer, message in outbox:  # Closing a link may append to the list.
+        for index, (peer, message) in enumerate(outbox, 1):  # Closing a link may append.
             link = self.peers.get(peer)
             if link is not None:
                 if message is not previous:  # A broadcast is encoded once.
                     previous, data = message, encode_message(message)
-                self._send(link, data, now)
+                if index < len(outbox) and outbox[index][0] == peer:
+                    link.queue(data)  # A burst, such as a radio's resends, takes one system call.
+                else:
+                    self._send(link, data, now)
         outbox.clear()
 
     def _send(self, link: Link, data: bytes, now: float) -> None:
@@ -218,7 +221,7 @@ class Server:
         delay = self._redial_delays[peer]
         self._redial_delays[peer] = min(1.5 * delay, MAX_REDIAL_DELAY_S)
         self._dial_times[peer] = now + delay
-        self._maintenance_time = min(self._maintenance_time, now + delay)
+        self.maintenance_time = min(self.maintenance_time, now + delay)
 
     def _register(self, link: Link) -> None:
         link.event_mask = select.EPOLLIN
@@ -262,7 +265,7 @@ class Server:
             logger.debug("lost %s: %s", link.peer, error)
             del self.peers[link.peer]
             self.machine.handle_disconnect(link.peer, now)
-            self._maintenance_time = now  # Step again at once: the machine may have work.
+            self.maintenance_time = now  # Step again at once: the machine may have work.
 
     def _report_refusal(self, link: Link, error: Exception, now: float) -> None:
         self.machine.counters["refused_connections"] += 1
@@ -281,7 +284,7 @@ class Server:
         """Dial, send heartbeats, and close links that have been silent for the timeout."""
         interval = self._link_timeout_s / 4
         was_paused = now - self._maintained_at > 2 * interval  # Then silence proves nothing.
-        self._maintained_at, self._maintenance_time = now, now + 1.2 * interval
+        self._maintained_at, self.maintenance_time = now, now + 1.2 * interval
         for link in list(self._links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
             is_handshaking = link.peer is None and (link.dialed is None or not link.unsent)
@@ -296,7 +299,7 @@ class Server:
                 del self._dial_times[peer]
                 self._dial(peer, now)
             else:
-                self._maintenance_time = min(self._maintenance_time, dial_time)
+                self.maintenance_time = min(self.maintenance_time, dial_time)
 
     def _record_traffic(self, link: Link) -> None:
         if link.peer is not None:

@@ -109,6 +109,9 @@ def warm_up_express_path() -> None:
         peer.sendall(encode_message(Request(0, work)))
         peer.shutdown(socket.SHUT_WR)
         ExpressPath(len(matrix)).run(own, own, pursuit, recent, 1)
+    # With TLS the interpreter calls `advance` itself, which is another entry point to load.
+    state, empty = np.zeros(kernel.STATE_SIZE, np.int64), np.empty(0, np.uint8)
+    kernel.advance(state, empty, empty, empty, empty, pursuit.kernel_arguments)
 
 
 def _follow_tls(
@@ -136,7 +139,8 @@ def _follow_tls(
                 counts[kernel.ANSWER_START] = aggregator.send(
                     output_view[: counts[kernel.ANSWER_END]]
                 )
-                if counts[kernel.REQUESTS_START] == counts[kernel.REQUESTS_END]:
+                is_full = counts[kernel.RADIO_END] == len(radio_view)
+                if counts[kernel.REQUESTS_START] == counts[kernel.REQUESTS_END] and not is_full:
                     counts[kernel.REQUESTS_START] = counts[kernel.REQUESTS_END] = 0
                     result = kernel.NEEDS_REQUEST
                     continue

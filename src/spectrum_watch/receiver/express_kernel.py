@@ -94,6 +94,8 @@ def advance(
     pending = requests[state[REQUESTS_START] : state[REQUESTS_END]]
     if len(pending) == 0:
         state[REQUESTS_START] = state[REQUESTS_END] = 0
+        if (state[END_FRAME] - state[FIRST_FRAME]) * len(template) == len(measurements):
+            return STOP  # Now, rather than with the next request waiting.
     if len(pending) < HEADER_BYTES:
         return NEEDS_REQUEST
     size = HEADER_BYTES + _read_big_endian(pending, 0, HEADER_BYTES)

@@ -65,7 +65,8 @@ class Receiver(StateMachine):
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         # Receivers that share a disk must not all call fdatasync at the same instant.
         self._commit_phase_s = receiver_id * _GOLDEN_RATIO % 1 * self._commit_period_s
-        self._commit_time = 0.0
+        self.commit_time = 0.0
+        """When the next group commit is due."""
         self._is_committing = False
         self._requests: list[_OpenRequest] = []
         self._held: deque[_OpenRequest] = deque(maxlen=MAX_HELD_COUNT)
@@ -127,13 +128,13 @@ class Receiver(StateMachine):
         while requests:
             self._answer(requests.pop(0))
         self.is_waiting_for_radio = bool(self._held) or self.ingest.pursuit is None
-        if now >= self._commit_time and not self._is_committing:
+        if now >= self.commit_time and not self._is_committing:
             period = self._commit_period_s
-            self._commit_time = now + period - (now - self._commit_phase_s) % period
+            self.commit_time = now + period - (now - self._commit_phase_s) % period
             self._report_health()
             self.writes = self.ingest.start_commit()
             self._is_committing = bool(self.writes)
-        return (now if self._is_committing else self._commit_time) + COMMIT_SLACK_S
+        return (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
 
     def _get_latest_frame(self, now: float) -> float:
         """Return the highest plausible frame. The local clock counts only before any request."""

@@ -1,6 +1,7 @@
 """The receiver process: sockets on the main thread, `fdatasync` on a second one."""
 
 import logging
+import math
 import os
 import threading
 import time
@@ -98,14 +99,18 @@ class _ReceiverServer(Server):
         receiver = self._receiver
         aggregator = receiver.last_requester and self.peers.get(receiver.last_requester)
         radio = self.peers.get(receiver.radio)
-        if aggregator and radio and self._run_express_path(aggregator, radio, timeout_s):
+        if aggregator and radio and self._run_express_path(aggregator, radio):
             timeout_s = 0
         return super().step(timeout_s)
 
-    def _run_express_path(self, aggregator: Link, radio: Link, timeout_s: float) -> bool:
-        """Return whether it ran. It needs two idle links, and nothing else to do for a while."""
+    def _run_express_path(self, aggregator: Link, radio: Link) -> bool:
+        """Return whether it ran. It needs two idle links, and nothing else to do for a while.
+
+        It does not stop for a commit in progress, whose acknowledgement waits for the next one.
+        """
         ingest = self._receiver.ingest
-        frame_count = int(timeout_s * self._frame_rate)
+        end_time = min(self._receiver.commit_time, self.maintenance_time)
+        frame_count = math.ceil((end_time - time.monotonic()) * self._frame_rate) + 1
         if (
             frame_count < MIN_EXPRESS_FRAME_COUNT
             or ingest.pursuit is None
@@ -118,6 +123,8 @@ class _ReceiverServer(Server):
         rest = self._express.run(
             aggregator.socket, radio.socket, ingest.pursuit, recent, frame_count
         )
+        if not rest.request_bytes:
+            os.sched_yield()  # Receivers that share this core have yet to answer the same tick.
         now = time.monotonic()
         if rest.answer_count:
             aggregator.received_at = aggregator.sent_at = now
