@@ -1,5 +1,7 @@
 """Scenarios are reproducible, and a malformed dataset is refused with its cause."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -32,7 +34,7 @@ def test_measurements_do_not_depend_on_how_radios_are_grouped(name):
 
 
 def test_written_dataset_loads_and_is_never_overwritten(directory):
-    with pytest.raises(InputError, match="not empty"):
+    with pytest.raises(InputError, match="not an empty directory"):
         write_dataset(directory, RADIOS, 1, lambda _: None)
     dataset = Dataset.load(directory)
     dataset.check_matrices()
@@ -67,6 +69,20 @@ def test_truncated_file_is_named(directory, size):
     path.write_bytes(path.read_bytes()[:size])
     with pytest.raises(InputError, match=r"cannot read .*measurements\.npy"):
         Dataset.load(directory)
+
+
+@pytest.mark.parametrize(("old", "new"), [(b"}", b" "), (b"'<f4'", b"',f4'"), (b" 'sh", b"b'sh")])
+def test_damaged_header_is_named(directory, old, new):
+    path = directory / "measurements.npy"
+    path.write_bytes(path.read_bytes().replace(old, new, 1))
+    with pytest.raises(InputError, match=r"cannot read .*measurements\.npy"):
+        Dataset.load(directory)
+
+
+def test_dataset_can_be_written_to_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_dataset(Path(), RADIOS, 3, lambda _: None)
+    assert len(Dataset.load(Path()).measurements) == len(list(Path().iterdir())) == 3
 
 
 def test_byte_order_and_memory_order_do_not_matter(directory):

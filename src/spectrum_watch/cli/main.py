@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 from collections.abc import Callable
+from typing import Annotated
 
 import typer
 
@@ -48,6 +49,23 @@ for _panel, _commands in _PANELS.items():
         app.command(rich_help_panel=_panel)(_command)
 app.add_typer(enforcement.licences, name="licences", rich_help_panel="Analyse")
 app.add_typer(fleet.roster, name="roster", rich_help_panel="Manage receivers")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"spectrum-watch {version('spectrum-watch')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _declare_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

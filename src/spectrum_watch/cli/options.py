@@ -91,7 +91,7 @@ def connect(
 def count_frames(duration_s: float, band: Band) -> int:
     if not 0 < duration_s < 1e9:
         raise InputError(f"--duration must be a positive number of seconds, got {duration_s}")
-    return math.ceil(round(duration_s * 1000 / band.frame_period_ms, 6))
+    return max(math.ceil(round(duration_s * 1000 / band.frame_period_ms, 6)), 1)
 
 
 def parse_radios(text: str | None, receiver_count: int) -> range:

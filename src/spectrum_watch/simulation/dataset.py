@@ -65,19 +65,18 @@ class Dataset:
 def write_dataset(
     directory: Path, radios: RadioArray, frame_count: int, on_progress: Callable[[int], None]
 ) -> None:
-    """Write frames 0 to `frame_count`. `directory` appears only when it is complete."""
-    if directory.exists() and any(directory.iterdir()):
-        raise InputError(f"{directory} is not empty; choose another directory")
+    """Write frames 0 to `frame_count`. The files appear only when they are complete."""
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise InputError(f"{directory} exists and is not an empty directory; choose another")
     receiver_count, projection_count, channel_count = radios.matrices.shape
-    directory.parent.mkdir(parents=True, exist_ok=True)
+    directory.mkdir(parents=True, exist_ok=True)
     size = radios.matrices.nbytes + frame_count * (
         4 * receiver_count * projection_count + channel_count
     )
-    if size > (free := shutil.disk_usage(directory.parent).free):
+    if size > (free := shutil.disk_usage(directory).free):
         raise InputError(f"the dataset needs {size:,} bytes, but {free:,} are free")
-    with tempfile.TemporaryDirectory(dir=directory.parent) as temporary:
-        draft = Path(temporary) / "dataset"
-        draft.mkdir()
+    with tempfile.TemporaryDirectory(prefix=".partial-", dir=directory) as temporary:
+        draft = Path(temporary)
         open_memmap(draft / "matrices.npy", "w+", "<f4", radios.matrices.shape)[:] = radios.matrices
         measurements = open_memmap(
             draft / "measurements.npy", "w+", "<f4", (frame_count, receiver_count, projection_count)
@@ -87,14 +86,16 @@ def write_dataset(
             measurements[frame] = radios.generate_measurements(frame)
             occupancy[frame, radios.traffic.get_emitters(frame).channels] = True
             on_progress(frame + 1)
-        draft.replace(directory)
+        # Not one rename: `directory` may be a mount point or the shell's working directory.
+        for path in sorted(draft.iterdir(), reverse=True):  # `matrices.npy` comes last.
+            path.replace(directory / path.name)
 
 
 def _load_array(path: Path, dtype: type[np.generic], shape: tuple[int | str, ...]) -> NDArray[Any]:
     """`shape` has a name for each axis that may have any nonzero size."""
     try:
         array = open_memmap(path, "r")
-    except (OSError, ValueError, EOFError) as error:
+    except Exception as error:  # NumPy parses the header as Python, which raises many types.
         raise InputError(f"cannot read {path} as a .npy array: {error}") from None
     if array.dtype.type is not dtype:
         raise InputError(f"{path} has dtype {array.dtype}, expected {np.dtype(dtype)}")
