@@ -2,8 +2,6 @@
 
 import itertools
 import json
-import os
-import signal
 import socket
 from contextlib import suppress
 from random import Random
@@ -16,7 +14,6 @@ from tests.live_cluster import (
     run_command,
     start_command,
     stop_command,
-    wait_until,
 )
 from tests.peers import Peer, get_address, run_node
 
@@ -91,13 +88,6 @@ def test_new_receiver_joins_while_maps_are_published(live_cluster):
     directory, number = live_cluster.directory, RECEIVER_COUNT
     run_command("provision", directory, "--host", "localhost", "--region", "annex")
     cluster = Cluster.load(directory)
-    for node, url in zip(
-        cluster.configuration.list_nodes(Role.GATEWAY), live_cluster.urls, strict=True
-    ):
-        pid = cluster.get_pid_path(node).read_text()
-        os.kill(int(pid), signal.SIGTERM)
-        wait_until(lambda: cluster.get_pid_path(node).read_text() != pid)  # noqa: B023
-        wait_until(lambda: not run_command("status", "--url", url, check=False).returncode)  # noqa: B023
     with run_node(cluster, NodeId(Role.RECEIVER, number)):
         radio = start_command("simulate", directory, "--host", "localhost")
         try:

@@ -8,7 +8,9 @@ import pytest
 import tomlkit
 from cryptography import x509
 
-from spectrum_watch.cli.cluster import certify, package
+from spectrum_watch.cli.backup import backup
+from spectrum_watch.cli.cluster import certify, init, package
+from spectrum_watch.cluster.locations import read_locations
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
@@ -137,3 +139,49 @@ def test_provision_keeps_comments(directory, is_inline):
     assert Cluster.load(directory) == extended
     assert path.read_text("utf-8").startswith("# Zürich.")
     assert path.read_text("utf-8").count("# Mast.") == 12
+
+
+def test_backup_without_a_local_holder_says_where_to_run_it(directory, tmp_path):
+    with pytest.raises(InputError, match="run this on its machine"):
+        backup(directory, tmp_path / "maps.backup")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "latitude,longitude,region\n53.35,-6.26,Zürich\n-1,170,\n",
+        '\ufeffID, Region, Latitude, Longitude\r\n0,"Zürich",53.35,-6.26\r\n1,,-1,170\r\n,,,\r\n',
+        "name;latitude;longitude;region\nMast, west;53,35;-6,26;Zürich\n\nRoof;-1;170;",
+    ],
+)
+def test_saved_variants_give_the_same_locations(tmp_path, text):
+    (tmp_path / "sites.csv").write_bytes(text.encode())
+    expected = [(53.35, -6.26, "Zürich"), (-1, 170, "default")]
+    assert read_locations(tmp_path / "sites.csv") == expected
+
+
+@pytest.mark.parametrize(
+    ("data", "cause"),
+    [
+        (b"", "line 1: the header needs"),
+        (b"latitude,longitude,region\n53,35,-6,26,east", "line 2: the row has 5 cells"),
+        (b"latitude,longitude,region\n1,2,a\n91,2,a", "line 3: latitude '91'"),
+        (b"latitude,longitude,region\n1,nan,a", "line 2: longitude 'nan'"),
+        (b"id,latitude,longitude,region\n1,1,2,a", "id is '1', expected 0"),
+        (b"latitude,longitude,region\n1,2,Z\xfcrich", "not UTF-8"),
+    ],
+)
+def test_unreadable_locations_name_the_cause(tmp_path, data, cause):
+    (tmp_path / "sites.csv").write_bytes(data)
+    with pytest.raises(InputError, match=cause):
+        read_locations(tmp_path / "sites.csv")
+
+
+def test_init_takes_the_roster_from_the_locations(tmp_path):
+    path = tmp_path / "sites.csv"
+    path.write_text("latitude,longitude,region\n" + "".join(f"{n},2,east\n" for n in range(40)))
+    with pytest.raises(InputError, match="--locations has 40 rows"):
+        init(tmp_path / "cluster", receiver_count=41, locations_path=path)
+    init(tmp_path / "cluster", locations_path=path)
+    sites = Cluster.load(tmp_path / "cluster").configuration.receivers
+    assert [site.latitude for site in sites] == list(range(40))

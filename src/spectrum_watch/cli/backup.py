@@ -10,6 +10,7 @@ import typer
 from spectrum_watch.cli.options import ClusterArgument, console, show_progress
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
 
 HolderOption = Annotated[
     int, typer.Option("--holder", min=0, help="A holder whose data directory is on this machine.")
@@ -17,11 +18,18 @@ HolderOption = Annotated[
 BackupArgument = Annotated[Path, typer.Argument(help="The backup file.", show_default=False)]
 
 
-def backup(directory: ClusterArgument, path: BackupArgument, holder: HolderOption = 0) -> None:
+def backup(
+    directory: ClusterArgument,
+    path: BackupArgument,
+    holder: Annotated[
+        int | None, typer.Option(min=0, help="Default: the first with data on this machine.")
+    ] = None,
+) -> None:
     """Copy a holder's map log to a new file and verify the copy. The holder may be running."""
     from spectrum_watch.holder.backup import create_backup
 
     cluster = Cluster.load(directory)
+    holder = _find_local_holder(cluster) if holder is None else holder
     _run_copy(create_backup, cluster, _get_data_directory(cluster, holder), path)
 
 
@@ -36,6 +44,13 @@ def restore(directory: ClusterArgument, path: BackupArgument, holder: HolderOpti
         _run_copy(restore_backup, cluster, path, data_directory)
     finally:
         os.close(descriptor)
+
+
+def _find_local_holder(cluster: Cluster) -> int:
+    for node in cluster.configuration.list_nodes(Role.HOLDER):
+        if any(cluster.get_data_directory(node).glob("*.sqlite")):
+            return node.number
+    raise InputError(f"no holder has a map log in {cluster.directory}; run this on its machine")
 
 
 def _get_data_directory(cluster: Cluster, holder: int) -> Path:

@@ -11,10 +11,9 @@ from spectrum_watch.cli.options import (
     ChannelCountOption,
     ClusterArgument,
     ProjectionCountOption,
-    ReceiverCountOption,
     console,
 )
-from spectrum_watch.configuration import Band, Cluster, Endpoint, NodeId, Role
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
 
 Hosts = list[str] | None
@@ -25,18 +24,33 @@ NodeNames = Annotated[
 
 def init(
     directory: ClusterArgument,
-    receiver_count: ReceiverCountOption = 800,
+    receiver_count: Annotated[
+        int | None,
+        typer.Option("--receivers", min=1, max=MAX_RECEIVER_COUNT, help="Default: 800."),
+    ] = None,
+    locations_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--locations",
+            help="A CSV with latitude, longitude and region, one row per receiver. Default: "
+            "simulated locations.",
+        ),
+    ] = None,
     channel_count: ChannelCountOption = 4096,
     projection_count: ProjectionCountOption = 64,
-    frame_period_ms: Annotated[int, typer.Option(min=1, max=10_000)] = 10,
-    band_start_hz: float = 0,
-    band_width_hz: float = 2e9,
+    frame_period_ms: Annotated[
+        int, typer.Option(min=1, max=10_000, help="The time that one map covers.")
+    ] = 10,
+    band_start_hz: Annotated[float, typer.Option(help="The lower edge of channel 0.")] = 0,
+    band_width_hz: Annotated[float, typer.Option(help="The width of all channels together.")] = 2e9,
     aggregators: Annotated[
-        int | None, typer.Option(min=1, help="Default: one per 50 receivers.")
+        int | None, typer.Option(min=1, help="Default: one per 100 receivers.")
     ] = None,
-    coordinators: Annotated[int, typer.Option(min=1, max=9)] = 3,
-    holders: Annotated[int, typer.Option(min=1, max=9)] = 5,
-    gateways: Annotated[int, typer.Option(min=1, max=64)] = 2,
+    coordinators: Annotated[int, typer.Option(min=1, max=9, help="One is active at a time.")] = 3,
+    holders: Annotated[
+        int, typer.Option(min=1, max=9, help="Copies of the map log. Cannot change later.")
+    ] = 5,
+    gateways: Annotated[int, typer.Option(min=1, max=64, help="HTTP servers.")] = 2,
     host: Annotated[
         Hosts, typer.Option(help="A machine for the nodes. Repeatable. Default: loopback.")
     ] = None,
@@ -48,11 +62,20 @@ def init(
     tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS even on loopback.")] = False,
 ) -> None:
     """Write a cluster directory: configuration, tokens and certificates."""
+    from spectrum_watch.cluster.locations import read_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
     from spectrum_watch.simulation.harness import create_locations
 
+    if locations_path is None:
+        locations = create_locations(range(receiver_count or 800))
+    else:
+        locations = read_locations(locations_path)
+    if receiver_count not in (None, len(locations)):
+        raise InputError(
+            f"--receivers is {receiver_count}, but --locations has {len(locations)} rows"
+        )
     layout = Layout(
-        create_locations(range(receiver_count)),
+        locations,
         Band(band_start_hz, band_width_hz, channel_count, projection_count, frame_period_ms),
         aggregator_count=aggregators,
         coordinator_count=coordinators,
@@ -76,9 +99,9 @@ def init(
 def provision(
     directory: ClusterArgument,
     host: Annotated[str, typer.Option(help="The new receiver's machine.")] = "127.0.0.1",
-    latitude: float = 0,
-    longitude: float = 0,
-    region: str = "default",
+    latitude: Annotated[float, typer.Option(help="Degrees north.")] = 0,
+    longitude: Annotated[float, typer.Option(help="Degrees east.")] = 0,
+    region: Annotated[str, typer.Option(help="Coverage is reported per region.")] = "default",
 ) -> None:
     """Add a receiver to the configuration and issue its certificates."""
     from spectrum_watch.cluster.provisioning import add_receiver
@@ -130,6 +153,7 @@ def up(
 
     cluster = Cluster.load(directory)
     nodes = _select_nodes(cluster, host)
+    console.print(f"Starting {len(nodes)} nodes. The first run also compiles their kernels.")
     with Supervisor(cluster, nodes) as supervisor, suppress(KeyboardInterrupt):
         console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")
         while True:
