@@ -4,17 +4,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.chaos.accuracy import MAX_SCORE_ERROR, AccuracyChecker, compute_scores
+from spectrum_watch.chaos.accuracy import MAX_TERM_ERROR, AccuracyChecker, compute_terms
 from spectrum_watch.chaos.history import History, SavedMap
 from spectrum_watch.recovery.reference import run_reference
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
 RECEIVER_COUNT = 800
-VARIANCE = 2 * 63 / 66
+SIGMA = np.sqrt(RECEIVER_COUNT * 2 * 63 / 66)
 
 
-def compute_terms(columns, values):
+def fit_terms(columns, values):
     """Return one receiver's leave-one-out terms, with one least-squares fit each."""
     terms = []
     for index, column in enumerate(columns.T):
@@ -30,34 +30,44 @@ def signals():
 
 
 @pytest.fixture(scope="module")
-def correct_map(signals):
+def solved_frame(signals):
+    """Return a correct map, and each receiver's transmitted terms in standard deviations."""
     measurements = signals.get_measurements(7)
     channels = list(run_reference(signals.matrices, measurements[None])[0].channels)
-    scores = compute_scores(signals.matrices[:, :, channels], measurements).round(1).tolist()
-    return SavedMap(7, "ok", channels, scores, ((0, RECEIVER_COUNT - 1),), {})
+    terms = compute_terms(signals.matrices[:, :, channels], measurements)
+    terms = 64 * (np.round(255 * np.sqrt(terms / 64)) / 255) ** 2 / SIGMA
+    scores = (terms.sum(axis=0) - RECEIVER_COUNT / SIGMA).round(1).tolist()
+    return SavedMap(7, "ok", channels, scores, ((0, RECEIVER_COUNT - 1),), {}), terms
 
 
-def test_scores_equal_their_definition(signals):
+def add_terms(item, terms):
+    return replace(item, scores=(item.scores + terms).tolist())
+
+
+def test_terms_equal_their_definition(signals):
     columns, measurements = signals.matrices[:5, :, :6], signals.get_measurements(0)[:5]
-    totals = sum(map(compute_terms, columns, measurements))
-    expected = (totals - 5) / np.sqrt(5 * VARIANCE)
-    assert compute_scores(columns, measurements) == pytest.approx(expected, abs=1e-4)
+    expected = np.array(list(map(fit_terms, columns, measurements)))
+    assert compute_terms(columns, measurements) == pytest.approx(expected, abs=1e-3)
 
 
-def test_wrong_channels_are_a_mismatch(signals, correct_map):
+def test_wrong_channels_are_a_mismatch(signals, solved_frame):
+    correct_map, _ = solved_frame
     wrong_map = replace(correct_map, channels=correct_map.channels[1:])
     assert AccuracyChecker(signals).compute_match_rate([correct_map, wrong_map]) == 0.5
 
 
-@pytest.mark.parametrize("receiver_id", [0, 400, 799])
-def test_receiver_counted_twice(signals, correct_map, receiver_id):
-    terms = compute_terms(
-        signals.matrices[receiver_id][:, correct_map.channels],
-        signals.get_measurements(7)[receiver_id],
-    )
-    scores = correct_map.scores + terms / np.sqrt(RECEIVER_COUNT * VARIANCE)
+def test_any_receiver_counted_twice_is_noticed(signals, solved_frame):
+    correct_map, terms = solved_frame
+    checker = AccuracyChecker(signals)
+    for receiver_id in np.argsort(terms.max(axis=1))[[0, 1, 400, -1]]:
+        wrong_map = add_terms(correct_map, terms[receiver_id])
+        assert checker.compute_term_error(wrong_map) > MAX_TERM_ERROR
+
+
+def test_one_wrong_map_is_found_in_a_history(signals, solved_frame):
+    correct_map, terms = solved_frame
     checker, history = AccuracyChecker(signals), History(RECEIVER_COUNT, 0.01, range(20), None)
     history.add_map(correct_map)
-    assert checker.find_largest_score_error(history, history.frames) < MAX_SCORE_ERROR
-    history.add_map(replace(correct_map, scores=scores.tolist()))
-    assert MAX_SCORE_ERROR < checker.find_largest_score_error(history, history.frames) < np.inf
+    assert checker.find_largest_term_error(history, history.frames) < 1e-6
+    history.add_map(add_terms(correct_map, terms[0]))
+    assert MAX_TERM_ERROR < checker.find_largest_term_error(history, history.frames) < np.inf

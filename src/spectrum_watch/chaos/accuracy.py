@@ -1,7 +1,8 @@
 """Recomputes maps from their listed contributors' measurements.
 
-Channels come from centralized SOMP. Scores come from the definition, in plain NumPy: a receiver
-that was counted twice, or summed but not listed, shifts them by its own terms.
+Channels come from centralized SOMP. Scores come from the definition, in plain NumPy, with each
+term rounded to its 8-bit code: a receiver that was counted twice, or summed but not listed, shifts
+them by its own terms.
 """
 
 import os
@@ -14,13 +15,16 @@ from numpy.typing import NDArray
 from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
 from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.cluster.processes import fork_child
+from spectrum_watch.recovery.query import MAX_COARSE_CODE
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.sources import Signals
 
 MIN_MATCH_RATE = 0.99
-MAX_SCORE_ERROR = 0.12
-"""The root mean square over a map's channels, in standard deviations. Rounding terms to 8 bits and
-scores to tenths explains about 0.05. Counting one of 800 receivers twice adds about 0.3."""
+MAX_TERM_ERROR = 1.0
+"""How far any channel's sum of terms may be from its recomputed value, beyond the rounding of its
+score. Float32 can move a term to the next code, which is at most 0.5 away at M = 64. A receiver's
+term has mean 1 on an idle channel, and more on a listed one."""
+SCORE_ROUNDING = 0.05
 
 
 class AccuracyChecker:
@@ -39,15 +43,20 @@ class AccuracyChecker:
         pairs = zip(maps, results, strict=True)
         return sum(item.channels == list(result.channels) for item, result in pairs) / len(maps)
 
-    def compute_score_error(self, item: SavedMap) -> float:
+    def compute_term_error(self, item: SavedMap) -> float:
         if not item.channels:
             return 0
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]
-        scores = compute_scores(columns, self._signals.get_measurements(item.frame)[ids])
-        return float(np.sqrt(np.mean((scores - np.array(item.scores)) ** 2)))
+        terms = compute_terms(columns, self._signals.get_measurements(item.frame)[ids])
+        projection_count = columns.shape[1]
+        codes = np.round(np.sqrt(terms / projection_count) * MAX_COARSE_CODE)
+        totals = projection_count * ((codes / MAX_COARSE_CODE) ** 2).sum(axis=0)
+        sigma = np.sqrt(len(ids) * 2 * (projection_count - 1) / (projection_count + 2))
+        differences = np.abs(len(ids) + sigma * np.array(item.scores) - totals)
+        return float(differences.max() - sigma * SCORE_ROUNDING)
 
-    def find_largest_score_error(self, history: History, frames: range) -> float:
+    def find_largest_term_error(self, history: History, frames: range) -> float:
         """Check every map, on every core. The result is infinite if a worker fails."""
         worker_count = count_cores()
         errors = allocate_shared((worker_count,), np.float64)
@@ -55,18 +64,17 @@ class AccuracyChecker:
 
         def check_share(index: int) -> None:
             maps = history.iterate_maps(frames[index::worker_count])
-            errors[index] = np.max([0, *map(self.compute_score_error, maps)])
+            errors[index] = np.max([0, *map(self.compute_term_error, maps)])
 
         for pid in [fork_child(partial(check_share, index)) for index in range(worker_count)]:
             os.waitpid(pid, 0)
         return float(errors.max())
 
 
-def compute_scores(
+def compute_terms(
     columns: NDArray[np.float32], measurements: NDArray[np.float32]
 ) -> NDArray[np.float64]:
-    """Return the leave-one-out scores of `columns[L, M, K]` for `measurements[L, M]`."""
-    receiver_count, projection_count, _ = columns.shape
+    """Return the leave-one-out terms [L, K] of `columns[L, M, K]` for `measurements[L, M]`."""
     unit_columns = columns / np.linalg.norm(columns.astype(float), axis=1, keepdims=True)
     inverse_gram = np.linalg.inv(unit_columns.mT @ unit_columns)
     amplitudes = inverse_gram @ (unit_columns.mT @ measurements[..., None])
@@ -74,6 +82,4 @@ def compute_scores(
     # Leaving a column out returns its component outside the other columns' span to the residual.
     correlations = amplitudes[..., 0] / np.diagonal(inverse_gram, axis1=1, axis2=2)
     energies = np.vecdot(residuals, residuals)[:, None] + amplitudes[..., 0] * correlations
-    totals = (projection_count * correlations**2 / energies).sum(axis=0)
-    variance = 2 * (projection_count - 1) / (projection_count + 2)
-    return np.asarray((totals - receiver_count) / np.sqrt(receiver_count * variance))
+    return np.asarray(columns.shape[1] * correlations**2 / energies)

@@ -7,7 +7,7 @@ from itertools import groupby
 import numpy as np
 
 from spectrum_watch.chaos import history as flags
-from spectrum_watch.chaos.accuracy import MAX_SCORE_ERROR, MIN_MATCH_RATE, AccuracyChecker
+from spectrum_watch.chaos.accuracy import MAX_TERM_ERROR, MIN_MATCH_RATE, AccuracyChecker
 from spectrum_watch.chaos.checker import Promise, Violation, check_history
 from spectrum_watch.chaos.history import History
 from spectrum_watch.chaos.requirements import Figure, Phase, Window
@@ -49,11 +49,11 @@ class Report:
         count = min(sample_count * math.ceil(duration_s / SAMPLE_PERIOD_S), len(frames))
         sample = [frames[index * len(frames) // count] for index in range(count)]
         maps = [next(window.history.iterate_maps(range(frame, frame + 1))) for frame in sample]
-        score_error = checker.find_largest_score_error(window.history, window.frames)
+        term_error = checker.find_largest_term_error(window.history, window.frames)
         figures = [
             Figure("sampled", len(maps), minimum=1),
             Figure("match rate", checker.compute_match_rate(maps), minimum=MIN_MATCH_RATE),
-            Figure("score error", score_error, maximum=MAX_SCORE_ERROR),
+            Figure("term error", term_error, maximum=MAX_TERM_ERROR),
         ]
         self.lines.append(f"{schedule}: {self._judge(schedule, figures)}")
 

@@ -1,6 +1,5 @@
 """The `chaos` command."""
 
-import re
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
@@ -13,6 +12,7 @@ from spectrum_watch.cli.options import (
     ReceiverCountOption,
     ScenarioOption,
     count_frames,
+    parse_radios,
 )
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
@@ -71,7 +71,7 @@ def chaos(
         if names != ["none"]:
             raise InputError(f"{cluster_directory} holds a cluster, which needs --fault none")
         cluster = Cluster.load(cluster_directory)
-        external_radios = _parse_radios(radios, len(cluster.configuration.receivers))
+        external_radios = parse_radios(radios, len(cluster.configuration.receivers))
         band = cluster.configuration.band
     elif radios:
         raise InputError("--radios needs the --cluster-directory of a running cluster")
@@ -92,12 +92,3 @@ def chaos(
     print("\n".join(report.lines))
     if report.failures:
         raise typer.Exit(1)
-
-
-def _parse_radios(text: str | None, roster_size: int) -> range:
-    if text is None:
-        return range(roster_size)
-    match = re.fullmatch(r"(\d{1,9})-(\d{1,9})", text)
-    if not match or not int(match[1]) <= int(match[2]) < roster_size:
-        raise InputError(f"--radios must be FIRST-LAST within 0-{roster_size - 1}, got {text!r}")
-    return range(int(match[1]), int(match[2]) + 1)
