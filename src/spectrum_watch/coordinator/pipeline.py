@@ -175,6 +175,7 @@ class Pipeline:
 
     def _stop_waiting(self, receivers: int, now: float) -> None:
         self.stragglers.add_receivers(receivers, now)
+        self.window.forget_receivers(receivers)
 
     def _pop_finished_records(self) -> Iterator[MapRecord]:
         while self._jobs and (record := self._jobs[0].record):
@@ -240,9 +241,10 @@ class Pipeline:
         if silent and not has_timed_out:
             return
         self._outage_since = min(self._outage_since, now)
-        self.stragglers.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all.
         answering = attempt.contributors | attempt.outcomes[Outcome.STORED]
         possible = answering | silent
+        if possible.bit_count() < self._quorum:
+            self.stragglers.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all.
         unasked = self._fleet.usable & ~attempt.asked & ~attempt.settled
         is_expired = waited_s >= 2 * silence_timeout_s * 2**job.retry_count
         # Reissuing a query that is merely slow adds load and discards its answers, and closing its
