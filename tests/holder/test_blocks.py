@@ -3,6 +3,7 @@ import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
 
+from spectrum_watch.errors import ProtocolError
 from spectrum_watch.holder.blocks import (
     MAX_BLOCK_BYTES,
     MAX_DECOMPRESSED_BYTES,
@@ -13,7 +14,7 @@ from spectrum_watch.holder.blocks import (
     encode_block,
 )
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.records import MapRecord, Status, encode_record
+from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 from tests.holder.logs import GENESIS, generate_records
 
 COLUMNS = st.lists(st.integers(-9, 5000) | st.integers(-(2**63), 2**64 - 1), max_size=4).map(tuple)
@@ -66,3 +67,18 @@ def test_oversized_block_is_refused_without_decompressing_it(declares_size):
     data = encode_record([compressor.compress(bytes(MAX_DECOMPRESSED_BYTES + 1))])
     with pytest.raises(DamagedBlockError, match=r"would decompress|content size"):
         decode_block(Block(GENESIS, GENESIS, data))
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"score_tenths": (0,) * 32_769},
+        {"contributors": ((0, 2**40),)},
+        {"excluded": ((0, ()),) * 6},
+        {"attachments": (b"",) * 9},
+    ],
+)
+def test_oversized_record_is_refused(fields):
+    record = MapRecord(0, 1, Status.OK, **{"contributors": (), "excluded": ()} | fields)
+    with pytest.raises(ProtocolError, match="malformed record"):
+        decode_record(encode_record(record))

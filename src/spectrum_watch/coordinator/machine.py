@@ -19,12 +19,11 @@ from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorSta
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.records import MAX_ATTACHMENT_COUNT
 
 POLL_PERIOD_S = 0.04
 WINDOW_RETRY_S = 0.005
 STATUS_PERIOD_S = 0.25
-MAX_CHANGE_COUNT = 8
-"""Further changes are refused until these are saved."""
 
 
 class Coordinator(StateMachine):
@@ -166,8 +165,8 @@ class Coordinator(StateMachine):
             return
         band = self._configuration.band
         try:
-            if len(self._unappended_changes) + len(self._unsaved_changes) >= MAX_CHANGE_COUNT:
-                raise InputError(f"{MAX_CHANGE_COUNT} earlier changes are not saved yet")
+            if len(self._unappended_changes) + len(self._unsaved_changes) >= MAX_ATTACHMENT_COUNT:
+                raise InputError(f"{MAX_ATTACHMENT_COUNT} earlier changes are not saved yet")
             if change.action is not None:
                 receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
                 # Frames in flight start again, so that the next record has the new roster.

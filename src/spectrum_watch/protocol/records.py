@@ -11,11 +11,16 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from spectrum_watch.configuration import Configuration
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap
+from spectrum_watch.protocol.control import ReceiverId
+
+MAX_ATTACHMENT_COUNT = 8
 
 Frame = Annotated[int, Meta(ge=0, lt=2**48)]
+_Ranges = Annotated[tuple[tuple[ReceiverId, ReceiverId], ...], Meta(max_length=MAX_RECEIVER_COUNT)]
+_PerChannel = Annotated[tuple[int, ...], Meta(max_length=32_768)]
 
 
 class Status(IntEnum):
@@ -38,16 +43,16 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     frame: Frame
     frame_count: Annotated[int, Meta(ge=1, lt=2**48)]
     status: Status
-    contributors: Ranges
-    excluded: tuple[tuple[Exclusion, Ranges], ...]
+    contributors: _Ranges
+    excluded: Annotated[tuple[tuple[Exclusion, _Ranges], ...], Meta(max_length=len(Exclusion))]
     """With `contributors`, partitions the roster. The log stores the roster nowhere else."""
-    channels: tuple[int, ...] = ()
-    score_tenths: tuple[int, ...] = ()
+    channels: _PerChannel = ()
+    score_tenths: _PerChannel = ()
     """Leave-one-out scores, in tenths of a standard deviation above an idle channel."""
-    supporter_counts: tuple[int, ...] = ()
+    supporter_counts: _PerChannel = ()
     residual_level_tenths_db: int = 0
     iterations: int = 0
-    attachments: tuple[bytes, ...] = ()
+    attachments: Annotated[tuple[bytes, ...], Meta(max_length=MAX_ATTACHMENT_COUNT)] = ()
     """Administrative changes that take effect at `frame`. Only gateways interpret them."""
 
     @property
