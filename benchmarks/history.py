@@ -2,7 +2,6 @@
 
     python -m benchmarks.history generate DIRECTORY [--hours N] [--scenario NAME] [--receivers N]
     python -m benchmarks.history queries DIRECTORY
-    python -m benchmarks.history stream DIRECTORY
 
 The log spans 30 days: one `insufficient` record, then `--hours` of maps. `queries` copies those
 hours' minute cells over the earlier days, so that reports read an index of the full 30-day size.
@@ -11,10 +10,7 @@ hours' minute cells over the earlier days, so that reports read an index of the 
 import argparse
 import os
 import random
-import re
-import selectors
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -23,7 +19,6 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from itertools import islice
-from multiprocessing import get_context
 from pathlib import Path
 
 import msgspec
@@ -39,14 +34,13 @@ from spectrum_watch.holder.history import write_history
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
-from spectrum_watch.simulation.harness import SimulatedCluster, create_locations
+from spectrum_watch.simulation.harness import create_locations
 from spectrum_watch.simulation.scenarios import Scenario
-from spectrum_watch.simulation.sources import ScenarioSource
 
 MONTH_FRAMES = 30 * 86_400 * 100
 LATE_FRAME_SHARE = 0.02
 CHUNK_FRAMES = 10_000
-PHASE_S = 4
+COMMAND = [sys.executable, "-m", "spectrum_watch"]
 GATEWAY = NodeId(Role.GATEWAY, 0)
 
 
@@ -114,7 +108,7 @@ def read_map_frames(cluster: Cluster) -> range:
 
 
 def start_node(cluster: Cluster, node: NodeId) -> subprocess.Popen[bytes]:
-    command = [sys.executable, "-m", "spectrum_watch", "node", str(cluster.directory), str(node)]
+    command = [*COMMAND, "node", str(cluster.directory), str(node)]
     return subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
 
@@ -192,7 +186,8 @@ def measure_queries(cluster: Cluster) -> None:
         for path in cluster.directory.glob("data/*/*.sqlite*"):
             evict_from_page_cache(path)
         report_requests(client, frames, cluster.configuration.first_frame)
-        for count in (50_000, 200_000, 200_000):
+        report_commands(cluster, frames)
+        for count in (50_000, 100_000, 200_000):
             for name in ("csv", "jsonl", "sigmf", "evidence"):
                 edges = {"from_frame": frames.start, "to_frame": frames.start + count}
                 seconds, _ = download(client, f"/v1/exports/{name}", **edges)
@@ -212,6 +207,7 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
     print(f"single frame, ms (p50, p99, max): {np.percentile(times_ms, [50, 99, 100]).round(1)}")
     month = {"from_frame": first_frame + 1234, "to_frame": frames.stop - 1234}
     minute = {"from_frame": frames.stop - 26_000, "to_frame": frames.stop - 20_000}
+    stored, last = {"from_frame": frames.start}, {"frame": frames[-1]}
     requests: dict[str, tuple[str, dict[str, int]]] = {
         "occupancy, 30 days, band": ("/v1/occupancy", month),
         "occupancy, 30 days, 1-minute periods": ("/v1/occupancy", month | {"period_minutes": 1}),
@@ -220,9 +216,16 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
         "waterfall, 1 hour": ("/v1/waterfall", {"from_frame": frames.stop - 360_000}),
         "waterfall, 1 minute": ("/v1/waterfall", minute),
         "activity": ("/v1/activity", {"frequency_hz": 10**9, "frame": frames.start + 4321}),
+        "activity, 2 days": ("/v1/activity", {"frequency_hz": 10**9, "tolerance_s": 86_400} | last),
         "1,000 emissions": ("/v1/emissions", minute),
-        "receiver history": ("/v1/receivers/7", {"from_frame": frames.start}),
+        "emissions of one channel": ("/v1/emissions", stored | {"last_channel": 0}),
+        "emissions over 1 minute long": ("/v1/emissions", stored | {"min_duration_s": 60}),
+        "1,000 alerts": ("/v1/alerts", minute),
+        "1,000 maps": ("/v1/maps", minute),
+        "receiver history": ("/v1/receivers/7", stored),
     }
+    for path in ("/v1/status", "/v1/fleet", "/v1/licences", "/v1/changes", "/metrics"):
+        requests[path] = path, {}
     for name, (path, parameters) in requests.items():
         times_ms = [round(1000 * download(client, path, **parameters)[0]) for _ in range(3)]
         print(f"{name}: {times_ms} ms")
@@ -231,85 +234,41 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
     print(f"alert stream: {count / (time.monotonic() - started):,.0f} alerts/s")
 
 
-def run_heavy_query(cluster: Cluster, path: str) -> None:
-    frames = read_map_frames(cluster)
-    edges = {"from_frame": frames.start, "to_frame": frames.stop}
-    with Subscriber(cluster.get_api_urls()[:1]) as client:
-        while True:
-            download(client, path, **edges)
-
-
-def open_stream(cluster: Cluster, gateway_number: int) -> socket.socket:
-    endpoint = cluster.configuration.gateways[gateway_number]
-    connection = socket.create_connection((endpoint.host, endpoint.port))
-    connection.sendall(b"GET /v1/maps/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
-    return connection
-
-
-def measure_p99_ms(cluster: Cluster, gateway_number: int, subscriber_count: int) -> float:
-    """Return p99 from frame end over every delivery to new subscribers, read by one process."""
-    band = cluster.configuration.band
-    connections = [open_stream(cluster, gateway_number) for _ in range(subscriber_count)]
-    selector = selectors.DefaultSelector()
-    for connection in connections:
-        selector.register(connection, selectors.EVENT_READ)
-    start_time = time.time() + 1
-    chunks, arrival_times = [], []
-    while time.time() < start_time + PHASE_S:
-        for key, _ in selector.select(1):
-            chunks.append(os.read(key.fd, 1 << 16))
-            arrival_times.append(time.time())
-    for connection in connections:
-        connection.close()
-    latencies_s = [
-        arrival_time - band.get_start_time(int(frame) + 1)
-        for chunk, arrival_time in zip(chunks, arrival_times, strict=True)
-        if arrival_time > start_time
-        for frame in re.findall(rb"\nid: (\d+)\n", chunk)
-    ]
-    return 1000 * float(np.percentile(latencies_s, 99))
-
-
-def measure_stream(cluster: Cluster) -> None:
-    """Alternate three loads on gateway 0 of a full cluster that is publishing."""
-    heavy_paths = ["/v1/exports/jsonl", "/v1/occupancy", "/v1/waterfall", "/v1/emissions"]
-    loads = {"idle": (1, []), "200 subscribers": (200, []), "queries": (1, heavy_paths)}
-    source = ScenarioSource(Scenario("mixed", seed=1))
-    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
-        simulation.wait_until_ready()
-        for url in cluster.get_api_urls():
-            Subscriber([url], retry_timeout_s=3600).open_response("GET", "/v1/changes").close()
-        simulation.start_radios(None)
-        time.sleep(5)
-        for name, (subscriber_count, paths) in 3 * list(loads.items()):
-            create_process = partial(get_context("fork").Process, target=run_heavy_query)
-            clients = [create_process(args=(cluster, path), daemon=True) for path in paths]
-            for client in clients:
-                client.start()
-            with ProcessPoolExecutor(2) as pool:
-                measure = partial(measure_p99_ms, cluster)
-                loaded_ms, unloaded_ms = pool.map(measure, (0, 1), (subscriber_count, 1))
-            assert all(client.is_alive() for client in clients), "a query failed"
-            for client in clients:
-                client.kill()
-                client.join()
-            print(f"{name}: p99 {loaded_ms:.1f} ms; {unloaded_ms:.1f} ms on the other gateway")
+def report_commands(cluster: Cluster, frames: range) -> None:
+    """Time each analysis command on a second of maps, and on a large interval."""
+    bundle = cluster.directory / "sample.evidence.jsonl"
+    for frame_count in (100, 60_000):
+        interval = f"--from frame:{frames.start} --to frame:{frames.start + frame_count}"
+        tolerance = f"--at frame:{frames.start + frame_count} --tolerance {5 * frame_count}ms"
+        for command in (
+            f"activity 1GHz {tolerance}",
+            f"emissions {interval}",
+            f"emissions {interval} --json",
+            f"occupancy {interval}",
+            f"alerts {interval}",
+            f"receiver 7 {interval}",
+            f"export {bundle} {interval} --overwrite",
+            f"verify {bundle}",
+        ):
+            arguments = [*COMMAND, *command.split(), "--url", cluster.get_api_urls()[0]]
+            started = time.monotonic()
+            subprocess.run(arguments, check=True, capture_output=True)
+            seconds = time.monotonic() - started
+            print(f"{command.replace(interval, '')}, {frame_count:,} maps: {seconds:.2f} s")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["generate", "queries", "stream"])
+    parser.add_argument("step", choices=["generate", "queries"])
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--hours", type=int, default=3)
+    parser.add_argument("--hours", type=int, default=2)
     parser.add_argument("--scenario", default="mixed")
     parser.add_argument("--receivers", type=int, default=800)
     options = parser.parse_args()
     if options.step == "generate":
         generate_history(options.directory, options.hours, options.scenario, options.receivers)
-    elif options.step == "queries":
-        measure_queries(Cluster.load(options.directory))
     else:
-        measure_stream(Cluster.load(options.directory))
+        measure_queries(Cluster.load(options.directory))
 
 
 if __name__ == "__main__":

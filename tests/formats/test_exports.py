@@ -11,8 +11,8 @@ from spectrum_watch.configuration import Band, Configuration, Endpoint, Receiver
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.formats.emissions import EmissionTracker
 from spectrum_watch.formats.evidence import generate_bundle, verify_bundle
-from spectrum_watch.formats.maps_csv import generate_csv
-from spectrum_watch.formats.sigmf import generate_sigmf
+from spectrum_watch.formats.maps_csv import HEADER, generate_rows
+from spectrum_watch.formats.sigmf import FOOTER, encode_header, generate_annotations
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status, encode_record, extend_hash
 
@@ -46,7 +46,7 @@ SEGMENTS = [Segment(0, HASHES[0], ENCODED[:3]), Segment(0, HASHES[2], ENCODED[2:
 
 
 def test_csv_has_one_row_per_frame_of_the_range():
-    text = b"".join(generate_csv(BAND, SEGMENTS, FIRST + 1, FIRST + 5)).decode()
+    text = b"".join([HEADER, *generate_rows(BAND, SEGMENTS, FIRST + 1, FIRST + 5)]).decode()
     rows = list(csv.DictReader(io.StringIO(text)))
     assert [row["time"] for row in rows] == [BAND.format_time(FIRST + i) for i in range(1, 5)]
     assert rows[0] == {
@@ -76,15 +76,16 @@ def test_csv_has_one_row_per_frame_of_the_range():
 )
 def test_incomplete_input_fails_the_export(segments, message):
     with pytest.raises(ProtocolError, match=message):
-        list(generate_csv(BAND, segments, FIRST, END))
+        list(generate_rows(BAND, segments, FIRST, END))
 
 
 def load_annotations(tmp_path, from_frame, to_frame):
     path = tmp_path / "export.sigmf-meta"
     tracker = EmissionTracker()
     emissions = [item for record in RECORDS for item in tracker.add_record(record)[0]]
-    blocks = [([], []), (RECORDS[:3], emissions), (RECORDS[3:], [])]
-    path.write_bytes(b"".join(generate_sigmf(BAND, blocks, range(from_frame, to_frame))))
+    frames = range(from_frame, to_frame)
+    annotations = b"".join(generate_annotations(BAND, frames, RECORDS, emissions))
+    path.write_bytes(encode_header(BAND, frames) + annotations[1:] + FOOTER)
     metadata = json.loads(path.read_text())
     sigmf.validate.validate(metadata)
     sigmf.fromfile(path).validate()

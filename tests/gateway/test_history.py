@@ -1,9 +1,10 @@
 """Every history query equals a brute-force pass over the maps, at any interval edges."""
 
 import random
+import re
 from collections import Counter
 from datetime import UTC, datetime
-from itertools import combinations, groupby
+from itertools import chain, combinations, groupby
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from spectrum_watch import api
 from spectrum_watch.api import Licence
 from spectrum_watch.formats.emissions import EmissionTracker
 from spectrum_watch.gateway.errors import CorruptIndexError
-from spectrum_watch.gateway.exports import generate_export
+from spectrum_watch.gateway.exports import generate_sigmf_part, split_frames
 from spectrum_watch.gateway.history import (
     alerts,
     blocks,
@@ -245,8 +246,9 @@ def test_emission_pages_equal_one_pass(history, data):
 @given(data=st.data())
 def test_sigmf_export_equals_one_pass(history, data):
     frames, _ = history.draw_query(data)
-    chunks = generate_export(history.reader, history.log.configuration, "sigmf", frames)
-    annotations = msgspec.json.decode(b"".join(chunks))["annotations"]
+    parts = (generate_sigmf_part(history.reader, frames, part) for part in split_frames(frames))
+    text = re.sub(rb"\[ *,", b"[", b"".join(chain.from_iterable(parts)))
+    annotations = msgspec.json.decode(text)["annotations"]
     starts = [item["core:sample_start"] for item in annotations]
     assert starts == sorted(starts)
     frame_samples = history.band.width_hz * history.band.frame_period_ms / 1000

@@ -3,7 +3,7 @@
 import json
 import re
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import islice
 from pathlib import Path
 
@@ -337,3 +337,17 @@ def test_subscriber_that_stops_reading_affects_nobody(tmp_path):
                 assert next(live.iter_lines()) == f"id: {record.frame}"
             ids = (line for line in stalled.iter_lines() if line.startswith("id"))
             assert list(islice(ids, 30_000)) == [f"id: {FIRST_FRAME + n}" for n in range(30_000)]
+
+
+def test_stalled_downloads_leave_workers_free_and_are_limited(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        mock.log.append(status=Status.INSUFFICIENT, frame_count=10**9)
+        mock.start_gateways(0)
+        short_export = f"/v1/exports/csv?to_frame={FIRST_FRAME + 9000}"
+        with ExitStack() as stalled:
+            for _ in range(3):
+                stalled.enter_context(client.stream("GET", "/v1/exports/csv")).raise_for_status()
+            assert len(client.get(short_export).text.splitlines()) == 9001
+            stalled.enter_context(client.stream("GET", "/v1/exports/csv")).raise_for_status()
+            assert "4 exports already" in client.get(short_export).json()["detail"]
+        wait_until(lambda: client.get(short_export).is_success)

@@ -2,5 +2,5 @@
 
 - `licences`: `parse_licences` and `LicenceTable`.
 - `emissions`: `EmissionTracker`.
-- Exports: `maps_csv.generate_csv`, `sigmf.generate_sigmf` and `evidence.generate_bundle`.
+- Exports: `maps_csv`, `sigmf` and `evidence`.
 """

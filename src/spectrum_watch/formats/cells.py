@@ -128,7 +128,8 @@ def _read_date(cell: Cell) -> dict[str, tuple[datetime, datetime]]:
     for order, (year, month, day) in _split_date(date_text).items():
         try:
             start = datetime.combine(datetime(year, month, day), clock, clock.tzinfo or UTC)
-        except ValueError:
+            start = start.astimezone(UTC)
+        except (ValueError, OverflowError):
             continue
         # 9999-12-31 is the usual "never expires", and has no next day.
         values[order] = (start, start + timedelta(days=is_whole_day and year < 9999))

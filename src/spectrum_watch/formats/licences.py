@@ -17,6 +17,8 @@ from spectrum_watch.formats.cells import Cell, parse_dates, parse_frequencies
 
 MAX_FILE_BYTES = 4 * 2**20
 MAX_LICENCE_COUNT = 20_000
+MAX_LINE_COUNT = 100_000
+MAX_COLUMN_COUNT = 500
 MAX_CELL_LENGTH = 256
 MAX_TITLE_ROW_COUNT = 50
 
@@ -90,6 +92,8 @@ def parse_licences(data: bytes) -> list[Licence]:
     except UnicodeDecodeError as error:
         line = data.count(b"\n", 0, error.start) + 1
         raise InputError(f"line {line} is not UTF-8; save the file as 'CSV UTF-8'") from None
+    if max(text.count("\n"), text.count("\r")) > MAX_LINE_COUNT:
+        raise InputError(f"the licence file exceeds the limit of {MAX_LINE_COUNT} lines")
     delimiter, header_line, header = _find_header(text)
     rows = list(islice(_read_rows(text, delimiter, header_line, header), MAX_LICENCE_COUNT + 1))
     if len(rows) > MAX_LICENCE_COUNT:
@@ -162,6 +166,8 @@ def _classify_column(name: str) -> tuple[str | None, str | None]:
 
 def _map_columns(line: int, header: list[str]) -> dict[str, tuple[int, str | None]]:
     """Return the column index and unit of each field that will be read."""
+    if len(header) > MAX_COLUMN_COUNT:
+        raise InputError(f"line {line} exceeds the limit of {MAX_COLUMN_COUNT} columns")
     columns: dict[str, tuple[int, str | None]] = {}
     for index, name in enumerate(header):
         field, unit = _classify_column(name)

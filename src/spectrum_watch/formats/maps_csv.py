@@ -1,7 +1,7 @@
 """The CSV export: one row per frame. No cell holds a user's text or needs quoting."""
 
 from collections.abc import Iterable, Iterator
-from functools import lru_cache
+from functools import cache, lru_cache
 
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids
 from spectrum_watch.configuration import Band
@@ -11,26 +11,21 @@ from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Exclusion, Status
 
 HEADER = (
-    "frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
-    "contributor_count,roster_size,contributors,excluded,hash\r\n"
+    b"frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
+    b"contributor_count,roster_size,contributors,excluded,hash\r\n"
 )
 
 
-def generate_csv(
+def generate_rows(
     band: Band, segments: Iterable[Segment], from_frame: int, to_frame: int
 ) -> Iterator[bytes]:
-    return join_chunks(_generate_rows(band, segments, from_frame, to_frame))
+    return join_chunks(_format_rows(band, segments, from_frame, to_frame))
 
 
-def _generate_rows(
+def _format_rows(
     band: Band, segments: Iterable[Segment], from_frame: int, to_frame: int
 ) -> Iterator[bytes]:
-    channel_texts = [str(channel) for channel in range(band.channel_count)]
-    frequency_texts = [
-        f"{(band.start_hz + (channel + 0.5) * band.channel_width_hz) / 1e6:.6f}"
-        for channel in range(band.channel_count)
-    ]
-    yield HEADER.encode()
+    channel_texts, frequency_texts = _format_channels(band)
     for record, _, _, record_hash in iterate_entries(segments, from_frame, to_frame):
         channels = record.channels
         # An empty count, unlike 0, keeps an unobserved frame out of a spreadsheet's averages.
@@ -44,6 +39,14 @@ def _generate_rows(
         )
         for frame in range(max(record.frame, from_frame), min(record.end_frame, to_frame)):
             yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()
+
+
+@cache
+def _format_channels(band: Band) -> tuple[list[str], list[str]]:
+    """Return each channel's number, and its centre in MHz."""
+    channels = range(band.channel_count)
+    centres_hz = (band.start_hz + (channel + 0.5) * band.channel_width_hz for channel in channels)
+    return list(map(str, channels)), [f"{centre_hz / 1e6:.6f}" for centre_hz in centres_hz]
 
 
 @lru_cache(maxsize=2**16)

@@ -4,7 +4,9 @@ SigMF sorts annotations by start, but a carrier's end is known only after every 
 outlasts. So the caller supplies finished emissions, and the file is written in one pass.
 """
 
-from collections.abc import Iterable, Iterator
+from bisect import insort
+from collections.abc import Iterator
+from functools import cache
 from itertools import groupby
 from operator import attrgetter
 
@@ -17,6 +19,7 @@ from spectrum_watch.protocol.records import MapRecord, Status
 
 SIGMF_VERSION = "1.2.6"
 CHUNK_ANNOTATION_COUNT = 512
+FOOTER = b"]}\n"
 
 _encode = msgspec.json.Encoder().encode
 
@@ -33,30 +36,9 @@ class _Annotation(msgspec.Struct, omit_defaults=True, gc=False):
     end_uncertain: bool = msgspec.field(name="spectrum_watch:end_uncertain", default=False)
 
 
-def generate_sigmf(
-    band: Band, blocks: Iterable[tuple[list[MapRecord], list[Emission]]], frames: range
-) -> Iterator[bytes]:
-    """Yield a `.sigmf-meta` file, whose sample 0 is the start of `frames`.
-
-    Each of `blocks` is consecutive records and the emissions that start in them, by start.
-    """
-    annotator = _Annotator(band, frames)
-    yield _encode(_describe_recording(band, frames)).removesuffix(b"}") + b',"annotations":['
-    separator = b"\n"
-    for records, emissions in blocks:
-        annotations = annotator.annotate_emissions(emissions)
-        if spans := list(annotator.annotate_spans(records)):
-            annotations = sorted(annotations + spans, key=attrgetter("sample_start"))
-        if not annotations:
-            yield b" "  # Keeps the download of an idle band from timing out.
-        for index in range(0, len(annotations), CHUNK_ANNOTATION_COUNT):
-            yield separator + _encode(annotations[index : index + CHUNK_ANNOTATION_COUNT])[1:-1]
-            separator = b",\n"
-    yield b"]}\n"
-
-
-def _describe_recording(band: Band, frames: range) -> dict[str, object]:
-    return {
+def encode_header(band: Band, frames: range) -> bytes:
+    """Return the file up to its first annotation. Sample 0 is the start of `frames`."""
+    metadata = {
         "global": {
             "core:datatype": "cf32_le",
             "core:version": SIGMF_VERSION,
@@ -76,61 +58,60 @@ def _describe_recording(band: Band, frames: range) -> dict[str, object]:
             }
         ],
     }
+    return _encode(metadata).removesuffix(b"}") + b',"annotations":['
 
 
-class _Annotator:
-    """Creates annotations, cut to the exported frames."""
+def generate_annotations(
+    band: Band, frames: range, records: list[MapRecord], emissions: list[Emission]
+) -> Iterator[bytes]:
+    """Annotate consecutive records and the emissions that start in them, cut to `frames`.
 
-    def __init__(self, band: Band, frames: range) -> None:
-        self._frames = frames
-        self._frame_samples = band.width_hz * band.frame_period_ms / 1000
-        self._edges_hz = [
-            msgspec.Raw(_encode(band.start_hz + index * band.channel_width_hz))
-            for index in range(band.channel_count + 1)
-        ]
-
-    def annotate_emissions(self, emissions: list[Emission]) -> list[_Annotation]:
-        first, end = self._frames.start, self._frames.stop
-        frame_samples, edges_hz = self._frame_samples, self._edges_hz
-        return [
-            _Annotation(
-                round((item.start_frame - first) * frame_samples),
-                round((item.end_frame - item.start_frame) * frame_samples),
-                edges_hz[item.first_channel],
-                edges_hz[item.last_channel + 1],
-                "emission",
-                item.peak_score_tenths / 10,
-                item.gap_frame_count,
-                item.start_uncertain,
-                item.end_uncertain,
-            )
-            for item in [
-                item if first <= item.start_frame and item.end_frame <= end else self._cut(item)
-                for item in emissions
-                if item.start_frame < end and item.end_frame > first
-            ]
-        ]
-
-    def annotate_spans(self, records: list[MapRecord]) -> Iterator[_Annotation]:
-        first, end = self._frames.start, self._frames.stop
-        for status, group in groupby(records, attrgetter("status")):
-            run = list(group)
-            span = range(max(run[0].frame, first), min(run[-1].end_frame, end))
-            if span and status is not Status.OK:
-                yield _Annotation(
-                    round((span.start - first) * self._frame_samples),
-                    round(len(span) * self._frame_samples),
-                    self._edges_hz[0],
-                    self._edges_hz[-1],
-                    STATUS_NAMES[status],
-                )
-
-    def _cut(self, emission: Emission) -> Emission:
-        first, end = self._frames.start, self._frames.stop
-        return msgspec.structs.replace(
-            emission,
-            start_frame=max(emission.start_frame, first),
-            end_frame=min(emission.end_frame, end),
-            start_uncertain=emission.start_uncertain or emission.start_frame < first,
-            end_uncertain=emission.end_uncertain or emission.end_frame > end,
+    Each annotation follows a comma, and the caller removes the file's first.
+    """
+    first, end = frames.start, frames.stop
+    frame_samples, edges_hz = band.width_hz * band.frame_period_ms / 1000, _encode_edges(band)
+    annotations = [
+        _Annotation(
+            round((item.start_frame - first) * frame_samples),
+            round((item.end_frame - item.start_frame) * frame_samples),
+            edges_hz[item.first_channel],
+            edges_hz[item.last_channel + 1],
+            "emission",
+            item.peak_score_tenths / 10,
+            item.gap_frame_count,
+            item.start_uncertain,
+            item.end_uncertain,
         )
+        for item in [
+            item if first <= item.start_frame and item.end_frame <= end else _cut(item, frames)
+            for item in emissions
+            if item.start_frame < end and item.end_frame > first
+        ]
+    ]
+    for status, group in groupby(records, attrgetter("status")):
+        run = list(group)
+        span = range(max(run[0].frame, first), min(run[-1].end_frame, end))
+        if span and status is not Status.OK:
+            samples = round((span.start - first) * frame_samples), round(len(span) * frame_samples)
+            annotation = _Annotation(*samples, edges_hz[0], edges_hz[-1], STATUS_NAMES[status])
+            insort(annotations, annotation, key=attrgetter("sample_start"))
+    for index in range(0, len(annotations), CHUNK_ANNOTATION_COUNT):
+        yield b",\n" + _encode(annotations[index : index + CHUNK_ANNOTATION_COUNT])[1:-1]
+
+
+@cache
+def _encode_edges(band: Band) -> list[msgspec.Raw]:
+    return [
+        msgspec.Raw(_encode(band.start_hz + index * band.channel_width_hz))
+        for index in range(band.channel_count + 1)
+    ]
+
+
+def _cut(emission: Emission, frames: range) -> Emission:
+    return msgspec.structs.replace(
+        emission,
+        start_frame=max(emission.start_frame, frames.start),
+        end_frame=min(emission.end_frame, frames.stop),
+        start_uncertain=emission.start_uncertain or emission.start_frame < frames.start,
+        end_uncertain=emission.end_uncertain or emission.end_frame > frames.stop,
+    )

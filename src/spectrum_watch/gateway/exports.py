@@ -1,28 +1,111 @@
-"""The job that streams an interval of the log in one of the export formats."""
+"""Exports. Several workers encode consecutive parts of the interval, which are sent in order.
 
-from collections.abc import Iterator
+A finished part waits in the gateway, so a slow download holds no worker. An evidence bundle has a
+running checksum, so one worker streams all of it.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import aclosing
+from itertools import islice
 
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.configuration import Configuration
-from spectrum_watch.formats.evidence import generate_bundle
-from spectrum_watch.formats.maps_csv import generate_csv
-from spectrum_watch.formats.sigmf import generate_sigmf
+from spectrum_watch.formats import evidence, maps_csv, sigmf
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES
 from spectrum_watch.gateway.history.emissions import iterate_blocks
 from spectrum_watch.gateway.maps import generate_json_lines
+from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.worker import LogReader
 
+MAX_EXPORT_COUNT = 4
+PARALLEL_PART_COUNT = 3
+WORKER_COUNT = MAX_EXPORT_COUNT - 1 + PARALLEL_PART_COUNT
+PART_FRAMES = 4 * BLOCK_FRAMES
 
-def generate_export(
-    reader: LogReader, configuration: Configuration, name: ExportFormat, frames: range
+PartJob = Callable[[LogReader, range, range], Iterator[bytes]]
+"""Takes the export's frames, and those of one part."""
+
+
+class Exporter:
+    def __init__(self, pool: WorkerPool) -> None:
+        self._pool = pool
+        self._slots = asyncio.Semaphore(MAX_EXPORT_COUNT)
+
+    async def generate_file(
+        self, configuration: Configuration, name: ExportFormat, frames: range
+    ) -> AsyncGenerator[bytes]:
+        if self._slots.locked():
+            raise UnavailableError(f"this gateway is serving {MAX_EXPORT_COUNT} exports already")
+        if name == "evidence":
+            chunks = self._pool.iterate(generate_evidence, configuration, frames)
+        else:
+            chunks = self._generate_parts(PART_JOBS[name], frames)
+        has_extra_comma = name == "sigmf"  # No part knows that its annotation is the first.
+        async with self._slots, aclosing(chunks):
+            async for chunk in chunks:
+                if has_extra_comma and chunk.startswith(b","):
+                    chunk, has_extra_comma = chunk[1:], False
+                yield chunk
+
+    async def _generate_parts(self, job: PartJob, frames: range) -> AsyncGenerator[bytes]:
+        async def encode_part(part: range) -> list[bytes]:
+            return [chunk async for chunk in self._pool.iterate(job, frames, part)]
+
+        tasks = (asyncio.create_task(encode_part(part)) for part in split_frames(frames))
+        pending = deque(islice(tasks, PARALLEL_PART_COUNT))
+        try:
+            while pending:
+                chunks = await pending.popleft()
+                pending += islice(tasks, 1)
+                for chunk in chunks:
+                    yield chunk
+                    await asyncio.sleep(0)  # Sending does not yield to the live stream by itself.
+        finally:
+            for task in pending:
+                task.cancel()
+            await asyncio.gather(*pending, return_exceptions=True)
+
+
+def split_frames(frames: range) -> Iterator[range]:
+    """Split at multiples of `PART_FRAMES`, so that no two parts replay the same block."""
+    for start in range(frames.start - frames.start % PART_FRAMES, frames.stop, PART_FRAMES):
+        yield range(max(start, frames.start), min(start + PART_FRAMES, frames.stop))
+
+
+def generate_csv_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
+    if part.start == frames.start:
+        yield maps_csv.HEADER
+    segments = reader.iterate_segments(part.start, part.stop)
+    yield from maps_csv.generate_rows(reader.configuration.band, segments, part.start, part.stop)
+
+
+def generate_jsonl_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
+    yield from generate_json_lines(reader, part.start, part.stop)
+
+
+def generate_sigmf_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
+    band, is_first = reader.configuration.band, part.start == frames.start
+    # The space keeps the download of an idle band from timing out.
+    yield sigmf.encode_header(band, frames) if is_first else b" "
+    for records, emissions in iterate_blocks(reader, part, includes_earlier=is_first):
+        yield from sigmf.generate_annotations(band, frames, records, emissions)
+    if part.stop == frames.stop:
+        yield sigmf.FOOTER
+
+
+def generate_evidence(
+    reader: LogReader, configuration: Configuration, frames: range
 ) -> Iterator[bytes]:
     """`configuration` may list more receivers than the reader's."""
-    edges = frames.start, frames.stop
-    match name:
-        case "csv":
-            yield from generate_csv(configuration.band, reader.iterate_segments(*edges), *edges)
-        case "jsonl":
-            yield from generate_json_lines(reader, *edges)
-        case "sigmf":
-            yield from generate_sigmf(configuration.band, iterate_blocks(reader, frames), frames)
-        case "evidence":
-            yield from generate_bundle(configuration, reader.iterate_segments(*edges), *edges)
+    segments = reader.iterate_segments(frames.start, frames.stop)
+    yield from evidence.generate_bundle(configuration, segments, frames.start, frames.stop)
+
+
+PART_JOBS: dict[ExportFormat, PartJob] = {
+    "csv": generate_csv_part,
+    "jsonl": generate_jsonl_part,
+    "sigmf": generate_sigmf_part,
+}

@@ -7,6 +7,7 @@ import msgspec
 
 from spectrum_watch.configuration import Cluster, Configuration, NodeId
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway import exports
 from spectrum_watch.gateway.alerts import AlertFeed
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.log import MapLog
@@ -26,7 +27,8 @@ class Gateway:
         # Separate pools, so that an export cannot block a report, nor a report a stream.
         self.stream_pool = WorkerPool(self.log, directory, size=3)
         self.report_pool = WorkerPool(self.log, directory, size=4)
-        self.export_pool = WorkerPool(self.log, directory, size=4)
+        self.export_pool = WorkerPool(self.log, directory, size=exports.WORKER_COUNT)
+        self.exporter = exports.Exporter(self.export_pool)
         self.alerts = AlertFeed(self.index, self.stream_pool)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0

@@ -12,6 +12,7 @@ import uvloop
 from spectrum_watch.configuration import Cluster, Endpoint, NodeId
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.application import create_application
+from spectrum_watch.gateway.connection import HttpConnection
 from spectrum_watch.gateway.gateway import Gateway
 
 STALLED_CLIENT_TIMEOUT_MS = 60_000
@@ -40,11 +41,11 @@ async def _serve(cluster: Cluster, node: NodeId, listener: socket.socket) -> Non
     has_tls = cluster.configuration.tls
     settings = uvicorn.Config(
         create_application(gateway),
-        http="httptools",
+        http=HttpConnection,
         ws="none",
         lifespan="off",
         log_config=None,
-        log_level="warning",
+        log_level="error",
         access_log=False,
         proxy_headers=False,
         server_header=False,

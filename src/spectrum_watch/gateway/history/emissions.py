@@ -2,7 +2,8 @@
 
 import sqlite3
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from functools import cache, partial
 from heapq import merge
 from itertools import chain, groupby, islice
 
@@ -70,21 +71,23 @@ def find_emissions(
     next_key = _get_key(found.pop()) if len(found) > limit else search.unsearched_key
     return api.EmissionPage(
         api.describe_interval(band, frames),
-        [_describe_emission(band, item, _get_key(item) in search.ongoing) for item in found],
+        list(_describe_emissions(band, found, search.ongoing)),
         format_key(next_key) if next_key else None,
     )
 
 
-def iterate_blocks(reader: LogReader, frames: range) -> Iterator[Block]:
-    """Yield the emissions that are open where the first block starts, then each block."""
+def iterate_blocks(reader: LogReader, frames: range, includes_earlier: bool) -> Iterator[Block]:
+    """Yield the blocks that start in `frames`, and optionally what reaches in from before."""
     with open_snapshot(reader, frames.stop) as database:
         search = _Search(reader, database)
-        # The search now reads only rows that never change. An hour-long transaction would keep
-        # the indexer from truncating its write-ahead log.
-        database.rollback()
-        block_frame = blocks.find_block(database, frames.start)
-        yield [], search.list_open(block_frame)
-        yield from search.replay_blocks(block_frame, frames[-1])
+        if includes_earlier:
+            block_frame = blocks.find_block(database, frames.start)
+            yield [], search.list_open(block_frame)
+        else:
+            query = "SELECT min(frame) FROM blocks WHERE frame >= ? AND frame < ?"
+            (block_frame,) = database.execute(query, (frames.start, frames.stop)).fetchone()
+        if block_frame is not None:
+            yield from search.replay_blocks(block_frame, frames[-1])
 
 
 class _Search:
@@ -160,23 +163,29 @@ def _decode_emission(data: bytes) -> Emission:
     return Emission(*msgspec.msgpack.decode(data))
 
 
-def _describe_emission(band: Band, emission: Emission, is_ongoing: bool) -> api.Emission:
-    extent = api.describe_channels(band, range(emission.first_channel, emission.last_channel + 1))
-    return api.Emission(
-        id=format_key(_get_key(emission)),
-        start_frame=emission.start_frame,
-        end_frame=emission.end_frame,
-        start_time=band.format_time(emission.start_frame),
-        end_time=band.format_time(emission.end_frame),
-        duration_s=(emission.end_frame - emission.start_frame) * band.frame_period_ms / 1000,
-        first_channel=extent.first_channel,
-        last_channel=extent.last_channel,
-        low_hz=extent.low_hz,
-        high_hz=extent.high_hz,
-        bandwidth_hz=extent.high_hz - extent.low_hz,
-        peak_score=emission.peak_score_tenths / 10,
-        gap_frame_count=emission.gap_frame_count,
-        start_uncertain=emission.start_uncertain,
-        end_uncertain=emission.end_uncertain,
-        ongoing=is_ongoing,
-    )
+def _describe_emissions(
+    band: Band, emissions: list[Emission], ongoing: Container[Key]
+) -> Iterator[api.Emission]:
+    format_time = cache(band.format_time)
+    describe_channels = cache(partial(api.describe_channels, band))
+    for item in emissions:
+        key, start_frame, end_frame = _get_key(item), item.start_frame, item.end_frame
+        extent = describe_channels(range(item.first_channel, item.last_channel + 1))
+        yield api.Emission(
+            id=format_key(key),
+            start_frame=start_frame,
+            end_frame=end_frame,
+            start_time=format_time(start_frame),
+            end_time=format_time(end_frame),
+            duration_s=(end_frame - start_frame) * band.frame_period_ms / 1000,
+            first_channel=extent.first_channel,
+            last_channel=extent.last_channel,
+            low_hz=extent.low_hz,
+            high_hz=extent.high_hz,
+            bandwidth_hz=extent.high_hz - extent.low_hz,
+            peak_score=item.peak_score_tenths / 10,
+            gap_frame_count=item.gap_frame_count,
+            start_uncertain=item.start_uncertain,
+            end_uncertain=item.end_uncertain,
+            ongoing=key in ongoing,
+        )

@@ -6,7 +6,6 @@ from fastapi import APIRouter, Query, Response
 
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.gateway.access import CurrentGateway
-from spectrum_watch.gateway.exports import generate_export
 from spectrum_watch.gateway.routes.parameters import END_OF_LOG, IntervalParameters, refuse_future
 from spectrum_watch.gateway.routes.responses import ChunkedResponse
 
@@ -40,6 +39,5 @@ async def export_maps(
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
-    configuration = gateway.load_configuration()
-    chunks = gateway.export_pool.iterate(generate_export, configuration, export_format, frames)
+    chunks = gateway.exporter.generate_file(gateway.load_configuration(), export_format, frames)
     return ChunkedResponse(chunks, media_type, headers)
