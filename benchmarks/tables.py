@@ -1,6 +1,8 @@
 """Markdown tables and the scaling plot, from the results that `benchmarks.report` saves."""
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from statistics import fmean, median
 
@@ -130,34 +132,29 @@ def plot_scaling(results: list[Result], path: Path) -> None:
     figure = Figure(figsize=(12, 3.8), layout="constrained")
     latency_axes, *traffic_axes = figure.subplots(1, 3, sharex=True)
 
-    def plot_series(axes, label: str, get_value: Callable[[Result], float], key: str) -> None:
+    def plot_series(axes, label: str, get_value: Callable[[Result], float], color: str) -> None:
         values: dict[int, list[float]] = {}
-        remote = []
         for result in results:
-            if key in result and result.get("is_remote"):
-                remote.append((result["receiver_count"], get_value(result)))
-            elif key in result:
-                values.setdefault(result["receiver_count"], []).append(get_value(result))
+            with suppress(KeyError):
+                count, value = result["receiver_count"], get_value(result)
+                if result.get("is_remote"):
+                    axes.plot(count, value, "D", color=color, fillstyle="none")
+                else:
+                    values.setdefault(count, []).append(value)
         counts = sorted(values)
-        (line,) = axes.plot(counts, [median(values[n]) for n in counts], "o-", label=label)
-        for point in remote:
-            axes.plot(*point, "D", color=line.get_color(), fillstyle="none")
+        axes.plot(counts, [median(values[n]) for n in counts], "o-", color=color, label=label)
 
-    for name in ("max", "p99", "p50"):
-        plot_series(latency_axes, name, lambda r, n=name: r["latency"][f"{n}_ms"], "latency")
+    for name, color in (("max", "silver"), ("p99", "black"), ("p50", "teal")):
+        plot_series(latency_axes, name, lambda r, n=name: r["latency"][f"{n}_ms"], color)
     if any(result.get("is_remote") for result in results):
         latency_axes.plot([], [], "kD", fillstyle="none", label="separate machines")
     latency_axes.set(title="Frame end to subscriber, ms", ylim=0)
     latency_axes.legend(frameon=False)
     for axes, unit in zip(traffic_axes, ("messages", "bytes"), strict=True):
-        for link in LINKS:
-            plot_series(
-                axes,
-                " → ".join(link),
-                lambda result, link=link, unit=unit: get_link_rate(result, link, unit),
-                "traffic_per_frame",
-            )
-        axes.set(title=f"{unit.capitalize()} per second, all nodes of a role", yscale="log")
+        for index, link in enumerate(LINKS):
+            get_rate = partial(get_link_rate, link=link, unit=unit)
+            plot_series(axes, " → ".join(link), get_rate, f"C{index}")
+        axes.set(title=f"Total {unit} per second", yscale="log")
     traffic_axes[-1].legend(frameon=False, loc="center left", bbox_to_anchor=(1, 0.5))
     counts = sorted({result["receiver_count"] for result in results if "latency" in result})
     for axes in figure.axes:

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numba import njit, prange
 from numpy.typing import NDArray
-from threadpoolctl import threadpool_info, threadpool_limits
+from threadpoolctl import ThreadpoolController
 
 from experiments.streams import FRAME_PERIOD_S, create_parser, summarize_maps
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
@@ -29,7 +29,7 @@ from spectrum_watch.recovery.statistics import (
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 
 CHANNELS_PER_TILE = 64
-STATES_PER_PRODUCT = 96  # OpenBLAS multiplies blocks of this size without packing them.
+STATES_PER_PASS = 64  # Every tile reads all states of a pass, so they must stay in the caches.
 MAX_OPEN_FRAME_COUNT = 24
 MAX_LATENCY_MS = 2000  # An overloaded run ends here.
 
@@ -167,25 +167,23 @@ def _scan_states(tiles, states, state_count):
     """Return scores[state, channel]. A thread owns whole tiles, so nothing is reduced."""
     tile_count, _, _, width = tiles.shape
     scores = np.empty((state_count, tile_count, width))
-    for tile in prange(tile_count):
-        scores[:, tile] = _scan_tile(tiles[tile], states, state_count)
+    for start in range(0, state_count, STATES_PER_PASS):
+        stop = min(start + STATES_PER_PASS, state_count)
+        for tile in prange(tile_count):
+            scores[start:stop, tile] = _scan_tile(tiles[tile], states, start, stop)
     return scores.reshape(state_count, tile_count * width)
 
 
 @njit(fastmath=_FAST_MATH)
-def _scan_tile(tile, states, state_count):
+def _scan_tile(tile, states, start, stop):
     receiver_count, _, width = tile.shape
-    totals = np.zeros((state_count, width))
-    products = np.empty((STATES_PER_PRODUCT, width), np.float32)
-    flat_products = products.ravel()
+    products = np.empty((stop - start, width), np.float32)
+    flat_products, totals = products.ravel(), np.zeros(products.size)
     for receiver in range(receiver_count):
-        for start in range(0, state_count, STATES_PER_PRODUCT):
-            stop = min(start + STATES_PER_PRODUCT, state_count)
-            np.dot(states[receiver, start:stop], tile[receiver], products[: stop - start])
-            flat_totals = totals[start:stop].ravel()
-            for index in range(len(flat_totals)):
-                flat_totals[index] += flat_products[index] * flat_products[index]
-    return totals
+        np.dot(states[receiver, start:stop], tile[receiver], products)
+        for index in range(len(totals)):
+            totals[index] += flat_products[index] * flat_products[index]
+    return totals.reshape(products.shape)
 
 
 @njit(fastmath=_FAST_MATH)
@@ -230,7 +228,8 @@ def main() -> None:
     parser = create_parser(__doc__, receiver_count=800)
     parser.add_argument("--candidate-count", type=int, default=32)
     options = parser.parse_args()
-    threadpool_limits(1, "blas")
+    blas = ThreadpoolController().select(user_api="blas")
+    blas.limit(limits=1)
     radios = RadioArray(Scenario(options.scenario, options.seed), range(options.receivers))
     frame_count = round(options.duration / FRAME_PERIOD_S)
     frames = np.array([radios.generate_measurements(frame) for frame in range(frame_count)])
@@ -242,7 +241,7 @@ def main() -> None:
         "single_frame_ms": round(float(np.median(single_ms)), 1),
         "max_frames_per_second": round(1000 * len(backlog) / backlog[-1][2]),
         "uplink_bytes_per_frame": frames[0, 0].nbytes,
-        "blas_kernel": threadpool_info()[0].get("architecture"),
+        "blas_kernel": blas.info()[0].get("architecture"),
     }
     print(json.dumps(result))
 
