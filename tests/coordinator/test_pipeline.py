@@ -116,6 +116,17 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
     assert cluster.observer.status.counters["coordinator_refused_sums"] >= 5
 
 
+@pytest.mark.parametrize(("is_delayed", "reason"), [(False, "no_measurement"), (True, "late")])
+def test_measurement_that_may_be_on_its_way_is_late(cluster, is_delayed, reason):
+    def add_delays(sums):
+        delays = [(index, Outcome.DELAYED, bitmap) for index, _, bitmap in sums.outcomes]
+        return [replace(sums, outcomes=sums.outcomes + delays * is_delayed)]
+
+    cluster.get_outcome = lambda number, _: Outcome.WAITING if number == 39 else Outcome.STORED
+    cluster.alter_sums = add_delays
+    check_maps(cluster.run_for(1), ((0, 38),), **{reason: ((39, 39),)})
+
+
 def test_slow_receiver_is_waited_for(cluster):
     cluster.delays_s[3] = STRAGGLER_TIMEOUT_S / 2
     check_maps(cluster.run_for(1), ((0, 39),))

@@ -56,11 +56,12 @@ class Job:
         outcomes = attempt.outcomes
         contributors = outcomes[Outcome.STORED] if self.is_probe else attempt.contributors
         remaining = roster.members & ~contributors
+        without_radio = outcomes[Outcome.WAITING] & ~outcomes[Outcome.DELAYED]
         excluded = []
         for reason, receivers in (
             (Exclusion.QUARANTINED, roster.quarantined),
             (Exclusion.INVALID, outcomes[Outcome.INVALID] | duplicates),
-            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | outcomes[Outcome.WAITING]),
+            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | without_radio),
             (Exclusion.LATE, attempt.asked),
             (Exclusion.OFFLINE, remaining),
         ):

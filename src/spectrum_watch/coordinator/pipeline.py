@@ -127,7 +127,7 @@ class Pipeline:
             attempt = entries[index][1]
             receivers = decode_bitmap(bitmap) & self._roster.enabled
             attempt.outcomes[outcome] |= receivers
-            if outcome is not Outcome.WAITING:
+            if outcome not in (Outcome.WAITING, Outcome.DELAYED):
                 attempt.settled |= receivers
             replied |= receivers
         self.window.add_replies(message.number, replied, max(round_trip_s - message.held_s, 0))

@@ -33,6 +33,8 @@ class Outcome(IntEnum):
     """Every frame of a multi-frame span has a valid measurement."""
     MIXED = 4
     """The frames of a multi-frame span differ."""
+    DELAYED = 5
+    """Accompanies `WAITING` while the radio is sending, so the measurement may be on its way."""
 
 
 class Work(Struct, array_like=True, frozen=True, gc=False):
