@@ -24,7 +24,7 @@ REASONS = ("offline", "late", "no_measurement", "invalid", "quarantined")
 
 CLOCK_SKEW_S = 0.01
 """How far the recording machine's clock may be behind the cluster's."""
-PROMPT_ACKNOWLEDGEMENT_S = 0.8
+PROMPT_ACKNOWLEDGEMENT_S = 1.3
 """A later acknowledgement means that the receiver or its link was down or paused meanwhile."""
 
 
