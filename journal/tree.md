@@ -32,10 +32,11 @@ one second. Cores are summed over the nodes of a role.
 Rounds 2 and 3 came after a change that stops the coordinator from reissuing every slow query, which
 may be why 64 aggregators collapsed only in round 1.
 
-**8 is best.** Latency alone does not prove it, because it follows steal and the runs with 16 had
-more. CPU time does, in every round: against 16, the aggregators use 1.1 to 1.9 fewer cores and the
-coordinator receives half the bytes. With 4, each aggregator is 75% busy, and writing to and reading
-from 200 sockets in series lengthens every round trip: the median is 45 ms with or without steal.
+**8 is best.** Latency alone does not prove it, because it follows steal: of 8 and 16, the one with
+less steal won each round. CPU time does, in every round: against 16, the aggregators use 1.1 to 1.9
+fewer cores and the coordinator receives half the bytes. With 4, each aggregator is 75% busy and
+serves 200 sockets in series, and the median is 45 ms with or without steal. The default is
+therefore 100 receivers per aggregator.
 
 The guess that more aggregators would shorten a tick was wrong. They add processes that compete with
 the receivers for cores, and sums for the one process that cannot be split.
