@@ -11,7 +11,7 @@ from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.logs import configure_logging
 
-RECEIVER_NICENESS = 10
+RECEIVER_NICENESS = 5
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:

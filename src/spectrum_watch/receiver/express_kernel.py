@@ -3,7 +3,7 @@
 It recognises only the usual encoding of the usual messages. At anything else it stops without
 consuming it, so it needs no error handling: the general path sees the same bytes.
 
-Numba's cache does not notice changes to `answer_queries`; touch this file after editing that.
+Numba's cache does not notice changes to `answer_queries`: touch this file after editing that one.
 """
 
 import numpy as np

@@ -157,7 +157,7 @@ def _gather_vectors(words: Words, values: Columns, columns: Columns, whitening: 
     projection_count = columns.shape[1]
     _, base_count, draft_count, _, _ = _read_counts(words)
     last = base_count + draft_count
-    vectors = np.empty((last + 1, projection_count))
+    vectors = _allocate_aligned(last + 1, projection_count)
     for index in range(last):
         channel = words[HEADER_FIELD_COUNT + index]
         for row in range(projection_count):
@@ -205,7 +205,7 @@ def _answer_query(
 
     residual = vectors[last]
     for index in range(fitted_count):
-        coefficient = gram[last, index]
+        coefficient = gram[index, last]
         for row in range(projection_count):
             residual[row] -= coefficient * vectors[index, row]
     energy = _dot(residual, residual)
@@ -215,8 +215,8 @@ def _answer_query(
 
     for index in range(fitted_count):
         # Leaving a column out adds coefficient^2 / (inverse Gram diagonal) to the energy.
-        correlation = gram[last, index] / -gram[index, index] if gram[index, index] else 0.0
-        scale = _invert_norm(energy + gram[last, index] * correlation, floor)
+        correlation = gram[index, last] / gram[index, index] if gram[index, index] else 0.0
+        scale = _invert_norm(energy + gram[index, last] * correlation, floor)
         output[2 + index] = _encode_term(correlation * scale, MAX_COARSE_CODE)
     scale = _invert_norm(energy, floor)
     for index in range(fitted_count, listed_count):
@@ -247,7 +247,17 @@ def _encode_term(cosine: float, max_code: int) -> int:
 @_subroutine
 def _allocate_padded(row_count: int, column_count: int) -> Floats:
     """Return zeros with rows padded so that a vectorised loop over one has no scalar remainder."""
-    return np.zeros((row_count, (column_count + 31) & ~31))
+    matrix: Floats = _allocate_aligned(row_count, (column_count + 15) & ~15)
+    matrix.fill(0)
+    return matrix
+
+
+@_subroutine
+def _allocate_aligned(row_count: int, column_count: int) -> Floats:
+    """Numba aligns to 32 bytes, at which every 64-byte access may touch two cache lines."""
+    memory = np.empty(row_count * column_count + 8)
+    start = -np.int64(memory.ctypes.data) % 64 // 8
+    return memory[start : start + row_count * column_count].reshape(row_count, column_count)
 
 
 @_subroutine
@@ -272,25 +282,46 @@ def _compute_gram(vectors: Floats) -> Floats:
 
 @_subroutine
 def _sweep(gram: Floats, start: int, stop: int) -> None:
-    """Fit vectors `start` to `stop` by applying the sweep operator to their pivots.
+    """Fit vectors `start` to `stop` by in-place Gauss-Jordan elimination of their pivots.
 
-    Afterwards the fitted block holds minus its inverse, the unfitted block holds inner products of
-    residuals, and the blocks between them hold least-squares coefficients. A linearly dependent
-    vector gets a zero row and column.
+    Afterwards the fitted block holds its inverse, the unfitted block holds inner products of
+    residuals, and a fitted row holds least-squares coefficients in the unfitted columns. A linearly
+    dependent vector gets a zero row and column. Pivots are applied four at a time, which quarters
+    the loads and stores.
     """
     count, width = gram.shape
-    scaled = np.empty(width)
-    for pivot in range(start, stop):
-        inverse = 1 / gram[pivot, pivot] if gram[pivot, pivot] > DEPENDENT_COLUMN_ENERGY else 0.0
-        for column in range(width):
-            scaled[column] = gram[pivot, column] * inverse
-        for row in range(count):
-            factor = gram[row, pivot]
+    pivots = _allocate_padded(4, width)
+    for first in range(start, stop, 4):
+        size = min(stop - first, 4)
+        for index in range(size):
+            pivot = first + index
+            energy = gram[pivot, pivot]
+            inverse = 1 / energy if energy > DEPENDENT_COLUMN_ENERGY else 0.0
+            gram[pivot, pivot] = 1
             for column in range(width):
-                gram[row, column] -= factor * scaled[column]
-        for index in range(count):
-            gram[pivot, index] = gram[index, pivot] = scaled[index]
-        gram[pivot, pivot] = -inverse
+                pivots[0, column] = gram[pivot, column] = gram[pivot, column] * inverse
+            for row in range(first, first + size):
+                if row != pivot:
+                    factor, gram[row, pivot] = gram[row, pivot], 0
+                    for column in range(width):
+                        gram[row, column] -= factor * pivots[0, column]
+        for index in range(size):
+            for column in range(width):
+                pivots[index, column] = gram[first + index, column]
+        # The block's own columns get a second multiple, which cancels their present values.
+        for index in range(size):
+            pivots[index, first + index] += 1
+        for row in range(count):
+            if not first <= row < first + size:
+                a = gram[row, first]
+                b = gram[row, first + 1] if size > 1 else 0.0
+                c = gram[row, first + 2] if size > 2 else 0.0
+                d = gram[row, first + 3] if size > 3 else 0.0
+                for column in range(width):
+                    gram[row, column] -= (
+                        a * pivots[0, column] + b * pivots[1, column]
+                        + c * pivots[2, column] + d * pivots[3, column]
+                    )  # fmt: skip
 
 
 @_subroutine
@@ -439,7 +470,7 @@ def _remove_column(vectors: Floats, gram: Floats, fitted_count: int, column: Col
     for index in range(fitted_count):
         coefficient = _dot(overlaps, gram[index])
         for row in range(len(column)):
-            direction[row] += coefficient * vectors[index, row]
+            direction[row] -= coefficient * vectors[index, row]
     scale = _dot(direction, residual) / _dot(direction, direction)
     for row in range(len(column)):
         residual[row] -= scale * direction[row]

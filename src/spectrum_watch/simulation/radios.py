@@ -23,6 +23,8 @@ from spectrum_watch.simulation.sources import Signals, Source
 RADIOS_PER_PROCESS = 50
 POLL_FRAME_INTERVAL = 25
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
+PREPARATION_S = 0.003
+"""How long before a frame's end its measurements are computed. Earlier, a tick has the cores."""
 
 
 class RadioFleet:
@@ -101,15 +103,21 @@ class RadioFleet:
         for radio in radios:
             radio.skip_to(frames.start)
         for frame in frames:
+            end_time = band.get_start_time(frame + 1)
+            _wait_until(radios, end_time - PREPARATION_S)
             index = self._source.get_index(frame, frames.start)
             measurements = list(signals.get_measurements(index))
             for radio in radios[frame % POLL_FRAME_INTERVAL :: POLL_FRAME_INTERVAL]:
                 radio.poll()
-            end_time = band.get_start_time(frame + 1)
-            _poll_until(radios, lambda: end_time - time.time() < 0.1)  # noqa: B023
-            time.sleep(max(end_time - time.time(), 0))
+            _wait_until(radios, end_time)
             for radio, values in zip(radios, measurements, strict=True):
                 radio.send(frame, values)
+
+
+def _wait_until(radios: list[Radio], unix_time: float) -> None:
+    _poll_until(radios, lambda: unix_time - time.time() < 0.1)
+    if (delay_s := unix_time - time.time()) > 0:
+        time.sleep(delay_s)
 
 
 def _poll_until(radios: list[Radio], condition: Callable[[], bool]) -> None:
