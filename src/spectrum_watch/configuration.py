@@ -156,11 +156,14 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         """Return a receiver's primary aggregator, then its backup if there is another.
 
         Primaries interleave, so losing one thins every region evenly. Backups rotate, so its
-        receivers spread over all the others.
+        receivers spread over all the others, on other hosts if there are any.
         """
         count = len(self.aggregators)
         rank, primary = divmod(receiver_id, count)
-        numbers = [primary] if count == 1 else [primary, (primary + 1 + rank % (count - 1)) % count]
+        others = [(primary + step) % count for step in range(1, count)]
+        host = self.aggregators[primary].host
+        backups = [number for number in others if self.aggregators[number].host != host] or others
+        numbers = [primary, backups[rank % len(backups)]] if backups else [primary]
         return [NodeId(Role.AGGREGATOR, number) for number in numbers]
 
 

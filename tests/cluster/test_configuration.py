@@ -1,5 +1,6 @@
 """`cluster.toml`, the tokens, and the layouts that `init` and `provision` write."""
 
+import os
 import stat
 
 import pytest
@@ -106,3 +107,23 @@ def test_backup_aggregators_differ_from_the_primary_and_spread_evenly(tmp_path):
     routes = {tuple(configuration.get_aggregators(number)) for number in range(12)}
     assert len(routes) == 12
     assert all(primary != backup for primary, backup in routes)
+
+
+def test_backup_aggregator_is_on_another_host(tmp_path):
+    hosts = ["first.example", "second.example"]
+    layout = Layout(LOCATIONS, BAND, aggregator_count=4, hosts=hosts, base_port=20_000)
+    configuration = create_cluster(tmp_path, layout).configuration
+    for number in range(12):
+        route = configuration.get_aggregators(number)
+        assert sorted(configuration.get_endpoint(node).host for node in route) == hosts
+
+
+def test_every_new_file_and_directory_entry_is_synced(tmp_path, monkeypatch):
+    synced_inodes = set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino)
+    )
+    create_tiny_cluster(tmp_path / "new" / "cluster", tls=True)
+    for path in tmp_path.rglob("*"):
+        assert path.parent.stat().st_ino in synced_inodes
+        assert path.is_dir() or path.stat().st_ino in synced_inodes

@@ -83,6 +83,18 @@ def test_killed_node_restarts_after_one_second_and_a_second_copy_is_refused(clus
         assert is_listening(get_address(cluster, RECEIVER))
 
 
+def test_restart_takes_up_an_edit_and_survives_a_malformed_one(cluster):
+    path, (host, port) = cluster.directory / "cluster.toml", get_address(cluster, RECEIVER)
+    new_port = port + 20  # Unused, and within the reserved block.
+    with run_supervisor(cluster):
+        for text in (path.read_text().replace(f"port = {port}", f"port = {new_port}"), "tls = no"):
+            path.write_text(text)
+            pid = read_pid(cluster)
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda pid=pid: read_pid(cluster) != pid)
+            wait_until(lambda: is_listening((host, new_port)), 30)
+
+
 def test_node_that_cannot_start_stops_the_cluster_with_the_cause(cluster):
     address = get_address(cluster, RECEIVER)
     with socket.create_server(address):

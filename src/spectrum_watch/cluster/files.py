@@ -7,18 +7,39 @@ from pathlib import Path
 from spectrum_watch.errors import InputError
 
 
-def write_file(path: Path, data: bytes, *, private: bool = False) -> None:
+def write_file(path: Path, data: bytes, *, private: bool = False, durable: bool = True) -> None:
     """Replace `path`, so that a reader never sees part of `data`."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     temporary = path.with_name(f".{path.name}.{os.getpid()}")
     temporary.touch(0o600 if private else 0o644)
     temporary.write_bytes(data)
+    if durable:
+        sync_path(temporary)
     temporary.replace(path)
+    if durable:
+        sync_path(path.parent)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its parents, so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_path(directory.parent)
+
+
+def sync_path(path: Path) -> None:
+    """Flush one file or directory. `os.sync` would wait for every other program's writes too."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def lock_directory(directory: Path) -> int:
     """Create `directory` and lock it until the returned descriptor is closed."""
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import os
 import random
 import secrets
 import socket
@@ -17,7 +16,7 @@ import tomlkit
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.cluster.files import write_file
+from spectrum_watch.cluster.files import create_directory, sync_path, write_file
 from spectrum_watch.configuration import (
     MAX_RECEIVER_COUNT,
     Band,
@@ -62,8 +61,10 @@ def create_cluster(directory: Path, layout: Layout) -> Cluster:
     if (directory / "cluster.toml").exists() or (directory / "data").exists():
         raise InputError(f"{directory} already holds a cluster; choose another directory")
     cluster = Cluster(directory, _create_configuration(layout))
+    create_directory(directory / "data")
     for node in cluster.configuration.list_nodes():
-        cluster.get_data_directory(node).mkdir(parents=True)
+        cluster.get_data_directory(node).mkdir()
+    sync_path(directory / "data")
     for path in (cluster.get_token_path("read"), cluster.get_token_path("admin")):
         write_file(path, f"{secrets.token_urlsafe(32)}\n".encode(), private=True)
     if cluster.configuration.tls:
@@ -89,7 +90,6 @@ def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
 
 def _save(cluster: Cluster, content: bytes) -> Cluster:
     write_file(cluster.directory / "cluster.toml", content)
-    os.sync()
     return cluster
 
 

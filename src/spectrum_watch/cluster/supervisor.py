@@ -54,6 +54,7 @@ class Supervisor:
         self._prepare_node = prepare_node
         self._cores = assign_cores(cluster.configuration, self._nodes)
         self._monitors: list[int] = []
+        self._loaded_data: bytes | None = None
         self._url_path = cluster.directory / "run" / "api_url"
 
     def __enter__(self) -> Self:
@@ -72,7 +73,9 @@ class Supervisor:
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
                     self._monitors.append(fork_child(partial(self._monitor, share)))
-            write_file(self._url_path, f"{self._cluster.get_api_urls()[0]}\n".encode())
+            write_file(
+                self._url_path, f"{self._cluster.get_api_urls()[0]}\n".encode(), durable=False
+            )
         except BaseException:
             self.__exit__()
             raise
@@ -103,9 +106,11 @@ class Supervisor:
             while True:
                 for node in [node for node, at in start_times.items() if at <= time.monotonic()]:
                     del start_times[node]
-                    pid = fork_child(partial(self._run_node, node, run, node in restarted))
+                    if node in restarted:
+                        self._reload_configuration()
+                    pid = fork_child(partial(self._run_node, node, run))
                     running[pid] = node
-                    write_file(self._cluster.get_pid_path(node), f"{pid}\n".encode())
+                    write_file(self._cluster.get_pid_path(node), f"{pid}\n".encode(), durable=False)
                 pid, status = (
                     os.waitpid(-1, os.WNOHANG if start_times else 0) if running else (0, 0)
                 )
@@ -123,12 +128,19 @@ class Supervisor:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             stop_children(running, STOP_TIMEOUT_S)
 
-    def _run_node(
-        self, node: NodeId, run: Callable[[Cluster, NodeId], None], is_restart: bool
-    ) -> None:
+    def _reload_configuration(self) -> None:
+        """A restart takes up an edit of cluster.toml. Hundreds at once must not each parse it."""
+        directory = self._cluster.directory
+        try:
+            if (data := (directory / "cluster.toml").read_bytes()) != self._loaded_data:
+                self._loaded_data = data
+                self._cluster = Cluster.load(directory)
+        except (OSError, InputError) as error:
+            logger.error("restarting with the previous configuration: %s", error)
+
+    def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
         if node in self._cores:
             os.sched_setaffinity(0, {self._cores[node]})
         if self._prepare_node:
             self._prepare_node(node)
-        # A restart is how a node takes up an edit of cluster.toml, such as a new receiver.
-        run_node(Cluster.load(self._cluster.directory) if is_restart else self._cluster, node, run)
+        run_node(self._cluster, node, run)
