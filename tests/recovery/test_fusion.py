@@ -162,3 +162,17 @@ def test_terminates_whatever_the_sums_contain(band, max_term):
             total = ScoreSum((1 << count) - 1, moments.astype(np.uint64), votes.astype(np.uint32))
             outcome = outcome.evaluate(total)
         assert len(outcome.channels) <= band.shape.max_support_size
+
+
+def test_scores_are_leave_one_out_after_stepwise_iterations(band):
+    iteration_counts = []
+    for seed in range(30):
+        frame, _ = band.create_frame(seed, 16, (8, 14))
+        solution = band.fleet.solve(frame)
+        channels = solution.occupancy.channels
+        if not solution.occupancy.saturated:
+            sums = [compute_scores(band.matrices, frame, set(channels) - {c})[c] for c in channels]
+            expected = (np.array(sums) - 64) / np.sqrt(64 * band.shape.term_variance)
+            np.testing.assert_allclose(solution.occupancy.scores, expected, atol=0.3)
+            iteration_counts.append(solution.iteration_count)
+    assert max(iteration_counts) > 6

@@ -48,3 +48,13 @@ def test_crowding_separates_many_weak_channels_from_a_few():
     assert measure_crowding(deviations) < 0.5
     deviations[:400] += 2.5
     assert measure_crowding(deviations) > 1
+
+
+def test_crowding_finds_adjacent_channels_too_weak_to_widen_the_distribution():
+    generator = np.random.default_rng(0)
+    for start in (0, 1000, 3696):
+        deviations = generator.standard_normal(4096)
+        deviations[2000:2012] += 7
+        assert measure_crowding(deviations) < 0.5
+        deviations[start : start + 400] += 0.6
+        assert measure_crowding(deviations) > 1

@@ -24,7 +24,8 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
 
 MIN_REDIAL_DELAY_S = 0.02
-MAX_REDIAL_DELAY_S = 0.5
+MAX_REDIAL_DELAY_S = 0.15
+REFUSED_REDIAL_DELAY_S = 0.5
 READ_BYTES = 1 << 16
 MAX_EVENT_COUNT = 256
 MAX_HANDSHAKE_COUNT = 1024
@@ -271,7 +272,7 @@ class Server:
         self.machine.counters["refused_connections"] += 1
         self.last_refusal = str(error)
         if link.dialed is not None:
-            self._redial_delays[link.dialed] = MAX_REDIAL_DELAY_S
+            self._redial_delays[link.dialed] = REFUSED_REDIAL_DELAY_S
         if now - self._warned_at >= WARNING_INTERVAL_S:
             self._warned_at = now
             logger.warning("closed link to %s: %s", link.peer or link.dialed or "a peer", error)

@@ -67,7 +67,7 @@ _STEPWISE_TERM_BUDGET = 1200
 _STEPWISE_DEPTH_COST = 1.0
 
 # Votes show about 0.45 of the scores' crowding at the usual width, and 0.85 at the widest.
-_SUSPECT_CROWDING = 0.4
+_SUSPECT_CROWDING = 0.5
 _CERTAIN_CROWDING = 0.85
 
 
@@ -354,7 +354,8 @@ class _Evaluation:
                 return self._plan_stepwise(support, self._estimate_stepwise_terms())
             support.append(channel)
         is_full = len(support) == self.shape.max_support_size
-        if self.replay.is_complete and (is_full or is_best(scores.threshold)):
+        is_fitted = scores.fitted == set(support)  # Otherwise the scores are not leave-one-out.
+        if self.replay.is_complete and is_fitted and (is_full or is_best(scores.threshold)):
             occupancy = self._finish(support)
             if occupancy is not None:
                 return occupancy

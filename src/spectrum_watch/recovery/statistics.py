@@ -29,7 +29,10 @@ MIN_PROJECTION_COUNT = 8
 MAX_PROJECTION_COUNT = 256
 MAX_CHANNEL_COUNT = 32768
 
-_DISPERSION_CLIP_SIGMA = 5.0
+_CROWDING_CLIP_SIGMA = 4.0
+_DISPERSION_LIMIT_SIGMA = 8.0
+_WINDOW_LIMIT_SIGMA = 7.0
+_WINDOW_STEP = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,12 +87,28 @@ def get_minimum_roster_size(shape: Shape) -> int:
 
 
 def measure_crowding(deviations: NDArray[np.floating]) -> float:
-    """Return the excess variance of unfitted channels' scores; 1 or more means `saturated`.
+    """Return the evidence for emitters too many to resolve; 1 or more means `saturated`.
 
-    `deviations` holds one score per channel, in standard deviations of an idle channel. Emitters
-    too many to resolve raise their channels slightly, which widens the distribution. Clipping
-    keeps a few channels just under the threshold from doing the same. The unit is about 11
-    standard errors of the variance in an idle band.
+    `deviations` holds the unfitted channels' scores in channel order, in standard deviations of an
+    idle channel. Such emitters raise their channels slightly. That widens the distribution, and if
+    they are adjacent it raises the sum over a window, which a small roster sees much sooner.
+    Clipping keeps a few channels just under the threshold from doing either.
     """
-    centered = np.minimum(deviations - deviations.mean(), _DISPERSION_CLIP_SIGMA)
-    return (float(centered @ centered) - len(centered)) / (16 * math.sqrt(len(centered)))
+    count = len(deviations)
+    centered = np.minimum(deviations - deviations.mean(), _CROWDING_CLIP_SIGMA)
+    dispersion = (float(centered @ centered) - count) / math.sqrt(2 * count)
+    starts, ends, scales = _list_windows(count)
+    sums = np.cumsum(centered - centered.mean())
+    peak = float(((sums[ends] - sums[starts]) * scales).max(initial=0))
+    return max(dispersion / _DISPERSION_LIMIT_SIGMA, (peak / _WINDOW_LIMIT_SIGMA) ** 2)
+
+
+@lru_cache(maxsize=256)
+def _list_windows(count: int) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
+    """Return the bounds of windows of 256 or more channels, and the inverse of each sum's sigma."""
+    starts, widths = np.meshgrid(
+        np.arange(0, count, _WINDOW_STEP), _WINDOW_STEP * np.array([4, 6, 8, 12, 16, 24, 32])
+    )
+    is_inside = (starts + widths < count + _WINDOW_STEP) & (3 * widths < 2 * count)
+    starts, widths = starts[is_inside], widths[is_inside]
+    return starts, np.minimum(starts + widths, count - 1), (widths * (1 - widths / count)) ** -0.5
