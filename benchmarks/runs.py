@@ -41,7 +41,7 @@ def execute_run(run: Run, parent_directory: Path, timeout_s: float) -> Result:
         if run.core_count:
             cores = sorted(os.sched_getaffinity(0))[: run.core_count]
             if len(cores) < run.core_count:
-                return {"label": run.label, "output": f"only {len(cores)} cores are available"}
+                return {"label": f"{run.label} (skipped: {len(cores)} cores are available)"}
             command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
         result: Result = {"label": run.label, "command": command, "started_at": time.time()}
         for option, value in pairwise(arguments):
