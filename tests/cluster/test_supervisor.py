@@ -103,13 +103,23 @@ def test_node_that_cannot_start_stops_the_cluster_with_the_cause(cluster):
     assert f"cannot listen on 127.0.0.1:{address[1]}" in result.stderr
 
 
-CRASH_ONCE = """
-import pathlib, sys, time
+SUPERVISE_ONE_NODE = """
+import errno, os, pathlib, sys, time
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, NodeId, Role
 
-cluster, node = Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.HOLDER, 0)
+cluster, fault = Cluster.load(pathlib.Path(sys.argv[1])), sys.argv[2]
 first, second = cluster.directory / "first", cluster.directory / "second"
+fork, fork_count = os.fork, 0
+
+def fail_third_fork():
+    global fork_count
+    if (fork_count := fork_count + 1) == 3:  # The monitor, the node, and then its restart.
+        raise OSError(errno.EAGAIN, "too many processes")
+    return fork()
+
+def fail_write(*_):
+    raise OSError(errno.ENOSPC, "no space")
 
 def crash_once(_):
     if not first.exists():
@@ -117,15 +127,46 @@ def crash_once(_):
         raise RuntimeError("a bug")
     second.touch()
 
-with Supervisor(cluster, [node], crash_once) as supervisor:
+if fault == "fork":
+    os.fork = fail_third_fork
+elif fault == "disk":
+    pathlib.Path.write_bytes = fail_write
+
+with Supervisor(cluster, [NodeId(Role.HOLDER, 0)], crash_once) as supervisor:
     while not second.exists():
         supervisor.check_health()
         time.sleep(0.05)
 """
 
 
-def test_node_that_crashes_during_startup_is_restarted(cluster):
-    command = [sys.executable, "-c", CRASH_ONCE, cluster.directory]
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [
+        ("none", "holder-0 exited with status 1; restarting it"),
+        ("fork", "cannot start holder-0: [Errno 11] too many processes"),
+        ("disk", "holder-0.pid: [Errno 28] no space"),
+    ],
+)
+def test_node_that_crashes_during_startup_is_restarted(cluster, fault, message):
+    command = [sys.executable, "-c", SUPERVISE_ONE_NODE, cluster.directory, fault]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert result.returncode == 0, result.stderr
-    assert "holder-0 exited with status 1; restarting it" in result.stderr
+    assert message in result.stderr
+    assert not list((cluster.directory / "run").iterdir())
+
+
+STOP_DURING_FORK = """
+import os, signal, time
+from spectrum_watch.cluster.processes import fork_child
+
+signal.signal(signal.SIGTERM, signal.default_int_handler)
+os.register_at_fork(after_in_child=lambda: signal.raise_signal(signal.SIGTERM))
+print(os.waitpid(fork_child(lambda: time.sleep(20) or os._exit(3)), 0)[1])
+"""
+
+
+def test_signal_during_a_fork_stops_the_child():
+    result = subprocess.run(
+        [sys.executable, "-c", STOP_DURING_FORK], capture_output=True, text=True
+    )
+    assert (result.stdout, result.stderr) == ("0\n", "")

@@ -11,11 +11,14 @@ def write_file(path: Path, data: bytes, *, private: bool = False, durable: bool 
     """Replace `path`, so that a reader never sees part of `data`."""
     create_directory(path.parent)
     temporary = path.with_name(f".{path.name}.{os.getpid()}")
-    temporary.touch(0o600 if private else 0o644)
-    temporary.write_bytes(data)
-    if durable:
-        sync_path(temporary)
-    temporary.replace(path)
+    try:
+        temporary.touch(0o600 if private else 0o644)
+        temporary.write_bytes(data)
+        if durable:
+            sync_path(temporary)
+        temporary.replace(path)
+    finally:
+        temporary.unlink(missing_ok=True)
     if durable:
         sync_path(path.parent)
 

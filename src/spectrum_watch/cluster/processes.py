@@ -6,13 +6,15 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
+from typing import NoReturn
 
 from spectrum_watch.errors import InputError
 
 INPUT_ERROR_STATUS = 2
 _PR_SET_PDEATHSIG = 1
+_STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
 logger = logging.getLogger(__name__)
 _libc = ctypes.CDLL(None)
@@ -21,15 +23,24 @@ _libc = ctypes.CDLL(None)
 def fork_child(target: Callable[[], object]) -> int:
     """Run `target` in a child, which the kernel kills when the calling thread ends."""
     parent = os.getpid()
-    sys.stdout.flush()
-    sys.stderr.flush()
-    if pid := os.fork():
-        return pid
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError):  # A log on a full disk must not prevent a restart.
+            stream.flush()
+    # A handler that raised before the child's `try` would unwind into the parent's code.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
+    try:
+        return os.fork() or _run_child(target, parent, mask)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def _run_child(target: Callable[[], object], parent: int, mask: Iterable[int]) -> NoReturn:
     status = 1
     try:
         _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C stops.
         signal.signal(signal.SIGTERM, signal.default_int_handler)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         with open(os.devnull, "w") as null:  # noqa: PTH123
             os.dup2(null.fileno(), 1)
         if os.getppid() == parent:

@@ -12,7 +12,9 @@ import os
 import signal
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Self
 
 from spectrum_watch.cluster.capacity import require_memory
@@ -73,9 +75,7 @@ class Supervisor:
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
                     self._monitors.append(fork_child(partial(self._monitor, share)))
-            write_file(
-                self._url_path, f"{self._cluster.get_api_urls()[0]}\n".encode(), durable=False
-            )
+            _write_run_file(self._url_path, self._cluster.get_api_urls()[0])
         except BaseException:
             self.__exit__()
             raise
@@ -105,12 +105,13 @@ class Supervisor:
         try:
             while True:
                 for node in [node for node, at in start_times.items() if at <= time.monotonic()]:
-                    del start_times[node]
                     if node in restarted:
                         self._reload_configuration()
-                    pid = fork_child(partial(self._run_node, node, run))
-                    running[pid] = node
-                    write_file(self._cluster.get_pid_path(node), f"{pid}\n".encode(), durable=False)
+                    if pid := self._start_node(node, run):
+                        running[pid] = node
+                        del start_times[node]
+                    else:
+                        start_times[node] = time.monotonic() + RESTART_DELAY_S
                 pid, status = (
                     os.waitpid(-1, os.WNOHANG if start_times else 0) if running else (0, 0)
                 )
@@ -138,9 +139,28 @@ class Supervisor:
         except (OSError, InputError) as error:
             logger.error("restarting with the previous configuration: %s", error)
 
+    def _start_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> int | None:
+        try:
+            pid = fork_child(partial(self._run_node, node, run))
+        except OSError as error:  # The machine is out of memory or processes.
+            logger.error("cannot start %s: %s", node, error)
+            return None
+        _write_run_file(self._cluster.get_pid_path(node), pid)
+        return pid
+
     def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
         if node in self._cores:
             os.sched_setaffinity(0, {self._cores[node]})
         if self._prepare_node:
             self._prepare_node(node)
         run_node(self._cluster, node, run)
+
+
+def _write_run_file(path: Path, value: object) -> None:
+    """A full disk must not stop the nodes, which wait for space by themselves."""
+    try:
+        write_file(path, f"{value}\n".encode(), durable=False)
+    except OSError as error:
+        logger.error("cannot replace %s: %s", path, error)
+        with suppress(OSError):
+            path.write_text(f"{value}\n")  # Truncation frees the block that this needs.
