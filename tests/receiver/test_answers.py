@@ -27,12 +27,23 @@ def test_request_that_precedes_its_measurement_is_answered_once_when_it_arrives(
     driver = Driver()
     driver.send_frames(4)
     (answer,) = driver.deliver(AGGREGATOR, create_request([3, 4, 5]))
-    assert (answer.answered, answer.outcomes) == (0b010, {Outcome.SKIPPED: 1, Outcome.WAITING: 4})
+    assert answer.answered == 0b010
+    assert answer.outcomes == {Outcome.SKIPPED: 1, Outcome.WAITING: 4, Outcome.DELAYED: 4}
     driver.send_frames(5)
     (answer,) = driver.take_answers()
     assert (answer.answered, answer.outcomes) == (0b100, None)
     driver.send_frames(6)
     assert driver.take_answers() == []
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_measurement_of_an_absent_or_silent_radio_is_not_delayed(is_connected):
+    driver = Driver()
+    if is_connected:
+        driver.now += driver.configuration.timing.link_timeout_ms / 1000
+    else:
+        driver.machine.handle_disconnect(RADIO, driver.now)
+    assert driver.deliver(AGGREGATOR, create_request([5]))[0].outcomes == {Outcome.WAITING: 1}
 
 
 def test_held_request_is_dropped_with_its_link():
@@ -58,7 +69,7 @@ def test_probes_classify_ranges_of_any_length():
     probes = [(0, 10), (10, 12), (12, 14), (14, 2**40)]
     (answer,) = driver.deliver(AGGREGATOR, create_request([], probes=probes))
     expected = {Outcome.SKIPPED: 1, Outcome.STORED: 2, Outcome.MIXED: 4, Outcome.WAITING: 8}
-    assert answer.outcomes == expected
+    assert answer.outcomes == expected | {Outcome.DELAYED: 8}
 
 
 def test_malformed_query_is_counted_and_later_ones_are_answered():

@@ -67,7 +67,7 @@ def collect_results(request, receive_answer):
         assert results.keys().isdisjoint(sums)
         results |= {index: item.encode() for index, item in sums.items()}
         for outcome, spans in (answer.outcomes or {}).items():
-            if outcome is not Outcome.WAITING:
+            if outcome not in (Outcome.WAITING, Outcome.DELAYED):
                 results |= dict.fromkeys(iterate_bits(spans), outcome)
     return results
 

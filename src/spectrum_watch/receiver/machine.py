@@ -71,16 +71,22 @@ class Receiver(StateMachine):
         self._requests: list[_OpenRequest] = []
         self._held: deque[_OpenRequest] = deque(maxlen=MAX_HELD_COUNT)
         self._has_new_measurement = False
+        self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._radio_active_at = -math.inf
+        self._is_radio_active = False
         self._aggregators: dict[NodeId, Health | None] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer == self.radio:
+            self._radio_active_at = now
             self.send(peer, self.ingest.describe_setup())
         else:
             self._aggregators[peer] = None
             self._report_health()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        if peer == self.radio:
+            self._radio_active_at = -math.inf
         self._aggregators.pop(peer, None)
         for item in (*self._requests, *self._held):
             if item.aggregator == peer:  # Sequence numbers do not carry over to another link.
@@ -100,7 +106,7 @@ class Receiver(StateMachine):
             self._requests.append(_OpenRequest(peer, message, spans))
         elif type(message) is Measurement:
             self.ingest.accept_measurement(message, self._get_latest_frame(now))
-            self._has_new_measurement = True
+            self._has_new_measurement, self._radio_active_at = True, now
         elif type(message) is Skip:
             self.ingest.skip_frames(min(message.frame, int(self._get_latest_frame(now))))
             self._has_new_measurement = True
@@ -119,6 +125,7 @@ class Receiver(StateMachine):
 
     def advance(self, now: float) -> float:
         requests = self._requests
+        self._is_radio_active = now < self._radio_active_at + self._link_timeout_s
         if self._held and self._has_new_measurement:
             requests[:0] = self._held
             self._held.clear()
@@ -188,6 +195,8 @@ class Receiver(StateMachine):
         if waiting:
             item.open_spans, item.was_held = waiting, True
             self._held.append(item)
+            if self._is_radio_active:
+                outcomes[Outcome.DELAYED] = waiting
         return answered, None if is_unchanged else outcomes or None
 
     def _report_health(self) -> None:

@@ -354,10 +354,10 @@ class _Evaluation:
                 return self._plan_stepwise(support, self._estimate_stepwise_terms())
             support.append(channel)
         is_full = len(support) == self.shape.max_support_size
-        is_fitted = scores.fitted == set(support)  # Otherwise the scores are not leave-one-out.
-        if self.replay.is_complete and is_fitted and (is_full or is_best(scores.threshold)):
+        if self.replay.is_complete and (is_full or is_best(scores.threshold)):
             occupancy = self._finish(support)
-            if occupancy is not None:
+            # Scores are leave-one-out only at the fitted state.
+            if occupancy and (occupancy.saturated or scores.fitted == set(support)):
                 return occupancy
         return self._plan_stepwise(support, self._estimate_stepwise_terms())
 

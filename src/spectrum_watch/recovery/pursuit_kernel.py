@@ -157,7 +157,7 @@ def _gather_vectors(words: Words, values: Columns, columns: Columns, whitening: 
     projection_count = columns.shape[1]
     _, base_count, draft_count, _, _ = _read_counts(words)
     last = base_count + draft_count
-    vectors = _allocate_aligned(last + 1, projection_count)
+    vectors: Floats = _allocate_aligned(last + 1, projection_count)
     for index in range(last):
         channel = words[HEADER_FIELD_COUNT + index]
         for row in range(projection_count):
