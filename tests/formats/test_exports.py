@@ -169,3 +169,10 @@ def test_previous_hash_cannot_hide_a_part_of_the_first_record(tmp_path):
     assert extend_hash(HASHES[0], genuine).hex().encode() in data
     with pytest.raises(InputError, match="previous_hash"):
         verify_bytes(tmp_path, data)
+
+
+def test_oversized_record_is_refused_before_it_is_expanded(tmp_path, bundle):
+    data = encode_record(msgspec.structs.replace(RECORDS[2], score_tenths=(1,) * 40_000))
+    content = bundle.splitlines(keepends=True)[0] + msgspec.json.encode({"record": data})
+    with pytest.raises(InputError, match="length <= 32768"):
+        verify_bytes(tmp_path, content)

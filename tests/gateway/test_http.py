@@ -351,3 +351,21 @@ def test_stalled_downloads_leave_workers_free_and_are_limited(tmp_path):
             stalled.enter_context(client.stream("GET", "/v1/exports/csv")).raise_for_status()
             assert "4 exports already" in client.get(short_export).json()["detail"]
         wait_until(lambda: client.get(short_export).is_success)
+
+
+def test_live_subscriber_that_falls_behind_resumes_exactly(tmp_path):
+    """The maps exceed the socket buffers, so the idle stream leaves the broadcast and returns."""
+    band = msgspec.structs.replace(BAND, channel_count=4096)
+    with MockCluster(tmp_path, band=band) as mock, create_client(mock.urls[0]) as client:
+        mock.start_gateways(0)
+        with ExitStack() as stack:
+            responses = [stack.enter_context(client.stream("GET", "/v1/maps/stream")) for _ in "ab"]
+            prompt, idle = (
+                (int(line[4:]) for line in response.iter_lines() if line.startswith("id: "))
+                for response in responses
+            )
+            for _ in range(300):
+                assert mock.log.append(range(4096)).frame == next(prompt)
+            assert list(islice(idle, 300)) == list(range(FIRST_FRAME, FIRST_FRAME + 300))
+            for _ in range(5):
+                assert mock.log.append([3]).frame == next(prompt) == next(idle)

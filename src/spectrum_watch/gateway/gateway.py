@@ -12,6 +12,7 @@ from spectrum_watch.gateway.alerts import AlertFeed
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.stream import MapFeed
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +30,7 @@ class Gateway:
         self.report_pool = WorkerPool(self.log, directory, size=4)
         self.export_pool = WorkerPool(self.log, directory, size=exports.WORKER_COUNT)
         self.exporter = exports.Exporter(self.export_pool)
+        self.maps = MapFeed(self.log, self.stream_pool)
         self.alerts = AlertFeed(self.index, self.stream_pool)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -39,6 +40,8 @@ class MapLog:
         self.tail = self.follower.tail
         self.changed = Signal()
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
+        self.handle_change: Callable[[], None] = lambda: None
+        """Called at the same moments, before any task runs."""
         self.latencies_ms: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
         self._server = Server(cluster, node, self.follower, dial=peers)
@@ -113,6 +116,7 @@ class MapLog:
             self._record_latencies(previous_end_frame)
         if has_grown or now - self._notified_at >= 0.1:
             self._notified_at = now
+            self.handle_change()
             self.changed.notify()
         if self._timer is not None:
             self._timer.cancel()

@@ -1,14 +1,17 @@
 """The map stream: the last step of the critical path.
 
 A subscriber is only a cursor into the log. It has no queue, so one that stops reading holds one
-chunk of memory and delays nobody. Each live map is encoded once, for all subscribers.
+chunk of memory and delays nobody. Each live map is encoded once, and written to the connections of
+all current subscribers in one loop, since waking a task for each would double the delay.
 """
 
 import asyncio
 import time
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 
 from spectrum_watch.api import expand_record
+from spectrum_watch.gateway.connection import Writer
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.maps import encode_events, read_events
@@ -21,30 +24,57 @@ TAIL_CHUNK_FRAMES = 64
 HISTORY_CHUNK_FRAMES = 1000
 
 
-async def generate_map_events(log: MapLog, pool: WorkerPool, frame: int) -> AsyncGenerator[bytes]:
-    """Yield the events of every map from `frame`. Ends when no holder can supply the next."""
-    tail, sent_at = log.tail, time.monotonic()
-    try:
-        while True:
-            if frame >= tail.end_frame:
-                await log.changed.wait()
-                if frame >= tail.end_frame:
+class MapFeed:
+    def __init__(self, log: MapLog, pool: WorkerPool) -> None:
+        self._log = log
+        self._pool = pool
+        self._end_frame = log.tail.end_frame
+        self._live: dict[Writer, asyncio.Future[int]] = {}
+        """The subscribers whose cursor is `_end_frame`."""
+        log.handle_change = self._broadcast
+
+    async def generate_events(self, frame: int, try_write: Writer) -> AsyncGenerator[bytes]:
+        """Yield or write the event of every map from `frame`, until no holder has the next."""
+        log, tail, sent_at = self._log, self._log.tail, time.monotonic()
+        with suppress(UnavailableError):
+            while True:
+                if frame in tail:
+                    end_frame = min(frame + TAIL_CHUNK_FRAMES, tail.end_frame)
+                    yield _encode_tail(log, frame, end_frame)
+                    await asyncio.sleep(0)
+                elif frame < tail.end_frame:
+                    end_frame = min(frame + HISTORY_CHUNK_FRAMES, tail.end_frame)
+                    yield await self._pool.call(read_events, frame, end_frame)
+                else:
+                    end_frame = await self._follow_live(frame, try_write)
+                if end_frame > frame:
+                    frame, sent_at = end_frame, time.monotonic()
+                elif frame >= tail.end_frame:
                     log.require_holder()
                     if time.monotonic() - sent_at >= HEARTBEAT_INTERVAL_S:
                         sent_at = time.monotonic()
                         yield HEARTBEAT
-                    continue
-            if frame in tail:
-                end_frame = min(frame + TAIL_CHUNK_FRAMES, tail.end_frame)
-                yield _encode_tail(log, frame, end_frame)
-            else:
-                end_frame = min(frame + HISTORY_CHUNK_FRAMES, tail.end_frame)
-                yield await pool.call(read_events, frame, end_frame)
-            frame, sent_at = end_frame, time.monotonic()
-            if frame < tail.end_frame:
-                await asyncio.sleep(0)
-    except UnavailableError:
-        return
+
+    async def _follow_live(self, frame: int, try_write: Writer) -> int:
+        """Return the subscriber's cursor once it falls behind, or the log is idle."""
+        if frame > self._end_frame:
+            await self._log.changed.wait()
+            return frame
+        self._live[try_write] = asyncio.get_running_loop().create_future()
+        try:
+            return await self._live[try_write]
+        finally:
+            del self._live[try_write]
+
+    def _broadcast(self) -> None:
+        tail, frame = self._log.tail, self._end_frame
+        self._end_frame = tail.end_frame
+        chunk = None
+        if self._live and frame in tail and tail.end_frame - frame <= TAIL_CHUNK_FRAMES:
+            chunk = _encode_tail(self._log, frame, tail.end_frame)
+        for try_write, cursor in self._live.items():
+            if not cursor.done() and not (chunk and try_write(chunk)):
+                cursor.set_result(frame)
 
 
 def _encode_tail(log: MapLog, from_frame: int, to_frame: int) -> bytes:

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Query, Response
+from fastapi import APIRouter, Header, Query, Request, Response
 from pydantic import Field
 
 from spectrum_watch.api import FROM_FRAME_HEADER, MapPage, OccupancyMap
@@ -15,7 +15,6 @@ from spectrum_watch.gateway.routes.responses import (
     JsonResponse,
     describe_responses,
 )
-from spectrum_watch.gateway.stream import generate_map_events
 
 MAX_PAGE_SIZE = 1000
 
@@ -48,6 +47,7 @@ async def get_maps(gateway: CurrentGateway, query: Annotated[PageParameters, Que
 @router.get("/v1/maps/stream", responses=describe_responses(OccupancyMap, EVENT_STREAM))
 async def stream_maps(
     gateway: CurrentGateway,
+    request: Request,
     query: Annotated[StreamParameters, Query()],
     last_event_id: Annotated[int | None, Header(ge=0, lt=2**63)] = None,
 ) -> Response:
@@ -61,5 +61,5 @@ async def stream_maps(
     if last_event_id is not None:
         from_frame = last_event_id + 1
     from_frame = max(from_frame, log.configuration.first_frame)
-    events = generate_map_events(log, gateway.stream_pool, from_frame)
+    events = gateway.maps.generate_events(from_frame, request.state.try_write)
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)})
