@@ -13,7 +13,7 @@ SOMP within 200 ms; raw data stays in its receiver.
 | Check | Verdict | Change |
 |---|---|---|
 | Scores within 0.12 σ RMS | The limit was sound: it noticed 99.7% of 32,000 single double counts. But only 30 maps per schedule were checked, so a double count during a failover would pass | Every map, with the exact method below |
-| `no_measurement` is accepted after a late or unconnected send, or a slow acknowledgement | Needed: a send is not a delivery, and the promise asks only for an explicit reason. `power-loss` tests survival without any exemption | The 0.8 s allowance became 1.3 s, which exempts fewer measurements; healthy acknowledgements can now take 1 s |
+| `no_measurement` is accepted after a late or unconnected send, or a slow acknowledgement | Needed: a send is not a delivery, and the promise asks only for an explicit reason. `power-loss` tests survival without any exemption | The 0.8 s allowance became two group commits plus 0.3 s. Healthy acknowledgements had grown to a median of 0.86 s, which exempted over half of all measurements |
 | A phase owns the frames that end during it | Sound. The fault starts only when earlier frames are delivered, and the phase lasts until recovery | None |
 | Simulated block sizes scale with the round trip | Sound. It concerns only liveness, and the production limit (a 5 s round trip) is beyond the 2 s link timeout | None |
 | An acknowledgement need not be on disk if a conflicting saved record replaced it | Sound. It still counts toward a majority, and the checker fails if that record is ever saved | None |

@@ -66,7 +66,7 @@ def test_any_receiver_counted_twice_is_noticed(signals, solved_frame):
 
 def test_one_wrong_map_is_found_in_a_history(signals, solved_frame):
     correct_map, terms = solved_frame
-    checker, history = AccuracyChecker(signals), History(RECEIVER_COUNT, 0.01, range(20), None)
+    checker, history = AccuracyChecker(signals), History(RECEIVER_COUNT, 0.01, range(20), None, 0.5)
     history.add_map(correct_map)
     assert checker.find_largest_term_error(history, history.frames) < 1e-6
     history.add_map(add_terms(correct_map, terms[0]))

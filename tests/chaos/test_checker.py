@@ -34,7 +34,7 @@ def create_history(receiver_ids=ROSTER, missing_frame=None):
     radios = RadioHistory.allocate(receiver_ids, FRAMES)
     radios.flags[:] = SENT | VALID | PUNCTUAL | ACKNOWLEDGED
     radios.acknowledgement_delays[:] = 0.1 / DELAY_UNIT_S
-    history = History(len(ROSTER), PERIOD_S, FRAMES, radios)
+    history = History(len(ROSTER), PERIOD_S, FRAMES, radios, group_commit_s=0.5)
     rows = [(frame, (frame + 1) * PERIOD_S + 0.05, frame) for frame in FRAMES]
     history.deliveries = {name: np.array(rows, DELIVERY) for name in ("subscriber", "re-read")}
     for frame in set(FRAMES) - {missing_frame}:
@@ -126,6 +126,12 @@ def test_map_contents(changes, promise, receiver_ids):
         (0, 0, exclude_last("invalid"), Promise.REASONS),
         (0, 0, exclude_last("no_measurement"), None),
         (SENT | VALID | ACKNOWLEDGED, 0.1, exclude_last("no_measurement"), None),
+        (
+            SENT | VALID | PUNCTUAL | ACKNOWLEDGED,
+            1.2,
+            exclude_last("no_measurement"),
+            Promise.REASONS,
+        ),
         (SENT | VALID | PUNCTUAL | ACKNOWLEDGED, 5, exclude_last("no_measurement"), None),
     ],
 )

@@ -24,8 +24,9 @@ REASONS = ("offline", "late", "no_measurement", "invalid", "quarantined")
 
 CLOCK_SKEW_S = 0.01
 """How far the recording machine's clock may be behind the cluster's."""
-PROMPT_ACKNOWLEDGEMENT_S = 1.3
-"""A later acknowledgement means that the receiver or its link was down or paused meanwhile."""
+ACKNOWLEDGEMENT_SLACK_S = 0.3
+"""An acknowledgement takes up to two group commits and this. A later one means that the receiver
+or its link was down or paused meanwhile."""
 
 
 class Promise(StrEnum):
@@ -125,7 +126,8 @@ def _check_measurements(item: SavedMap, history: History) -> Iterator[Violation]
             # Any other measurement may have reached its receiver after the map was decided.
             required = VALID | PUNCTUAL | ACKNOWLEDGED
             delays_s = radios.acknowledgement_delays[row] * DELAY_UNIT_S
-            is_false = (flags & required == required) & (delays_s <= PROMPT_ACKNOWLEDGEMENT_S)
+            limit_s = 2 * history.group_commit_s + ACKNOWLEDGEMENT_SLACK_S
+            is_false = (flags & required == required) & (delays_s <= limit_s)
         elif reason == "quarantined":
             is_false = np.ones(len(flags), bool)  # No schedule changes the roster.
         else:

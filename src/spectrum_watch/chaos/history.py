@@ -91,6 +91,7 @@ class History:
     frame_period_s: float
     frames: range
     radios: RadioHistory
+    group_commit_s: float
     deliveries: dict[str, NDArray[Any]] = field(default_factory=dict)
     """For each subscriber and each re-read of the log, its `DELIVERY` rows in arrival order."""
     _encoded_maps: dict[int, bytes] = field(default_factory=dict)

@@ -84,7 +84,8 @@ def run_schedules(
         frames = range(frames.start, band.get_frame(time.time()))
         time.sleep(ACKNOWLEDGEMENT_WAIT_S)
         wait_until(partial(subscribers.have_received, frames.stop), RECOVERY_TIMEOUT_S)
-        history = History(len(roster), band.frame_period_ms / 1000, frames, radios)
+        commit_s = cluster.configuration.timing.group_commit_ms / 1000
+        history = History(len(roster), band.frame_period_ms / 1000, frames, radios, commit_s)
         history.deliveries |= subscribers.collect_deliveries()
         failures += [f"{node} exited by itself" for node in injector.list_crashed_nodes()]
         for number, url in enumerate(cluster.get_api_urls()):
