@@ -13,7 +13,7 @@ import re
 import selectors
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -35,7 +35,10 @@ HEAVY_PATHS = ("/v1/exports/csv", "/v1/occupancy", "/v1/waterfall", "/v1/emissio
 LOADS = {"none": (1, ()), "200 subscribers": (200, ()), "queries": (1, HEAVY_PATHS)}
 """Subscriber count, and the paths that are requested in loops."""
 
+HEADING = ("p50", "p99", "other p50", "other p99", "gap p99")
+
 Latencies = NDArray[np.float64]
+"""Milliseconds from frame end to delivery, indexed by [frame, subscriber]."""
 
 
 def repeat_query(cluster: Cluster, path: str) -> None:
@@ -61,7 +64,7 @@ def run_queries(cluster: Cluster, paths: tuple[str, ...]) -> Iterator[None]:
 def measure_latencies_ms(
     cluster: Cluster, frames: range, gateway_number: int, subscriber_count: int
 ) -> Latencies:
-    """Return the time from frame end to each delivery, for subscribers that one process reads."""
+    """Read all subscribers' streams in this process."""
     band, endpoint = cluster.configuration.band, cluster.configuration.gateways[gateway_number]
     chunks, arrival_times = [], []
     last_id = b"\nid: %d\n" % frames[-1]
@@ -77,14 +80,13 @@ def measure_latencies_ms(
                 assert chunks[-1], "a stream ended"
                 if last_id in chunks[-1]:
                     selector.unregister(key.fileobj)
-    latencies_s = [
-        arrival_time - band.get_start_time(frame + 1)
+    deliveries = sorted(
+        (frame, 1000 * (arrival_time - band.get_start_time(frame + 1)))
         for chunk, arrival_time in zip(chunks, arrival_times, strict=True)
         for frame in map(int, re.findall(rb"\nid: (\d+)\n", chunk))
         if frame in frames
-    ]
-    assert len(latencies_s) == subscriber_count * len(frames), "a delivery is missing"
-    return 1000 * np.array(latencies_s)
+    )
+    return np.array(deliveries)[:, 1].reshape(len(frames), subscriber_count)
 
 
 def measure_phase(cluster: Cluster, load: str, duration_s: float) -> list[Latencies]:
@@ -97,33 +99,39 @@ def measure_phase(cluster: Cluster, load: str, duration_s: float) -> list[Latenc
         return list(pool.map(measure, (0, 1), (subscriber_count, 1)))
 
 
-def print_percentiles(label: str, loaded: Latencies, other: Latencies) -> None:
-    texts = ("{:6.1f} {:6.1f}".format(*np.percentile(item, [50, 99])) for item in (loaded, other))
-    print(f"{label:24}", *texts, sep="   ", flush=True)
+def summarize_phase(loaded: Latencies, other: Latencies) -> list[float]:
+    """Return the figures that `HEADING` names. The last compares deliveries of the same frame."""
+    percentiles = [*np.percentile(loaded, [50, 99]), *np.percentile(other, [50, 99])]
+    return [*percentiles, np.percentile(loaded - other, 99)]
+
+
+def print_row(label: str, values: Iterable[float]) -> None:
+    print(f"{label:34}", *(f"{value:9.1f}" for value in values), flush=True)
 
 
 def measure_loads(cluster: Cluster, round_count: int, duration_s: float) -> None:
     source = ScenarioSource(Scenario("mixed", seed=1))
-    results: dict[str, list[list[Latencies]]] = {load: [] for load in LOADS}
+    rows: dict[str, list[list[float]]] = {load: [] for load in LOADS}
     with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
         simulation.wait_until_ready()
         for url in cluster.get_api_urls():  # This answers once the index is built.
             Subscriber([url], retry_timeout_s=3600).open_response("GET", "/v1/changes").close()
         simulation.start_radios(None)
         time.sleep(5)
-        print("p50 and p99 in ms at the loaded gateway, then at the other")
+        print(f"{'ms':34}", *(f"{name:>9}" for name in HEADING))
         for load in round_count * list(LOADS):
-            results[load].append(measure_phase(cluster, load, duration_s))
-            print_percentiles(load, *results[load][-1])
-    for load, phases in results.items():
-        print_percentiles(f"{load}, pooled", *map(np.concatenate, zip(*phases, strict=True)))
+            rows[load].append(summarize_phase(*measure_phase(cluster, load, duration_s)))
+            print_row(load, rows[load][-1])
+    for load, values in rows.items():
+        print_row(f"{load}: median", np.median(values, axis=0))
+        print_row(f"{load}: median added", np.median(np.subtract(values, rows["none"]), axis=0))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--rounds", type=int, default=9)
+    parser.add_argument("--seconds", type=float, default=3)
     options = parser.parse_args()
     measure_loads(Cluster.load(options.directory), options.rounds, options.seconds)
 
