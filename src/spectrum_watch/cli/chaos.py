@@ -38,7 +38,7 @@ def chaos(
     tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS on every link.")] = False,
     sample_count: Annotated[
         int,
-        typer.Option("--sample", min=1, help="Maps to recompute, per schedule and two minutes."),
+        typer.Option("--sample", min=1, help="Maps compared with SOMP, per schedule and 120 s."),
     ] = 300,
     safety_only: Annotated[
         bool, typer.Option("--safety-only", help="Show latencies, but do not judge them.")

@@ -28,6 +28,10 @@ class Attempt:
     def contributors(self) -> int:
         return self.total.contributors if self.total else 0
 
+    @property
+    def pending(self) -> int:
+        return self.asked & ~self.settled
+
 
 @dataclass(slots=True, eq=False)
 class Job:

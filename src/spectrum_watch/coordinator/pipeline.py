@@ -37,7 +37,7 @@ PROBE_PART_COUNT = 8
 RANGE_DELAY_S = 0.1
 """How long an `insufficient` record waits for equal successors to join it."""
 SILENCE_TIMEOUT_FACTOR = 6
-"""A frame short of its quorum waits this many straggler timeouts for receivers that are silent."""
+"""An overdue frame waits this many straggler timeouts for radios; a query, twice as many."""
 
 
 class Pipeline:
@@ -144,7 +144,7 @@ class Pipeline:
         for job in self._list_unfinished_jobs():
             if (attempt := job.attempt) is None:
                 continue
-            if attempt.contributors.bit_count() >= self._quorum:
+            if self._is_quorum(attempt.contributors):
                 self._settle_iteration(job, attempt, now, is_tick)
             elif job.is_probe and self._may_hold_maps(attempt):
                 index = self._jobs.index(job)
@@ -198,9 +198,12 @@ class Pipeline:
             self._jobs.append(Job(self._next_frame, self._next_frame + size))
             self._next_frame += size
 
+    def _is_quorum(self, receivers: int) -> bool:
+        return receivers.bit_count() >= self._quorum
+
     def _may_hold_maps(self, attempt: Attempt) -> bool:
         outcomes = attempt.outcomes
-        return bool(outcomes[Outcome.MIXED]) or outcomes[Outcome.STORED].bit_count() >= self._quorum
+        return bool(outcomes[Outcome.MIXED]) or self._is_quorum(outcomes[Outcome.STORED])
 
     def _settle_iteration(self, job: Job, attempt: Attempt, now: float, is_tick: bool) -> None:
         assert job.fusion is not None and attempt.total is not None
@@ -209,7 +212,7 @@ class Pipeline:
             self._outage_since = math.inf
         # A large batch is slow for every receiver, so the wait grows with the quorum's own time.
         timeout = max(self._straggler_timeout_s, 2 * (attempt.quorum_at - attempt.sent_at))
-        stragglers = attempt.asked & ~attempt.settled & ~self.stragglers.lagging
+        stragglers = attempt.pending & ~self.stragglers.lagging
         is_waiting = stragglers and now < attempt.quorum_at + timeout
         if is_waiting:
             is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
@@ -230,32 +233,32 @@ class Pipeline:
     def _settle_shortfall(self, job: Job, attempt: Attempt, now: float) -> None:
         """Retry, close as `insufficient`, or keep waiting for an attempt that lacks a quorum."""
         waited_s = now - attempt.sent_at
-        has_timed_out = waited_s >= self._straggler_timeout_s
-        silence_timeout_s = SILENCE_TIMEOUT_FACTOR * self._straggler_timeout_s
-        silent, waiting = attempt.asked & ~attempt.settled, attempt.outcomes[Outcome.WAITING]
-        lacking = attempt.outcomes[Outcome.SKIPPED] | attempt.outcomes[Outcome.INVALID]
-        if (self._roster.enabled & ~lacking).bit_count() < self._quorum:
-            if has_timed_out or not silent:
-                self._finish(job, attempt, None)
+        if attempt.pending and waited_s < self._straggler_timeout_s:
             return
-        if silent and not has_timed_out:
+        outcomes = attempt.outcomes
+        lacking = outcomes[Outcome.SKIPPED] | outcomes[Outcome.INVALID]
+        if not self._is_quorum(self._roster.enabled & ~lacking):
+            self._finish(job, attempt, None)
             return
         self._outage_since = min(self._outage_since, now)
-        answering = attempt.contributors | attempt.outcomes[Outcome.STORED]
-        possible = answering | silent
-        if possible.bit_count() < self._quorum:
+        answering = attempt.contributors | outcomes[Outcome.STORED]
+        possible = answering | attempt.pending
+        if not self._is_quorum(possible):
             self.stragglers.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all.
-        unasked = self._fleet.usable & ~attempt.asked & ~attempt.settled
+        silence_timeout_s = SILENCE_TIMEOUT_FACTOR * self._straggler_timeout_s
         is_expired = waited_s >= 2 * silence_timeout_s * 2**job.retry_count
-        # Reissuing a query that is merely slow adds load and discards its answers, and closing its
-        # frame loses a map. So it expires only after a timeout that doubles, and twice to close.
-        is_slow = (answering | (silent & ~waiting)).bit_count() >= self._quorum
-        if unasked and not is_slow and (possible | unasked).bit_count() >= self._quorum:
-            job.attempt = None
-        elif self._is_overdue(job, attempt, now) and not (is_slow and job.retry_count == 0):
-            has_waited = is_expired if is_slow else waited_s >= silence_timeout_s
-            if possible.bit_count() < self._quorum or has_waited:
-                self._finish(job, attempt, None)
+        if self._is_quorum(answering | (attempt.pending & ~outcomes[Outcome.WAITING])):
+            # The fleet may be merely slow. Reissuing would add load and discard the answers so far,
+            # and closing would lose a map, so both wait for the timeout. See journal/overload.md.
+            may_close = is_expired and job.retry_count > 0
+        else:
+            unasked = self._fleet.usable & ~attempt.asked & ~attempt.settled
+            if unasked and self._is_quorum(possible | unasked):
+                job.attempt = None
+                return
+            may_close = waited_s >= silence_timeout_s or not self._is_quorum(possible)
+        if may_close and self._is_overdue(job, attempt, now):
+            self._finish(job, attempt, None)
         elif is_expired:
             job.attempt, job.retry_count = None, job.retry_count + 1
 
