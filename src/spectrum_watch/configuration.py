@@ -182,7 +182,7 @@ class Cluster:
             return cls(directory, msgspec.toml.decode(text, type=Configuration))
         except FileNotFoundError:
             raise InputError(f"{path} does not exist; `spectrum-watch init` writes it") from None
-        except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        except (OSError, ValueError, RecursionError) as error:
             raise InputError(f"{path}: {error}") from None
 
     def get_data_directory(self, node: NodeId) -> Path:
