@@ -1,8 +1,5 @@
 """How the demo chooses and reduces its load. `test_temporary_clusters.py` runs it."""
 
-import itertools
-from types import SimpleNamespace
-
 import pytest
 
 from spectrum_watch.cli import demo
@@ -26,18 +23,16 @@ def test_loads_start_within_the_machine_and_descend(core_count, memory_gib, expe
     assert rates == sorted(set(rates), reverse=True)
 
 
-def count_accepted_maps(monkeypatch, latencies_ms):
-    """One map arrives every 10 ms."""
-    clock = itertools.count(0, 0.01)
-    monkeypatch.setattr(demo, "time", SimpleNamespace(monotonic=lambda: next(clock)))
-    return len(list(detect_backlog([(None, latency) for latency in latencies_ms], 10)))
+@pytest.mark.parametrize("latencies_ms", [[900] * 290 + [50] * 700, [50] * 1000 + [9000] * 1000])
+def test_short_or_later_backlog_is_tolerated(latencies_ms):
+    maps = list(enumerate(latencies_ms))
+    assert list(detect_backlog(maps, 10)) == maps
 
 
-def test_only_a_lasting_early_backlog_is_detected(monkeypatch):
-    assert count_accepted_maps(monkeypatch, ([900] * 250 + [50]) * 3) == 753
-    assert count_accepted_maps(monkeypatch, [50] * 1000 + [900] * 1000) == 2000
+@pytest.mark.parametrize("latencies_ms", [[201, 201, 150] * 200, [50, 6001]])
+def test_lasting_or_large_early_backlog_is_detected(latencies_ms):
     with pytest.raises(BacklogError):
-        count_accepted_maps(monkeypatch, [50] * 100 + [201] * 310)
+        list(detect_backlog(enumerate(latencies_ms), 10))
 
 
 def test_backlog_restarts_with_a_smaller_load_and_says_so(monkeypatch, capsys, caplog):

@@ -4,7 +4,7 @@ import logging
 import shlex
 import sys
 import tempfile
-import time
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -36,7 +36,7 @@ MAX_FRAME_PERIOD_MS = 40
 
 LATE_FRAME_COUNT = 20
 """A map is late after this many frame periods: 200 ms at the full frame rate."""
-BACKLOG_TIMEOUT_S = 3
+BACKLOG_WINDOW_MS = 6000
 TRIAL_MAP_COUNT = 1000
 """After this many maps a backlog no longer restarts the demo, since the user may be exploring."""
 
@@ -59,7 +59,7 @@ FULL_LOAD = Load()
 
 
 class BacklogError(Exception):
-    """Every map has been late for `BACKLOG_TIMEOUT_S`."""
+    """Most maps of `BACKLOG_WINDOW_MS` are late, or one is late by all of it."""
 
 
 def demo(
@@ -124,12 +124,13 @@ def list_loads(core_count: int, memory_bytes: int) -> list[Load]:
 
 def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[TimedMap]:
     """Yield `maps`, or raise `BacklogError`. A burst of late maps that drains is no backlog."""
-    on_time_at = time.monotonic()
+    window_size = BACKLOG_WINDOW_MS // frame_period_ms
+    are_late: deque[bool] = deque(maxlen=window_size)
     for index, (item, latency_ms) in enumerate(maps):
-        if latency_ms <= LATE_FRAME_COUNT * frame_period_ms:
-            on_time_at = time.monotonic()
-        elif index < TRIAL_MAP_COUNT and time.monotonic() - on_time_at > BACKLOG_TIMEOUT_S:
-            raise BacklogError
+        if index < TRIAL_MAP_COUNT:
+            are_late.append(latency_ms > LATE_FRAME_COUNT * frame_period_ms)
+            if latency_ms > BACKLOG_WINDOW_MS or 2 * sum(are_late) > window_size:
+                raise BacklogError
         yield item, latency_ms
 
 
