@@ -20,7 +20,7 @@ from typing import Self
 from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import load_role, run_node
-from spectrum_watch.cluster.placement import assign_cores
+from spectrum_watch.cluster.placement import Placement
 from spectrum_watch.cluster.processes import (
     INPUT_ERROR_STATUS,
     fork_child,
@@ -31,6 +31,7 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 
 RESTART_DELAY_S = 1.0
+POLL_PERIOD_S = 0.025
 STARTUP_PERIOD_S = 30.0
 STOP_TIMEOUT_S = 5.0
 NODES_PER_MONITOR = 100
@@ -54,7 +55,7 @@ class Supervisor:
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
-        self._cores = assign_cores(cluster.configuration, self._nodes)
+        self._placement = Placement(cluster.configuration, self._nodes)
         self._monitors: list[int] = []
         self._loaded_data: bytes | None = None
         self._url_path = cluster.directory / "run" / "api_url"
@@ -112,11 +113,10 @@ class Supervisor:
                         del start_times[node]
                     else:
                         start_times[node] = time.monotonic() + RESTART_DELAY_S
-                pid, status = (
-                    os.waitpid(-1, os.WNOHANG if start_times else 0) if running else (0, 0)
-                )
+                self._placement.update_affinities(running, time.monotonic())
+                pid, status = os.waitpid(-1, os.WNOHANG) if running else (0, 0)
                 if pid == 0:
-                    time.sleep(0.01)
+                    time.sleep(POLL_PERIOD_S)
                     continue
                 node, code = running.pop(pid), os.waitstatus_to_exitcode(status)
                 is_starting = node not in restarted and time.monotonic() < startup_end
@@ -149,8 +149,6 @@ class Supervisor:
         return pid
 
     def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
-        if node in self._cores:
-            os.sched_setaffinity(0, {self._cores[node]})
         if self._prepare_node:
             self._prepare_node(node)
         run_node(self._cluster, node, run)

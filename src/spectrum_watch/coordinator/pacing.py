@@ -9,7 +9,7 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-BULK_SHARE = 0.9
+BULK_SHARE = 0.95
 """A tick may follow another when this share of the expected receivers has replied to it..."""
 TAIL_SHARE = 0.98
 """...and this share to the one before. So no core idles while the slowest finishes a tick, and the

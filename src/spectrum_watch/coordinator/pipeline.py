@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.fleet import Fleet
 from spectrum_watch.coordinator.job import Attempt, Job
-from spectrum_watch.coordinator.pacing import TickWindow
+from spectrum_watch.coordinator.pacing import BULK_SHARE, TickWindow
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.coordinator.stragglers import Stragglers
 from spectrum_watch.errors import ProtocolError
@@ -31,7 +31,7 @@ MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one."""
 MAX_TICK_COUNT = 1024
 HINT_FRAME_COUNT = 4
-HINT_SHARE = 0.9
+HINT_SHARE = BULK_SHARE
 """The share of expected answers with which an iteration may end as a hint."""
 PROBE_PART_COUNT = 8
 RANGE_DELAY_S = 0.1
