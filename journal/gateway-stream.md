@@ -20,7 +20,7 @@ second of Python in the streaming process delays a hundred maps.
 
 ## Measured
 
-All with `benchmarks/history.py`. The machine's speed varied by about 30% between runs.
+All with `benchmarks/history.py` and `benchmarks/subscribers.py`. The machine's speed varied by about 30% between runs.
 
 | Change, by itself | Before | After |
 |---|---|---|
@@ -44,11 +44,47 @@ It was wrong:
 The difference is within the noise, and `SCHED_IDLE` could starve the indexer, and so the alerts, on
 a full machine. Niceness stayed.
 
+At 800 receivers pinned to cores, `SCHED_IDLE` was tried again, alternating within one run. Its
+rounds had p99 of 86, 530, 93, 1,113, 149 and 579 ms, against 125, 88, 105, 252, 186 and 118 ms at
+niceness 10 and 72–1,003 ms with no load. The host took 1.6 cores, so this shows only that it is no
+cure.
+
+### Exports in parts
+
+One worker exported CSV at 52,000–63,000 maps/s and SigMF at 38,000–45,000 on a busy machine. SigMF
+also sorted through a temporary file as large as the export, and a slow download held its worker.
+
+| Option | Result |
+|---|---|
+| Take each long emission's end from the index | No temporary file, and one pass. SigMF now needs the index |
+| Vectorize or compile the emission tracker | Not built: a second copy of the rule, or Numba in every worker |
+| Three workers encode parts of 4,000 frames | On a machine at least as busy: CSV 58,000–79,000, SigMF 68,000–79,000. Quiet figures are in docs/history.md |
+
+The price is up to three finished parts in the gateway's memory, 45 MiB for hopping SigMF.
+
+### One loop for live subscribers
+
+Each subscriber was a task that woke for every map. Now those at the log's end are written to in one
+loop, and one whose connection is behind returns to its own cursor. With mock holders and 200
+subscribers, on shared cores:
+
+| Delivery | Gateway CPU per map, user + system | p50 above the other gateway |
+|---|---|---|
+| A task each | 3.5 + 2.4 ms | 5.2 ms |
+| One loop | 0.95 + 1.9 ms | 1.5 ms |
+
+The machine was quieter for the second row: one subscriber cost 0.4 ms, against 0.8 ms. The expected
+halving did not appear at 800 receivers, where the p50 gap stayed at 3–5 ms. The socket writes and the
+single reading process, which competes with the receivers, are the likely remainder; they were not
+separated.
+
 ## Measurements that failed
 
 - The first benchmark read both gateways from one process, so the 200 subscribers delayed the control.
 - With 800 receivers the cluster of that time did not keep up (p99 0.6–1.3 s, idle phases included,
   on both gateways), which hides an effect of a few milliseconds.
+- Pooling all rounds into one p99 reported whichever load met the host's worst second. The benchmark
+  now takes medians of paired rounds.
 - One 200-receiver run had p99 of 0.1–1.1 s in every phase on both gateways, and 134 straggler
   timeouts at the coordinator. The same code and directory gave 39–49 ms four minutes later. The
   cause was not found.
