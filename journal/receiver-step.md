@@ -26,7 +26,7 @@ show proportions; a running cluster is colder.
 | Stepwise: draft of 48, 1,600 terms | 26.0 | 20.1 |
 
 A call costs 1.2 more. The three changes were timed only together. The sweep dominates large fits:
-it is a rank-1 update per pivot, and blocking it is the next gain.
+it was a rank-1 update per pivot (see the last section).
 
 ## Aggregator
 
@@ -38,3 +38,17 @@ call of the bit reader. Inlining it without reference counting gave 22.
 NumPy on 12 threads took 133 ms per 800-receiver frame and was slower than on 4 threads. With the
 inner loops compiled to run without the GIL, and OpenBLAS's AVX-512 kernel selected, it takes about
 16 ms. The compiled loops alone scale from 4.1 s on 1 thread to 0.47 s on 12 (192 receivers, 96 frames).
+
+## Fitting 45 channels
+
+In a surge the fit, not the scan, dominates. Warm, on one core, per query without proposals:
+
+| Option | 20 channels | 45 channels |
+|---|---|---|
+| Sweep operator, one pivot at a time | 2.9 µs | 16.1 µs |
+| Four pivots at a time, read from the same array | 4.7 µs | 33.8 µs |
+| The same from a copy of the pivot rows | 3.5 µs | 12.9 µs |
+| The same with rows aligned to 64 bytes (kept) | 2.8 µs | 10.6 µs |
+
+Wider first proposals (1/8 of the channels instead of 1/64) would end 18 of 30 surge frames in three
+iterations instead of 2 of 30, for 680 B instead of 385 B. That leaves p99 at four, so it was not kept.

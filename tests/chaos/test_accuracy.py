@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.chaos.accuracy import MAX_TERM_ERROR, AccuracyChecker, compute_terms
 from spectrum_watch.chaos.history import History, SavedMap
-from spectrum_watch.recovery.reference import run_reference
+from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
@@ -33,7 +33,7 @@ def signals():
 def solved_frame(signals):
     """Return a correct map, and each receiver's transmitted terms in standard deviations."""
     measurements = signals.get_measurements(7)
-    channels = list(run_reference(signals.matrices, measurements[None])[0].channels)
+    channels = list(Reference(signals.matrices).run(measurements[None])[0].channels)
     terms = compute_terms(signals.matrices[:, :, channels], measurements)
     terms = 64 * (np.round(255 * np.sqrt(terms / 64)) / 255) ** 2 / SIGMA
     scores = (terms.sum(axis=0) - RECEIVER_COUNT / SIGMA).round(1).tolist()

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from spectrum_watch.errors import InputError
-from spectrum_watch.recovery.reference import ReferenceResult, run_reference
+from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.statistics import compute_threshold
 from tests.recovery.support import Band, compute_scores
 
@@ -27,7 +27,7 @@ def test_equals_textbook_somp_at_the_detection_limit(band):
 
 def test_invalid_and_masked_receivers_do_not_count(band):
     frames = np.array([band.create_frame(seed, 7, (0, 12))[0] for seed in range(8)])
-    expected = run_reference(band.matrices[:40], frames[:, :40])
+    expected = Reference(band.matrices[:40]).run(frames[:, :40])
     frames[:, 40:44, 0], frames[:, 44:48, 1], frames[:, 48:52] = np.nan, np.inf, 0
     assert band.reference.run(frames, np.tile(np.arange(64) < 52, (8, 1))) == expected
 
@@ -50,4 +50,4 @@ def test_bad_input_names_the_cause(band):
     matrices = band.matrices.copy()
     matrices[5, :, 7] = 0
     with pytest.raises(InputError, match="receiver 5: column 7"):
-        run_reference(matrices, np.ones((1, 64, 32), np.float32))
+        Reference(matrices)

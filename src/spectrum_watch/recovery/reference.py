@@ -127,15 +127,6 @@ class Reference:
         return None
 
 
-def run_reference(
-    matrices: NDArray[np.float32],
-    measurements: NDArray[np.float32],
-    mask: NDArray[np.bool_] | None = None,
-) -> list[ReferenceResult]:
-    """Solve `measurements[F, L, M]`. Use `Reference` to prepare the matrices only once."""
-    return Reference(matrices).run(measurements, mask)
-
-
 class _Residuals:
     """The least-squares residuals of one thread's receivers, indexed [receiver, frame]."""
 
