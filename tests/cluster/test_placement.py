@@ -25,12 +25,22 @@ def create_placement(tmp_path, node_count):
     return Placement(configuration, nodes[:node_count]), dict(enumerate(nodes[:node_count]))
 
 
-def test_receivers_leave_a_contended_core_and_return(tmp_path, machine):
+def test_receivers_are_pinned_under_load_except_to_a_contended_core(tmp_path, machine):
     idle_ticks, affinities = machine
     subject, running = create_placement(tmp_path, 45)
+    unpinned = {frozenset(CORES): 40}
     pinned = {frozenset({core}): 10 for core in CORES}
-    unpinned = {frozenset(cores): 10 for cores in ({0}, {1}, {5}, {0, 1, 5})}
-    samples = [(9, 9, pinned), (9, 0, unpinned), (9, 15, pinned), (1, 0, pinned)]
+    contended = {frozenset(cores): 10 for cores in ({0}, {1}, {5}, {0, 1, 5})}
+    samples = [  # Idle ticks in one second: of the other cores, and of core 4.
+        (0, 0, unpinned),
+        (50, 50, unpinned),
+        (30, 30, pinned),
+        (30, 0, contended),
+        (2, 0, pinned),
+        (50, 50, pinned),
+        (50, 50, pinned),
+        (50, 50, unpinned),
+    ]
     for now, (other_ticks, core_4_ticks, expected) in enumerate(samples):
         idle_ticks.update(dict.fromkeys(CORES, other_ticks) | {4: core_4_ticks})
         subject.update_affinities(running, now)
