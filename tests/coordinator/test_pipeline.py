@@ -116,15 +116,30 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
     assert cluster.observer.status.counters["coordinator_refused_sums"] >= 5
 
 
+def add_delays(sums):
+    waiting = [item for item in sums.outcomes if item[1] is Outcome.WAITING]
+    delays = [(index, Outcome.DELAYED, bitmap) for index, _, bitmap in waiting]
+    return [replace(sums, outcomes=sums.outcomes + delays)]
+
+
 @pytest.mark.parametrize(("is_delayed", "reason"), [(False, "no_measurement"), (True, "late")])
 def test_measurement_that_may_be_on_its_way_is_late(cluster, is_delayed, reason):
-    def add_delays(sums):
-        delays = [(index, Outcome.DELAYED, bitmap) for index, _, bitmap in sums.outcomes]
-        return [replace(sums, outcomes=sums.outcomes + delays * is_delayed)]
-
     cluster.get_outcome = lambda number, _: Outcome.WAITING if number == 39 else Outcome.STORED
-    cluster.alter_sums = add_delays
+    if is_delayed:
+        cluster.alter_sums = add_delays
     check_maps(cluster.run_for(1), ((0, 38),), **{reason: ((39, 39),)})
+
+
+def test_radios_that_are_catching_up_after_an_outage_lose_no_frame(cluster):
+    cluster.set_connected(range(20))
+    cluster.run_for(INSUFFICIENT_TIMEOUT_S + 1)
+    cluster.set_connected(range(40))
+    cluster.alter_sums, cluster.get_outcome = add_delays, lambda *_: Outcome.WAITING
+    frame = cluster.current_frame + 2
+    cluster.run_for(1.5)
+    cluster.get_outcome = lambda *_: Outcome.STORED
+    cluster.run_for(4)
+    check_maps([item for item in cluster.observer.records if item.end_frame > frame], ((0, 39),))
 
 
 def test_slow_receiver_is_waited_for(cluster):

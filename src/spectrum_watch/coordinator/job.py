@@ -32,6 +32,11 @@ class Attempt:
     def pending(self) -> int:
         return self.asked & ~self.settled
 
+    @property
+    def without_radio(self) -> int:
+        """The receivers that lack the measurement, and whose radio is not sending."""
+        return self.outcomes[Outcome.WAITING] & ~self.outcomes[Outcome.DELAYED]
+
 
 @dataclass(slots=True, eq=False)
 class Job:
@@ -60,12 +65,11 @@ class Job:
         outcomes = attempt.outcomes
         contributors = outcomes[Outcome.STORED] if self.is_probe else attempt.contributors
         remaining = roster.members & ~contributors
-        without_radio = outcomes[Outcome.WAITING] & ~outcomes[Outcome.DELAYED]
         excluded = []
         for reason, receivers in (
             (Exclusion.QUARANTINED, roster.quarantined),
             (Exclusion.INVALID, outcomes[Outcome.INVALID] | duplicates),
-            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | without_radio),
+            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | attempt.without_radio),
             (Exclusion.LATE, attempt.asked),
             (Exclusion.OFFLINE, remaining),
         ):

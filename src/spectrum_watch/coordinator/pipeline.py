@@ -247,7 +247,7 @@ class Pipeline:
             self.stragglers.lagging &= ~self._fleet.usable  # When the fleet returns, wait for all.
         silence_timeout_s = SILENCE_TIMEOUT_FACTOR * self._straggler_timeout_s
         is_expired = waited_s >= 2 * silence_timeout_s * 2**job.retry_count
-        if self._is_quorum(answering | (attempt.pending & ~outcomes[Outcome.WAITING])):
+        if self._is_quorum(answering | (attempt.pending & ~attempt.without_radio)):
             # The fleet may be merely slow. Reissuing would add load and discard the answers so far,
             # and closing would lose a map, so both wait for the timeout. See journal/overload.md.
             may_close = is_expired and job.retry_count > 0
