@@ -16,16 +16,23 @@ unless stated. Several figures in a cell are separate runs. Differences under ab
 | The kernel places them | 126 (steal), 59 | 179, 160 | 790, 3,893 |
 | The same at niceness 0; at 19 | 47; 59 | 130; 149 | 482; 986 |
 | Groups of 4 cores; of 2 | 50; 64 | 116; 134 | 369; 347 |
-| One core each (kept) | 66 | 119 | 181 |
+| One core each | 66 | 119 | 181 |
 | One core each, aggregators and radios pinned too | 54, 47 | 107, 200 | 171, 187 |
 | Two cores reserved for the other roles | 57 | 436 | 349 |
 
-An earlier trial had found no gain from pinning. It ran beside other jobs, and on `mixed`, which is
-the one workload that does not need it.
+That looked decisive, and pinning was in the product for an hour. It then failed beside other
+programs: with six cores kept busy, p99 was 488 ms and 21% of maps had every receiver, against 146 ms
+and 100% unpinned. Two refinements followed: unpinning contended cores, and pinning only above 63%
+load. Meanwhile the load itself had fallen (8 aggregators, a faster fit, the window below), and twelve
+alternating pairs showed that nothing was left to gain:
 
-Pinning then failed beside other programs: with six cores kept busy, p99 was 488 ms and 21% of maps
-had every receiver, against 146 ms and 100% unpinned. So the supervisor samples idle time and unpins
-the receivers of a core that has under 30% of the median. PLACEHOLDER
+| | `limit-20` | TLS | `surge` |
+|---|---|---|---|
+| Pinned under load | 113, 76, 76 | 109, 102, 96 | 317, 175, 162, 156, 152, 125 |
+| The kernel places them (kept) | 91, 73, 72 | 89, 96, 95 | 306, 193, 157, 152, 142, 144 |
+
+So pinning only helped a machine that was past its capacity, and it was removed.
+`experiments/pinned_receivers.py` runs the plain form.
 
 Niceness 5 is a compromise. At 0, radios and aggregators fall behind in a surge (290 against 187 at
 10); at 10, two busy programs cost more on `mixed` (77 against 60 at 0).

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from spectrum_watch.client.radio import Radio
+from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.ingest import Refusal, RefusalReason
 from tests.peers import (
@@ -37,6 +37,19 @@ def test_resends_until_acknowledged_across_receiver_restarts(tmp_path, tls):
         Refusal(frame, RefusalReason.CONFLICT),
         Refusal(frame + 10**6, RefusalReason.FUTURE_FRAME),
     ]
+
+
+def test_backlog_of_many_bursts_is_resent_in_order(tmp_path):
+    cluster, results = create_tiny_cluster(tmp_path), []
+    first_frame = cluster.configuration.first_frame
+    frames = range(first_frame, first_frame + 3 * MAX_BURST_COUNT + 1)
+    time.sleep(len(frames) * BAND.frame_period_ms / 1000)
+    with Radio(cluster, 0, generate_matrix(), results.append) as radio:
+        for frame in frames:
+            radio.send(frame, generate_values(0))
+        with run_node(cluster, RECEIVER):
+            radio.wait_until_acknowledged()
+    assert [frame for item in results for frame in item.frames] == list(frames)
 
 
 def test_timeout_names_the_receivers_refusal(tmp_path):

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from typing import Self
 
@@ -29,6 +29,10 @@ MAX_UNACKNOWLEDGED_COUNT = 60_000
 
 POLL_PERIOD_S = 0.3
 
+MAX_BURST_COUNT = 32
+BURST_PERIOD_S = 0.002
+"""Resends go out in bursts, so that radios which reconnect together do not delay the others."""
+
 ResultHandler = Callable[[Acknowledgement | Refusal], None]
 
 
@@ -48,6 +52,7 @@ class _RadioMachine(StateMachine):
         super().__init__()
         self.is_ready = False
         self.unacknowledged: dict[int, Measurement] = {}
+        self.unsent: deque[Measurement | Skip] = deque(maxlen=MAX_UNACKNOWLEDGED_COUNT)
         self._receiver = receiver
         self._on_result = on_result
         shape = (band.projection_count, band.channel_count)
@@ -63,10 +68,11 @@ class _RadioMachine(StateMachine):
             del self.unacknowledged[next(iter(self.unacknowledged))]
             self.counters["dropped"] += 1
         if self.is_ready:
-            self.send(self._receiver, measurement)
+            self.unsent.append(measurement)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self.is_ready = False
+        self.unsent.clear()
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if isinstance(message, Setup):
@@ -81,12 +87,14 @@ class _RadioMachine(StateMachine):
                 self._on_result(message)
 
     def advance(self, now: float) -> float:
-        return math.inf
+        for _ in range(min(len(self.unsent), MAX_BURST_COUNT)):
+            self.send(self._receiver, self.unsent.popleft())
+        return now + BURST_PERIOD_S if self.unsent else math.inf
 
     def _follow_setup(self, setup: Setup) -> None:
         if setup == self._setup:
             self.is_ready = True
-            self.outbox += [(self._receiver, item) for item in self.unacknowledged.values()]
+            self.unsent.extend(self.unacknowledged.values())
         elif setup.matrix_digest != self._setup.matrix_digest:
             self.send(self._receiver, Matrix(self._matrix.tobytes()))
         else:
@@ -142,14 +150,14 @@ class Radio:
             raise InputError(f"frame must be between 0 and 2**48, got {frame}")
         self._machine.submit(Measurement(int(frame), array.tobytes()))
         now = time.monotonic()
-        self._server.send_outbox(now)
+        self._server.advance(now)
         if now >= self._poll_time or not self._machine.is_ready:
             self.poll()
 
     def skip_to(self, frame: int) -> None:
         """Declare that nothing precedes `frame`, which spares the cluster its outage timeout."""
         if self._machine.is_ready:
-            self._machine.send(self._receiver, Skip(frame))
+            self._machine.unsent.append(Skip(frame))
             self.poll()
 
     def poll(self) -> None:
@@ -172,4 +180,4 @@ class Radio:
             if time.monotonic() >= deadline:
                 cause = self._server.last_refusal or "no answer"
                 raise TimeoutError(f"{self._receiver} did not {action} in {timeout_s} s: {cause}")
-            self._server.step(0.02)
+            self._server.step(BURST_PERIOD_S if self._machine.unsent else 0.02)

@@ -20,7 +20,6 @@ from typing import Self
 from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import load_role, run_node
-from spectrum_watch.cluster.placement import Placement
 from spectrum_watch.cluster.processes import (
     INPUT_ERROR_STATUS,
     fork_child,
@@ -31,7 +30,7 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 
 RESTART_DELAY_S = 1.0
-POLL_PERIOD_S = 0.025
+POLL_PERIOD_S = 0.01
 STARTUP_PERIOD_S = 30.0
 STOP_TIMEOUT_S = 5.0
 NODES_PER_MONITOR = 100
@@ -55,7 +54,6 @@ class Supervisor:
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
-        self._placement = Placement(cluster.configuration, self._nodes)
         self._monitors: list[int] = []
         self._loaded_data: bytes | None = None
         self._url_path = cluster.directory / "run" / "api_url"
@@ -113,8 +111,8 @@ class Supervisor:
                         del start_times[node]
                     else:
                         start_times[node] = time.monotonic() + RESTART_DELAY_S
-                self._placement.update_affinities(running, time.monotonic())
-                pid, status = os.waitpid(-1, os.WNOHANG) if running else (0, 0)
+                options = os.WNOHANG if start_times else 0
+                pid, status = os.waitpid(-1, options) if running else (0, 0)
                 if pid == 0:
                     time.sleep(POLL_PERIOD_S)
                     continue
