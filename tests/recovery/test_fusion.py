@@ -97,7 +97,7 @@ def test_overfull_band_is_saturated_at_bounded_cost(large_band, active_count, sn
 
 
 def test_hint_changes_only_the_iteration_count(band):
-    frame, truth = band.create_frame(0, 8, (10, 40))
+    frame, truth = band.create_frame(0, 8, (15, 70))
     hints = [truth, (), (*truth[:4], 0, 0, 255), range(100)]
     solutions = [band.fleet.solve(frame, hint) for hint in hints]
     assert {solution.occupancy.channels for solution in solutions} == {truth}

@@ -81,7 +81,7 @@ def choose_hint(recent: Sequence[Occupancy]) -> tuple[int, ...]:
 def start_fusion(shape: Shape, hint: Sequence[int]) -> Fusion:
     """Return a frame's first iteration. A wrong `hint` costs iterations, never a channel."""
     base = list(dict.fromkeys(hint))[: shape.max_support_size]
-    width = get_first_width(shape)
+    width = get_first_width(shape, has_hint=bool(base))
     return Fusion(shape, _build_query(base, [], 0, (), [], width), 1, width)
 
 

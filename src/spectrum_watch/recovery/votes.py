@@ -31,7 +31,9 @@ FLOOR_SIGMA = 2.75
 _SCAN_NOISE = 0.107  # The 4-bit scan's error in a correlation of unit variance.
 _SHARES = [2 ** (-exponent / 4) for exponent in range(36, 11, -1)]  # 1/512 to 1/8 of the channels.
 _FIRST_SHARE = 1 / 64
-_IDLE_CANDIDATE_COUNT = 12  # The width is chosen so that about this many exceed the floor.
+_HINTED_FIRST_SHARE = 1 / 181  # Only the few strong channels that the hint lacks must stand out.
+_IDLE_CANDIDATE_COUNT = 0.1
+"""The mean number of idle channels above the floor. Any one of them costs a further iteration."""
 MAX_GAIN = 1.35
 
 
@@ -101,9 +103,9 @@ def _build_width(projection_count: int, share: float) -> ProposalWidth:
     )
 
 
-def get_first_width(shape: Shape) -> ProposalWidth:
+def get_first_width(shape: Shape, *, has_hint: bool = False) -> ProposalWidth:
     """Return the width for iteration 1, when the contributor count is not known."""
-    return _build_width(shape.projection_count, _FIRST_SHARE)
+    return _build_width(shape.projection_count, _HINTED_FIRST_SHARE if has_hint else _FIRST_SHARE)
 
 
 def get_widest_width(shape: Shape) -> ProposalWidth:
@@ -112,7 +114,7 @@ def get_widest_width(shape: Shape) -> ProposalWidth:
 
 @lru_cache(maxsize=8192)
 def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
-    """Return the narrowest width at which few idle channels exceed the threshold's vote floor."""
+    """Return the narrowest width at which idle channels rarely exceed the threshold's vote floor."""
     term = compute_threshold(shape, contributor_count) / contributor_count
     idle_sigma = -ndtri(min(_IDLE_CANDIDATE_COUNT / shape.channel_count, 0.01))
     for share in _SHARES:
