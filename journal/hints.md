@@ -17,3 +17,6 @@ Seed 1, hints three frames old (`experiments/fusion_variants.py`); the match rat
 Hints were expected to help `mixed`. They do not: one strong new channel already forces a second
 scan, and the first votes find all 20 channels anyway. They are kept because a band that does not
 change within 30 ms saves a scan and a tick, for 9 B on one that does.
+
+Since frames end in two iterations (`stopping-rule.md`), a hint's use is different: it lets the first
+scan be narrow, which saves 40 B, and it uncovers weak channels an iteration sooner.

@@ -51,5 +51,6 @@ In a surge the fit, not the scan, dominates. Warm, on one core, per query withou
 | The same with rows aligned to 64 bytes (kept) | 2.8 µs | 10.6 µs |
 
 Wider first proposals (1/8 of the channels instead of 1/64) would end 18 of 30 surge frames in three
-iterations instead of 2 of 30, for 680 B instead of 385 B. That leaves p99 at four, so it was not kept.
+iterations instead of 2 of 30, for 680 B instead of 385 B. That leaves p99 at four, so it was not kept;
+wider second proposals were the answer (`stopping-rule.md`).
 Raising the gain at which old votes are discarded (1.35 to 2.5) changed no frame.

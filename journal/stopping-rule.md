@@ -7,8 +7,8 @@ missing one of the other 4,000, and noise always nominates something.
 
 A fixed cut-off in σ of the idle vote has a miss rate that depends on the roster size and the
 proposal width. The floor is instead computed from the vote that a channel exactly at the threshold
-would get (`votes.py`), 2.75 standard deviations down. The width is the narrowest at which about 12
-idle channels exceed it: 76 of 4,096 at 800 receivers.
+would get (`votes.py`), 2.75 standard deviations down. The width was at first the narrowest at which
+about 12 idle channels exceed it: 76 of 4,096 at 800 receivers.
 
 The same model says when old votes are still usable: fitting more channels lowers the floor by their
 gain and drift. So the last iteration needs no scan, and costs about 36 B instead of 100.
@@ -18,8 +18,26 @@ On `limit-20` (seed 1), 1 of 1,920 frames differed from the reference, by a chan
 A planned shortlist of at most 64 channels forced new proposals, and a fourth iteration, in 19 of 480
 `hopping` frames. A shortlisted channel costs 1 B, so the limit became 112.
 
-The design sketch expected two iterations per frame and one for an unchanged frame. It is three and
-two: at any width that fits the byte budget, some idle channel exceeds the floor and must be measured.
+## Two iterations instead of three
+
+With 12 idle channels above the floor, every frame needed a third iteration to measure them. This
+page long claimed that no width within the byte budget could avoid it. That was reasoned, not
+measured, and wrong; it was found while looking for the cause of `surge`'s fourth iteration.
+
+Frames that ended in 2, 3, 4 and 5 iterations, and payload bytes (800 receivers, seed 3):
+
+| Proposals: first scan, later scans | `mixed`, 60 frames | `hopping`, 30 | `limit-20`, 30 |
+|---|---|---|---|
+| 64, 76 | 0, 60; 214 B | 0, 30; 232 B | 0, 14, 11, 5; 255 B |
+| 64, 128 | 34, 26; 236 B | 5, 25; 247 B | 0, 18, 9, 3; 275 B |
+| 64, 181 (kept without a hint) | 58, 2; 270 B | 7, 23; 284 B | 0, 20, 10; 311 B |
+| 64, 256 | 60; 327 B | 7, 23; 341 B | 0, 17, 13; 369 B |
+| 181, 181 | 58, 2; 363 B | 8, 22; 382 B | 1, 21, 8; 399 B |
+| 32, 181 | 56, 4; 240 B | 5, 25; 254 B | 0, 16, 13, 1; 279 B |
+| 23, 181 (kept with a hint) | 56, 4; 230 B | 3, 27; 246 B | 0, 19, 9, 2; 268 B |
+
+The width is now the narrowest at which 0.1 idle channels exceed the floor. By itself this took the
+cluster's median on `mixed` from 33 to 22 ms, and `surge` from 3.5 iterations to 2.5.
 
 ## Changing contributors
 

@@ -114,7 +114,7 @@ def get_widest_width(shape: Shape) -> ProposalWidth:
 
 @lru_cache(maxsize=8192)
 def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
-    """Return the narrowest width at which idle channels rarely exceed the threshold's vote floor."""
+    """Return the narrowest width at which idle channels rarely exceed the vote floor."""
     term = compute_threshold(shape, contributor_count) / contributor_count
     idle_sigma = -ndtri(min(_IDLE_CANDIDATE_COUNT / shape.channel_count, 0.01))
     for share in _SHARES:
