@@ -58,6 +58,34 @@ sending, and such a measurement is `late`. The slow maps around a cut receiver m
 attributed to lagging receivers that held the tick window, which 1fcf3d4 changed; that row was not
 remeasured alone.
 
+## Thirty minutes of combined faults
+
+The same layout at eb1a7b9, for 1,850 s. A seeded draw injected a fault about every 13 s: power loss on
+one machine (restarted up to 30 s later, so that faults overlap), power loss on all 22 (nine times), an
+emptied holder disk (seven times), two-way and one-way cuts of mixed roles, 3% packet loss, and 1 h clock
+steps. These draws paused once, for 75 s. Throughout, each machine also disturbed its own nodes: 8,324
+receivers and 182 other nodes were killed, and 16,252 and 391 were paused. There were 57 elections.
+
+Each of the four recorders had four subscribers, reread the log through both gateways, and covered
+about 185,200 frames. Together their radios sent 148 million measurements. **All four passed.**
+
+| Promise | Result |
+|---|---|
+| A saved map never changes or disappears | No difference between any recorder's six readers. Each holder's hash chain verified afterwards |
+| Every client gets every map once, in order, and none early | No violation |
+| `contributors` and `excluded` partition the roster | No violation |
+| `insufficient` exactly under 60% | No violation. Only 59 frames were, while the recorders started |
+| Every contributor sent a valid measurement; only correctly stamped ones are acknowledged | No violation |
+| An acknowledged measurement is used, or excluded with a true reason | No violation. Clients cannot test `late` and `offline` |
+| A receiver counts at most once | The largest error of a sum was 0.35 terms (limit 1). Each recorder recomputed a quarter of the maps |
+| Maps equal centralized SOMP over their contributors | 320 of 320 for each recorder |
+| No map is seen before it is saved | Only indirectly: none that a client saw was lost in a power loss |
+| Measurements and matrices stay on their receiver | Not visible to clients |
+
+Latency was 134 ms at the median, 7.0 s at p99 and 12.1 s at most, since maps wait out a power loss. With
+five receivers killed per second, 3.5% of the maps had all 800. No node exited by itself. A holder's
+backup took 71 bytes per frame.
+
 ## Latency
 
 One subscriber on its own machine, 60 s, every frame counted; radios ran beside their receivers.
