@@ -49,3 +49,6 @@ On separate machines, three maps said `no_measurement` 0.66 s after a partition 
 measurement was queued behind 600 resends. Exempting that case would have weakened the check, and
 calling every awaited measurement `late` would have hidden a dead radio. The receiver now says
 whether its radio is sending, and only then is the reason `late`.
+
+The later change of the acknowledgement limit, from 0.8 s to two group commits plus 0.3 s, was
+reviewed by another author. It only adds measurements to those that must have been used.

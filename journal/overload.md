@@ -23,15 +23,16 @@ measured together, the table says so.
 | 200 to 360 restarts together delayed maps by 1.3 to 2.4 s | Each parsed `cluster.toml` (37 ms) at full priority | The monitor parses it once | Region: 0.7 and 1.1 s. 360 restarts: 1.4 and 2.5 s, so no clear gain |
 | After an outage, 203 more maps were `insufficient` with the fleet back | Radios that were catching up counted as absent, and the outage timer had expired | They count as slow | 29, in one run |
 
-## Still failing
+## The return of 200 receivers
 
-The pause of 25% of the receivers misses 200 ms when they resume: p99 223 and 274 ms in the two full
+The pause of 25% of the receivers missed 200 ms when they resumed: p99 223 and 274 ms in the two full
 passes. The radios' resends were the suspect, but pacing them (together with unpinning receivers)
 gave 194, 355 and 210 ms. With 16 aggregators rather than 8, among other differences, it gave 135,
 125 and 193 ms. The next suspect is the aggregators' work for 400 reconnections, and the resumed
-receivers' for 2 s of stale requests; neither has been profiled.
+receivers' for 2 s of stale requests; neither has been profiled. With two iterations per frame
+(`stopping-rule.md`) the row passed four times in four: p99 171, 87, 102 and 153 ms.
 
-Every other miss in `docs/guarantees.md` coincided with at least one core of steal. That is a
+Every other miss, below and in `docs/guarantees.md`, coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.
 
 ## Wrong guesses
@@ -49,3 +50,42 @@ correlation: a burst of steal still takes the cluster seconds to work off, with 
 | 10 to 16 cores of host steal, on 26 cores | The backlog grew for a minute, to over 50 s. No map was wrong or `insufficient` |
 | Each receiver pinned to one core, other jobs on six cores | Healthy p99 488 ms, 21% of maps complete. Unpinned, with 1.7 cores of steal: 146 ms and 100% |
 | TLS, other jobs on six cores, up to 9 cores of steal | Every promise held, but 8 latency limits failed. The return of 200 paused receivers took 1.3 s without steal; they need 600 handshakes |
+
+## Earlier passes, with three iterations per frame
+
+Two passes of `spectrum-watch chaos` (A, and B with `--sample 100`), and C, a shorter run on a later
+commit with `--fault receivers,servers,receivers,power-loss,receivers --sample 30`. Each had a
+32-core AMD EPYC virtual machine to itself, without TLS. In A and B receivers were pinned to cores,
+which they no longer are.
+
+**Every promise held** over 83,619 frames: every map's scores were right, and all 6,950 sampled maps
+equalled SOMP. **No run met every latency limit.** Figures are p99 in milliseconds unless stated,
+and misses are bold. Brackets give the mean cores that the host stole, where at least one.
+
+| Fault | Limit | A | B | C |
+|---|---|---|---|---|
+| None | 200 | 87 | **275** [1.6] | |
+| A receiver paused 50 ms, ten times a second | 200 | 84 | 173 [3.2] | |
+| Each other role paused 50 ms | 200 | 104 | 149 [2.2] | |
+| 25% paused 5 s | 200 | **223** | **274** | 194, **355**, **210** |
+| 5 killed per second | 200 | 109 | 114 | 70, 116, **1,266** [1.3] |
+| An aggregator killed | 200 | **244** [1.0] | 74 | **1,176** [2.0] |
+| An aggregator frozen | 200 | 132 | 125 | **216** [2.6] |
+| Two holders killed | 200 | 82 | 60 | 172 [2.0] |
+| Two holders frozen | 200 | 105 | 36 | **724** [3.5] |
+| Coordinator killed; frozen; cut off out; in (maximum) | 500 | 122; 307; 267; 331 | 100; 260; 313; 299 | |
+| The same, until under 200 ms again | 2 s | 0.30 s | 0.28 s | |
+| 480 up; 479 up; 45% down; all back (maximum) | 6,000 | 458; 5,161 [1.2]; 335 [3.5]; 1,391 | 380; 5,142; 160; 2,450 | |
+| A region lost and back; no false channel | None | 1,047 [2.0] | 707 [1.8] | |
+| Three holders killed; frozen (drain rate) | 2 | 2.5 [1.3]; 3.0 | 2.6 [1.1]; 2.8 | |
+| Every node killed (recovery); all acknowledged data used | 60 s | 5.8 s | 5.9 s | 5.2 s |
+| Clock steps (maximum) | 1,000 | 581 [6.4] | 437 [3.0] | |
+| A gateway killed, worse of two | 200 | 105 [1.6] | **267** [2.5] | |
+| Subscribers stop reading | 200 | 122 [2.5] | 155 [1.0] | |
+| A holder's damaged disk, worst of four | 200 | 150 [2.7] | 84 | |
+| A receiver's start to contributing, worst of ten | 1 s | 0.22 s | 0.23 s [1.4] | |
+| Pauses and churn | 150 | 90 | **175** [2.7] | |
+
+`full-disk`, `bad-peers` and `random` passed in A and B. The restart figure is for a node that `up`
+forks with its code loaded. Only the 25% pause misses without steal: its slow maps are those of the
+0.3 s after 200 receivers reconnect together.
