@@ -89,13 +89,17 @@ backup took 71 bytes per frame.
 ## Latency
 
 One subscriber on its own machine, 60 s, every frame counted; radios ran beside their receivers.
-**Both targets of 200 ms were missed.** No run had a growing backlog.
+**With the round trip, two of the last three runs met 200 ms. At 4,000 it was missed**, and that size was
+not remeasured after most frames came to end in two iterations. No run had a growing backlog.
 
 | Setting | Commit | p50 | p99 | Max | Maps with every receiver | Exact match |
 |---|---|---|---|---|---|---|
 | 800 receivers on 16 machines, 8 aggregators, 20 ms round trip and 5 ms jitter | 7a32771 | 166 | 216 | 313 | 100% | |
 | | 77a0410 | 178 | 248 | 309 | 100% | 200 of 200 |
 | | 77a0410 | 160 | 201 | 235 | 100% | 200 of 200 |
+| The same with 2.2 iterations per map, three consecutive runs | 4b6e3f7 | 117 | 212 | 279 | 100% | 200 of 200 over the three |
+| | 4b6e3f7 | 112 | 168 | 208 | 100% | |
+| | 4b6e3f7 | 106 | 163 | 194 | 100% | |
 | 4,000 on 64 machines, 20 aggregators | 93ca2c9 with A and B below | 177 | 374 | 446 | 15% of a sample | |
 | The same without the two slowest machines (62 for receivers) | | 214 | 430 | 503 | 51% | 200 of 200 |
 | The same, one receiver machine destroyed after 22 s | | 255 | 486 | 567 | 26% | 200 of 200 |
@@ -114,8 +118,9 @@ One subscriber on its own machine, 60 s, every frame counted; radios ran beside 
 These are the first run of each size. A receiver sends 253 B per frame at 800 and 266 B at 4,000.
 
 **With the round trip**, a tick takes 45 ms: 24.5 ms to the receivers and back (measured), 3.3 ms to the
-aggregators, and 17 ms in processes and tunnels. A map takes three ticks, so the network alone costs
-84 ms, and the commit adds more. The goal of 120 ms needs two iterations or a near-free tick.
+aggregators, and 17 ms in processes and tunnels. A map took three ticks, so the network alone cost
+84 ms. Ending most frames in two iterations cut the median by 50 ms. The p99 is still set by the
+frames that take three, so the goal of 120 ms is missed.
 
 **At 4,000**, 90% of a tick's answers arrive within 42 ms, and the last after 100 ms. Among 95
 machines, one or two always lost 15–50% of their time to the host. The coordinator waits for their
@@ -148,6 +153,6 @@ Removing the worst two only exposed a third. The destruction itself is not visib
 The first short runs suggested that the flush delay was the bottleneck. That was with 16 aggregators;
 with 8, the 60 s runs differ by less than the machines' noise. A larger window is harmful on machines
 with 100 receivers: three saturated their cores and stayed behind. **None of these changes was
-adopted.** A, B and C together gave the only run under 200 ms, and are the first thing to repeat on
+adopted.** A, B and C together gave the only three-iteration run under 200 ms, and are worth repeating on
 quiet machines. At 4,000, 200 receivers per aggregator gave a lower median than 100, because the
 coordinator's load follows the number of aggregators. A second aggregator level was not built.
