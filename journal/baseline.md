@@ -17,3 +17,6 @@ Alternating 60 s runs of `bench --sample 192` on an otherwise idle 32-core machi
 
 The CPU time fell by only a quarter. The baseline was just past the machine's capacity, where a late
 tick makes further work; `receiver-wake-up.md`, `tree.md` and `scheduling.md` have the steps.
+
+With two iterations per frame (`stopping-rule.md`, 46393d6), three runs on the same kind of machine
+gave a p99 of 36, 36 and 35 ms. They did not alternate with the baseline.
