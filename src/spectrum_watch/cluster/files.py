@@ -4,6 +4,7 @@ import fcntl
 import os
 from pathlib import Path
 
+from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
 
 
@@ -29,15 +30,6 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_path(directory.parent)
-
-
-def sync_path(path: Path) -> None:
-    """Flush one file or directory. `os.sync` would wait for every other program's writes too."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def lock_directory(directory: Path) -> int:

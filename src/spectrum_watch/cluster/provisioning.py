@@ -16,7 +16,7 @@ import tomlkit
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.cluster.files import create_directory, sync_path, write_file
+from spectrum_watch.cluster.files import create_directory, write_file
 from spectrum_watch.configuration import (
     MAX_RECEIVER_COUNT,
     Band,
@@ -26,6 +26,7 @@ from spectrum_watch.configuration import (
     ReceiverSite,
     Timing,
 )
+from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 

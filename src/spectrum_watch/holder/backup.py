@@ -3,13 +3,13 @@
 A restored database is an old disk, which a holder treats like any other start.
 """
 
-import os
 import sqlite3
 import tempfile
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
+from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.blocks import DamagedBlockError, decode_block
 from spectrum_watch.holder.store import (
@@ -64,9 +64,9 @@ def _copy_database(
             raise InputError(f"cannot copy {source}: {error}") from None
         except InputError as error:
             raise InputError(str(error).replace(str(copy), str(source))) from None
-        _sync_path(copy)
+        sync_path(copy)
         copy.rename(target)
-    _sync_path(target.parent)
+    sync_path(target.parent)
     return saved
 
 
@@ -84,11 +84,3 @@ def _verify_database(genesis: Position, path: Path, report_progress: ReportProgr
     if position != state.start:
         raise CorruptStoreError(f"the hash chain breaks at frame {position.frame}")
     return state.saved
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -10,6 +10,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.durability import sync_path
 from spectrum_watch.protocol.link import Link
 from spectrum_watch.protocol.server import Server
 from spectrum_watch.receiver.express import ExpressPath, warm_up_express_path
@@ -45,12 +46,8 @@ class _Disk:
 
     def _open(self, name: str) -> int:
         if name not in self._descriptors:
-            with (self._directory / name).open("ab"):
-                directory = os.open(self._directory, os.O_RDONLY)
-            try:
-                os.fsync(directory)
-            finally:
-                os.close(directory)
+            (self._directory / name).open("ab").close()
+            sync_path(self._directory)
             self._descriptors[name] = os.open(self._directory / name, os.O_WRONLY | os.O_DSYNC)
         return self._descriptors[name]
 

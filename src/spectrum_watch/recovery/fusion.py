@@ -3,8 +3,8 @@
 Speculative iterations fit every channel that votes or earlier scores suggest, and verify the guess
 with leave-one-out scores. SOMP's order matters only for contenders, the channels near the
 threshold; they form the draft, and SOMP is replayed through a tree of states over them. With too
-many contenders, stepwise iterations replay a few SOMP steps each and pin them. A saturated frame
-never takes those: it ends with the channels that pass, even if SOMP would list others.
+many contenders, stepwise iterations replay a few SOMP steps each and pin them. Once a frame is
+certainly saturated, it ends with the channels that pass, even if SOMP would list others.
 
 Invariants: every published channel passed an exact test, a Fusion is immutable, and a frame ends
 within REVISION_ITERATION_LIMIT + 3M/4 iterations whatever the sums contain. See docs/algorithm.md.
