@@ -1,14 +1,12 @@
 """The analysts' and operators' commands, against a real gateway over a known log."""
 
 import json
-import subprocess
-import sys
 
 import pytest
 from typer.testing import CliRunner
 
 from spectrum_watch.cli.export import save_file
-from spectrum_watch.cli.main import app
+from spectrum_watch.cli.main import create_app
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import generate_bundle
 from spectrum_watch.protocol.records import Status
@@ -47,7 +45,7 @@ def run(mock):
     def run_command(*arguments, is_connected=True):
         connection = ["--url", mock.urls[0], "--token", "admin-token"] * is_connected
         texts = [str(argument) for argument in (*arguments, *connection)]
-        result = CliRunner().invoke(app, texts, catch_exceptions=False)
+        result = CliRunner().invoke(create_app(), texts, catch_exceptions=False)
         assert result.exit_code == 0, result.output
         return result.stdout
 
@@ -87,7 +85,7 @@ def test_occupancy_comparison(run):
 
 def test_report_is_printed_when_its_comparison_precedes_the_log(mock):
     arguments = ["occupancy", *select_frames(0, 100), "--compare-from", "frame:5"]
-    result = CliRunner().invoke(app, [*arguments, "--url", mock.urls[0]])
+    result = CliRunner().invoke(create_app(), [*arguments, "--url", mock.urls[0]])
     assert "Band occupancy" in result.stdout
     assert "--compare-from" in str(result.exception) and "log starts" in str(result.exception)
 
@@ -167,9 +165,3 @@ def test_verify_bundle_offline_and_against_the_service(run, mock, tmp_path):
     assert "intact" in run("verify", path, is_connected=False)
     with pytest.raises(InputError, match="differs from the service's"):
         run("verify", path)
-
-
-def test_commands_import_no_numerical_library():
-    program = "import sys, spectrum_watch.cli.main; print(*sys.modules)"
-    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not {"numpy", "numba", "scipy", "fastapi"} & set(modules)

@@ -1,11 +1,13 @@
 """What every command shares: help, the version, and durations."""
 
+import subprocess
+import sys
 from importlib.metadata import version
 
 import pytest
 from typer.testing import CliRunner
 
-from spectrum_watch.cli.main import app
+from spectrum_watch.cli.main import create_app
 from spectrum_watch.cli.options import count_frames, parse_radios
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
@@ -18,15 +20,28 @@ def list_commands(application, *prefix):
         yield from list_commands(group.typer_instance, *prefix, group.name)
 
 
-@pytest.mark.parametrize("command", list(list_commands(app)), ids=" ".join)
+@pytest.mark.parametrize("command", list(list_commands(create_app())), ids=" ".join)
 def test_help_is_printed(command):
-    result = CliRunner().invoke(app, [*command, "--help"])
+    result = CliRunner().invoke(create_app(command[0]), [*command, "--help"])
     assert result.exit_code == 0
     assert "Usage" in result.stdout
 
 
+@pytest.mark.parametrize(
+    ("command_name", "unexpected_modules"),
+    [(None, {"numpy", "numba", "scipy", "fastapi"}), ("node", {"httpx", "rich.console"})],
+)
+def test_command_imports_only_what_it_needs(command_name, unexpected_modules):
+    program = (
+        "import sys; from spectrum_watch.cli.main import create_app; "
+        f"create_app({command_name!r}); print(*sys.modules)"
+    )
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not unexpected_modules & set(modules)
+
+
 def test_version_is_printed():
-    result = CliRunner().invoke(app, ["--version"])
+    result = CliRunner().invoke(create_app(), ["--version"])
     assert (result.exit_code, result.stdout) == (0, f"spectrum-watch {version('spectrum-watch')}\n")
 
 

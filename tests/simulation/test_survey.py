@@ -1,7 +1,7 @@
 import pytest
 from typer.testing import CliRunner
 
-from spectrum_watch.cli.main import app
+from spectrum_watch.cli.main import create_app
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.dataset import Dataset
 from spectrum_watch.simulation.survey import load_band, read_survey
@@ -101,6 +101,7 @@ def test_dataset_command_keeps_the_survey_truth_and_band(tmp_path):
     survey = parse_survey(tmp_path, format_sweep({7}) + format_sweep({8, 90}))
     directory = tmp_path / "dataset"
     options = ["--survey", str(tmp_path / "survey.csv"), "--frames", "3", "--receivers", "32"]
+    app = create_app("dataset")
     CliRunner().invoke(app, ["dataset", str(directory), *options], catch_exceptions=False)
     occupancy = Dataset.load(directory).occupancy
     assert [row.nonzero()[0].tolist() for row in occupancy] == [[7], [8, 90], [7]]

@@ -7,13 +7,14 @@ from typing import Annotated
 
 import typer
 
+from spectrum_watch.cli.node import parse_node
 from spectrum_watch.cli.options import (
     ChannelCountOption,
     ClusterArgument,
     ProjectionCountOption,
     console,
 )
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId
 from spectrum_watch.errors import InputError
 
 Hosts = list[str] | None
@@ -118,7 +119,7 @@ def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
     cluster = Cluster.load(directory)
     if not cluster.configuration.tls:
         raise InputError(f"{directory / 'cluster.toml'} has tls = false")
-    issued = issue_certificates(cluster, [_parse_node(cluster, name) for name in names or ()])
+    issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
     listing = ", ".join(map(str, issued[:8])) + (", ..." if issued[8:] else "")
     console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
 
@@ -133,7 +134,7 @@ def package(
     from spectrum_watch.cluster.packaging import write_package
 
     cluster = Cluster.load(directory)
-    nodes = [_parse_node(cluster, name) for name in names or ()]
+    nodes = [parse_node(cluster, name) for name in names or ()]
     if host is not None:
         if Endpoint(host, 1).is_loopback:
             raise InputError(f"--host {host} does not identify one machine; name its nodes instead")
@@ -161,20 +162,6 @@ def up(
             time.sleep(0.2)
 
 
-def node(
-    directory: ClusterArgument,
-    name: Annotated[str, typer.Argument(help="ROLE-ID, such as holder-0.", show_default=False)],
-) -> None:
-    """Run one node in the foreground, as a service manager would."""
-    from spectrum_watch.cluster.nodes import run_node
-
-    cluster = Cluster.load(directory)
-    node_id = _parse_node(cluster, name)
-    if node_id.role is Role.RADIO:
-        raise InputError(f"{name!r} is not ROLE-ID of a node; `simulate` runs radios")
-    run_node(cluster, node_id)
-
-
 def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:
     configuration = cluster.configuration
     nodes = [
@@ -183,12 +170,3 @@ def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:
     if not nodes:
         raise InputError(f"no node of {cluster.directory} has host {host!r}")
     return nodes
-
-
-def _parse_node(cluster: Cluster, name: str) -> NodeId:
-    role, _, number = name.partition("-")
-    if role not in set(Role) or not number.isdecimal():
-        raise InputError(f"{name!r} is not ROLE-ID with role {', '.join(Role)}")
-    listed_role = Role.RECEIVER if role == Role.RADIO else Role(role)
-    cluster.configuration.get_endpoint(NodeId(listed_role, int(number)))  # Refuses an unknown id.
-    return NodeId(Role(role), int(number))

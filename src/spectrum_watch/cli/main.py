@@ -1,54 +1,52 @@
-"""Registers the commands, and turns expected failures into one line on stderr."""
+"""Registers the commands, and turns expected failures into one line on stderr.
+
+Only the requested command's module is imported, which a restarting node needs to be quick.
+"""
 
 import logging
 import os
 import signal
 import sys
-from collections.abc import Callable
+from importlib import import_module
 from typing import Annotated
 
 import typer
 
-from spectrum_watch.cli import (
-    analysis,
-    backup,
-    bench,
-    chaos,
-    cluster,
-    dataset,
-    demo,
-    enforcement,
-    export,
-    fleet,
-    monitor,
-    simulate,
-    verify,
-)
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
-app = typer.Typer(
-    help="Spectrum occupancy maps from a fleet of compressive receivers.",
-    no_args_is_help=True,
-    add_completion=False,
-    pretty_exceptions_enable=False,
-)
-
-_PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Try it": (demo.demo, simulate.simulate, dataset.dataset, simulate.replay, bench.bench),
-    "Run a cluster": (cluster.init, cluster.up, cluster.node, cluster.provision, monitor.status),
-    "Deploy to several machines": (cluster.package, cluster.certify),
-    "Read maps": (monitor.watch, export.export, verify.verify),
-    "Analyse": (analysis.activity, analysis.emissions, analysis.occupancy, enforcement.alerts),
-    "Protect the map log": (backup.backup, backup.restore),
-    "Test under faults": (chaos.chaos,),
-    "Manage receivers": (fleet.fleet, fleet.receiver),
+_PANELS = {
+    "Try it": "demo.demo simulate.simulate dataset.dataset simulate.replay bench.bench",
+    "Run a cluster": "cluster.init cluster.up node.node cluster.provision monitor.status",
+    "Deploy to several machines": "cluster.package cluster.certify",
+    "Read maps": "monitor.watch export.export verify.verify",
+    "Analyse": "analysis.activity analysis.emissions analysis.occupancy enforcement.alerts "
+    "enforcement.licences",
+    "Protect the map log": "backup.backup backup.restore",
+    "Test under faults": "chaos.chaos",
+    "Manage receivers": "fleet.fleet fleet.receiver fleet.roster",
 }
-for _panel, _commands in _PANELS.items():
-    for _command in _commands:
-        app.command(rich_help_panel=_panel)(_command)
-app.add_typer(enforcement.licences, name="licences", rich_help_panel="Analyse")
-app.add_typer(fleet.roster, name="roster", rich_help_panel="Manage receivers")
+"""The commands of each help panel, as MODULE.NAME within this package."""
+
+
+def create_app(command_name: str | None = None) -> typer.Typer:
+    """Return the application with only `command_name`, or with every command if that is unknown."""
+    app = typer.Typer(
+        help="Spectrum occupancy maps from a fleet of compressive receivers.",
+        callback=_declare_options,
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+    )
+    entries = [(panel, *path.split(".")) for panel in _PANELS for path in _PANELS[panel].split()]
+    requested = [entry for entry in entries if entry[-1] == command_name]
+    for panel, module_name, name in requested or entries:
+        command = getattr(import_module(f"spectrum_watch.cli.{module_name}"), name)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, rich_help_panel=panel)
+        else:
+            app.command(rich_help_panel=panel)(command)
+    return app
 
 
 def _print_version(is_requested: bool) -> None:
@@ -59,7 +57,6 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
-@app.callback()
 def _declare_options(
     _: Annotated[
         bool, typer.Option("--version", callback=_print_version, help="Print the version.")
@@ -77,7 +74,7 @@ def main() -> None:
     configure_logging("spectrum-watch")
     logging.getLogger("httpx").setLevel(logging.WARNING)
     try:
-        app(prog_name="spectrum-watch")
+        create_app(*sys.argv[1:2])(prog_name="spectrum-watch")
     except (InputError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

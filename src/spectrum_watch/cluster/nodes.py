@@ -37,13 +37,16 @@ def run_node(
     cluster.configuration.get_endpoint(node)
     lock_directory(cluster.get_data_directory(node))
     raise_descriptor_limit()
-    run = run or load_role(node.role)
+    if run is None:
+        gc.disable()  # Loading creates almost no garbage, and collections would slow it by 10%.
+        run = load_role(node.role)
     if node.role is Role.RECEIVER:
         # On a shared machine a woken receiver must not preempt the aggregator that is still
         # sending to the others, nor a holder in the middle of a commit.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.nice(RECEIVER_NICENESS)
     gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
+    gc.enable()
     run(cluster, node)
 
 
