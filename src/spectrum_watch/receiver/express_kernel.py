@@ -2,8 +2,6 @@
 
 It recognises only the usual encoding of the usual messages. At anything else it stops without
 consuming it, so it needs no error handling: the general path sees the same bytes.
-
-Numba's cache does not notice changes to `answer_queries`: touch this file after editing that one.
 """
 
 import numpy as np
@@ -12,6 +10,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.protocol.framing import HEADER_BYTES
 from spectrum_watch.protocol.fusion import Answer, Request
+from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.pursuit import KernelArguments
 from spectrum_watch.recovery.pursuit_kernel import answer_queries
 
@@ -47,7 +46,7 @@ _recv = types.ExternalFunction("recv", _SOCKET_CALL)
 _send = types.ExternalFunction("send", _SOCKET_CALL)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def follow_sockets(
     aggregator: int,
     radio: int,
@@ -79,7 +78,7 @@ def follow_sockets(
             state[end] += size
 
 
-@njit(cache=True)
+@compile_cached()
 def advance(
     state: State,
     requests: Bytes,

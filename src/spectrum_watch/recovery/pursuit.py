@@ -10,11 +10,8 @@ from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.pursuit_kernel import (
-    answer_queries,
-    compute_max_answer_size,
-    pack_columns,
-)
+from spectrum_watch.recovery.proposal_kernel import pack_columns
+from spectrum_watch.recovery.pursuit_kernel import answer_queries, compute_max_answer_size
 from spectrum_watch.recovery.query import MAX_QUERY_COUNT
 
 LOCAL_STEP_COUNT = 3

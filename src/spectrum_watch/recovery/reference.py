@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.statistics import (
     DEPENDENT_COLUMN_ENERGY,
@@ -154,7 +155,7 @@ class _Residuals:
         return scores
 
 
-@njit(cache=True, nogil=True, fastmath={"reassoc", "contract"})
+@compile_cached(nogil=True, fastmath={"reassoc", "contract"})
 def _fit_channels(
     columns: NDArray[np.float32],
     residuals: Floats,
@@ -177,7 +178,7 @@ def _fit_channels(
             _project_out(residuals[receiver, frame], direction)
 
 
-@njit(cache=True, nogil=True)
+@compile_cached(nogil=True)
 def _sum_terms(
     columns: NDArray[np.float32], residuals: Floats, floors: Floats, frames: Indices
 ) -> Floats:

@@ -1,0 +1,63 @@
+"""An on-disk cache of Numba kernels that notices a change in any source that they depend on.
+
+Numba's own `cache=True` compares only the file that defines a kernel, although the machine code
+also contains the callees and constants of other files. After an upgrade in place it would load the
+old code. It names its cache files after the function, so a digest in the name separates versions.
+See journal/kernel-cache.md.
+"""
+
+import ast
+import hashlib
+import inspect
+import sys
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+from numba import njit
+from numba.core.caching import FunctionCache
+from numba.core.runtime import rtsys
+
+
+class _KernelCache(FunctionCache):  # type: ignore[misc]
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        """Load without importing the compiler, which delays a restart. A miss imports it."""
+        rtsys.initialize(context)
+        return self._load_overload(signature, context)
+
+
+def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
+    """Return a decorator to use in place of `njit(cache=True, **options)`."""
+
+    def decorate(function: Callable[..., Any]) -> Any:
+        function.__qualname__ += f"_{_compute_digest(function.__module__)}"
+        kernel = njit(**options)(function)
+        kernel._cache = _KernelCache(function)
+        return kernel
+
+    return decorate
+
+
+@cache
+def _compute_digest(module_name: str) -> str:
+    """Hash a module's source and, recursively, its top-level imports from the same package."""
+    source = inspect.getsource(sys.modules[module_name])
+    package = module_name.partition(".")[0]
+    digests = [
+        _compute_digest(name)
+        for name in _list_imports(source)
+        if name.startswith(f"{package}.") and name in sys.modules
+        if not hasattr(sys.modules[name], "__path__")  # An `__init__.py` here defines nothing.
+    ]
+    return hashlib.sha256("".join([source, *digests]).encode()).hexdigest()[:16]
+
+
+def _list_imports(source: str) -> list[str]:
+    """Return the absolute names that `source` imports. Some name attributes, not modules."""
+    names = []
+    for statement in ast.parse(source).body:
+        if isinstance(statement, ast.Import):
+            names += [alias.name for alias in statement.names]
+        elif isinstance(statement, ast.ImportFrom) and statement.module:
+            names += [statement.module, *(f"{statement.module}.{a.name}" for a in statement.names)]
+    return names

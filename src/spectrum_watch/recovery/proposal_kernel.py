@@ -1,0 +1,188 @@
+"""The compiled scan for proposals. `query.py` defines the format that it writes.
+
+Proposals only nominate channels, so they scan a 4-bit copy of the matrix, which is an eighth of
+the memory traffic.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.recovery.algebra_kernel import (
+    Bytes,
+    Columns,
+    Floats,
+    Words,
+    compile_entry_point,
+    compile_subroutine,
+    compute_dot,
+)
+from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
+
+Correlations = NDArray[np.int16]
+
+_NIBBLE_MIDPOINT = 7.5
+_GAUSSIAN_NIBBLE_STEP = 0.335  # Minimises the squared error of 16 uniform levels, in sigma.
+_MAX_CORRELATION = 30000  # Leaves room in int16 for the rounding of the residual.
+
+
+@compile_entry_point
+def pack_columns(columns: Columns, packed: Words) -> float:
+    """Quantise `columns` into zeroed `packed`, 4 rows per word. Return their RMS quantised norm."""
+    channel_count, projection_count = columns.shape
+    fourth_moment = 0.0
+    for channel in range(channel_count):
+        for row in range(projection_count):
+            fourth_moment += (columns[channel, row] * columns[channel, row]) ** 2
+    # Heavier tails than a Gaussian's need a larger step to avoid clipping.
+    scale = 1 / (_GAUSSIAN_NIBBLE_STEP * math.sqrt(fourth_moment / (3 * channel_count)))
+    energy = 0.0
+    for channel in range(channel_count):
+        for row in range(projection_count):
+            nibble = int(min(max(columns[channel, row] * scale + 8, 0.0), 15.0))
+            packed[row >> 2, channel] |= nibble << 4 * (row & 3)
+            energy += (nibble - _NIBBLE_MIDPOINT) ** 2
+    return math.sqrt(energy / channel_count)
+
+
+@compile_subroutine
+def get_residual_norm(projection_count: int) -> float:
+    """Return the residual norm at which Cauchy-Schwarz keeps every correlation within int16."""
+    return _MAX_CORRELATION / (_NIBBLE_MIDPOINT * math.sqrt(projection_count))
+
+
+@compile_subroutine
+def pursue_residual(
+    vectors: Floats,
+    gram: Floats,
+    fitted_count: int,
+    floor: float,
+    columns: Columns,
+    packed: Words,
+    step_count: int,
+) -> Correlations:
+    """Run up to `step_count` matching-pursuit steps and return every channel's correlation.
+
+    A step follows another only if the best channel is far beyond the maximum of N idle terms.
+    Removing such a channel uncovers those that it masks. It keeps its earlier correlation.
+    """
+    channel_count, projection_count = columns.shape
+    residual = vectors[-1]
+    correlations = np.empty(channel_count, np.int16)
+    picks, pick_values = np.empty(step_count, np.int64), np.empty(step_count, np.int16)
+    pick_count = 0
+    # The share of the residual's energy that an idle channel exceeds in about 1% of scans.
+    min_share = 1 - (0.1 / channel_count) ** (2 / (projection_count - 1))
+    for step in range(step_count):
+        energy = compute_dot(residual, residual)
+        if not energy > floor:
+            for channel in range(channel_count):
+                correlations[channel] = 0
+            break
+        _correlate(residual, energy, packed, correlations)
+        if step == step_count - 1:
+            break
+        best = _find_peak(correlations)
+        correlation = compute_dot(residual, columns[best])
+        if correlation * correlation < min_share * energy:
+            break
+        picks[step], pick_values[step] = best, correlations[best]
+        pick_count += 1
+        _remove_column(vectors, gram, fitted_count, columns[best])
+    for step in range(pick_count - 1, -1, -1):
+        correlations[picks[step]] = pick_values[step]
+    return correlations
+
+
+@compile_subroutine
+def _correlate(residual: Floats, energy: float, packed: Words, correlations: Correlations) -> None:
+    """Correlate the residual with every 4-bit column, in wrapping 16-bit arithmetic.
+
+    Nibble k of a word w is (w >> 4k) - 16 * (w >> 4k + 4). Folding the second part into the next
+    multiplier leaves one shift and one multiply-add per nibble, and no mask.
+    """
+    scale = get_residual_norm(len(residual)) / math.sqrt(energy)
+    multipliers = np.empty(4 * len(packed), np.int16)
+    total = previous = 0
+    for row in range(len(multipliers)):
+        value = math.floor(residual[row] * scale + 0.5) if row < len(residual) else 0
+        multipliers[row] = value - 16 * previous if row & 3 else value
+        total += value
+        previous = value
+    offset = int(-_NIBBLE_MIDPOINT * total)
+    for channel in range(len(correlations)):
+        correlations[channel] = offset
+    for pair in range(0, len(packed), 2):
+        low, high = packed[pair], packed[pair + 1]
+        m0, m1, m2, m3, m4, m5, m6, m7 = multipliers[4 * pair : 4 * pair + 8]
+        for channel in range(len(correlations)):
+            a, b = low[channel], high[channel]
+            correlations[channel] += (
+                (a * m0 + (a >> 4) * m1 + (a >> 8) * m2 + (a >> 12) * m3)
+                + (b * m4 + (b >> 4) * m5 + (b >> 8) * m6 + (b >> 12) * m7)
+            )  # fmt: skip
+
+
+@compile_subroutine
+def _find_peak(correlations: Correlations) -> int:
+    """Return the index of the largest magnitude, by a reduction that vectorises."""
+    peak = np.int32(0)
+    for channel in range(len(correlations)):
+        peak = max(peak, np.int32(np.int32(abs(correlations[channel])) << 15 | channel))
+    return int(peak & 0x7FFF)
+
+
+@compile_subroutine
+def _remove_column(vectors: Floats, gram: Floats, fitted_count: int, column: Columns) -> None:
+    """Project the part of `column` outside the fitted span out of the residual."""
+    residual = vectors[-1]
+    overlaps, direction = np.empty(fitted_count), np.empty(len(column))
+    for row in range(len(column)):
+        direction[row] = column[row]
+    for index in range(fitted_count):
+        overlaps[index] = compute_dot(direction, vectors[index])
+    for index in range(fitted_count):
+        coefficient = compute_dot(overlaps, gram[index])
+        for row in range(len(column)):
+            direction[row] -= coefficient * vectors[index, row]
+    scale = compute_dot(direction, residual) / compute_dot(direction, direction)
+    for row in range(len(column)):
+        residual[row] -= scale * direction[row]
+
+
+@compile_subroutine
+def write_proposals(
+    correlations: Correlations, threshold: float, rice_bits: int, output: Bytes
+) -> int:
+    """Write each channel whose squared correlation exceeds `threshold`. Return the byte count."""
+    channel_count = len(correlations)
+    limit = np.uint16(min(math.sqrt(threshold), 32767.0))
+    channels = np.empty(channel_count + 1, np.uint16)
+    count = np.uint64(0)
+    for channel in range(channel_count):  # Branch-free: matches are unpredictable.
+        channels[count] = channel
+        count += np.uint64(np.uint16(correlations[channel] + limit) > np.uint16(2 * limit))
+    channels[count] = channel_count
+
+    size = bits = bit_count = 0
+    previous = -1
+    for index in range(np.int64(count) + 1):
+        channel = channels[index] + 0
+        gap = channel - previous - 1
+        previous = channel
+        bit_count += gap >> rice_bits
+        while bit_count >= 16:
+            output[size], output[size + 1] = bits & 255, bits >> 8 & 255
+            size, bits, bit_count = size + 2, bits >> 16, bit_count - 16
+        bits |= ((gap & (1 << rice_bits) - 1) << 1 | 1) << bit_count
+        bit_count += 1 + rice_bits
+        if channel < channel_count:
+            weight = int(MIN_WEIGHT * float(correlations[channel]) ** 2 / threshold)
+            bit_count += min(max(weight, MIN_WEIGHT), MAX_WEIGHT) - MIN_WEIGHT
+            bits |= 1 << bit_count
+            bit_count += 1
+    while bit_count > 0:
+        output[size] = bits & 255
+        size, bits, bit_count = size + 1, bits >> 8, bit_count - 8
+    return size
