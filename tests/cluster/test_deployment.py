@@ -65,6 +65,14 @@ def test_only_a_gateway_package_has_tokens(directory, tmp_path):
             assert set(archive.getnames()) == COMMON_FILES | expected
 
 
+def test_rehearsal_on_loopback_is_packaged_by_host(tmp_path):
+    hosts = [f"127.0.0.{number}" for number in range(11, 16)]
+    layout = Layout([(0, 0, "north")] * 12, BAND, hosts=hosts, base_port=20_000, tls=True)
+    package(create_cluster(tmp_path / "cluster", layout).directory, tmp_path / "a", host=hosts[1])
+    with tarfile.open(tmp_path / "a") as archive:
+        assert [name for name in archive.getnames() if "holder" in name] == ["tls/holder-1.pem"]
+
+
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [
@@ -152,6 +160,8 @@ def test_backup_without_a_local_holder_says_where_to_run_it(directory, tmp_path)
         "latitude,longitude,region\n53.35,-6.26,Zürich\n-1,170,\n",
         '\ufeffID, Region, Latitude, Longitude\r\n0,"Zürich",53.35,-6.26\r\n1,,-1,170\r\n,,,\r\n',
         "name;latitude;longitude;region\nMast, west;53,35;-6,26;Zürich\n\nRoof;-1;170;",
+        "sep=;\nSites, 2027\n\nLat (°);Long (deg);Region\n53.35°;\u22126.26°;Zürich\n-1;170;",
+        "id,lat_deg,lng,region\n0.0,53.35,-6.26,Zürich\n001,-1,170,",
     ],
 )
 def test_saved_variants_give_the_same_locations(tmp_path, text):
@@ -163,7 +173,9 @@ def test_saved_variants_give_the_same_locations(tmp_path, text):
 @pytest.mark.parametrize(
     ("data", "cause"),
     [
-        (b"", "line 1: the header needs"),
+        (b"", "no header row that names each of latitude, longitude, region"),
+        (b"lat,latitude,longitude,region\n1,1,2,a", "no header row"),
+        (b"Sites\nlatitude,longitude,region\n1,2,a\nTotal,,", "line 4: latitude 'Total'"),
         (b"latitude,longitude,region\n53,35,-6,26,east", "line 2: the row has 5 cells"),
         (b"latitude,longitude,region\n1,2,a\n91,2,a", "line 3: latitude '91'"),
         (b"latitude,longitude,region\n1,nan,a", "line 2: longitude 'nan'"),

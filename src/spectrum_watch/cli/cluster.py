@@ -1,6 +1,7 @@
 """Commands that create, distribute and run a cluster."""
 
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -120,7 +121,7 @@ def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
     if not cluster.configuration.tls:
         raise InputError(f"{directory / 'cluster.toml'} has tls = false")
     issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
-    listing = ", ".join(map(str, issued[:8])) + (", ..." if issued[8:] else "")
+    listing = _list_names(issued)
     console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
 
 
@@ -136,13 +137,16 @@ def package(
     cluster = Cluster.load(directory)
     nodes = [parse_node(cluster, name) for name in names or ()]
     if host is not None:
-        if Endpoint(host, 1).is_loopback:
+        configuration = cluster.configuration
+        endpoints = map(configuration.get_endpoint, configuration.list_nodes())
+        # With only loopback hosts there is one machine, as in a rehearsal on 127.0.0.x.
+        if Endpoint(host, 1).is_loopback and not all(item.is_loopback for item in endpoints):
             raise InputError(f"--host {host} does not identify one machine; name its nodes instead")
         nodes += _select_nodes(cluster, host)
     if not nodes:
         raise InputError("name the machine's nodes, or pass its --host")
     write_package(cluster, nodes, path)
-    console.print(f"Wrote {path} for {len(nodes)} nodes. It holds secrets.", soft_wrap=True)
+    console.print(f"Wrote {path} for {_list_names(nodes)}. It holds secrets.", soft_wrap=True)
 
 
 def up(
@@ -160,6 +164,10 @@ def up(
         while True:
             supervisor.check_health()
             time.sleep(0.2)
+
+
+def _list_names(nodes: Sequence[NodeId]) -> str:
+    return ", ".join(map(str, nodes[:8])) + (", ..." if nodes[8:] else "")
 
 
 def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:

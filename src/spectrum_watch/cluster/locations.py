@@ -1,28 +1,35 @@
-"""Reads the receivers' locations from a CSV file, one receiver per row in id order."""
+"""Reads the receivers' locations from a CSV file, one receiver per row in id order.
+
+A row's index is its receiver's id, so a row that cannot be read refuses the file.
+"""
 
 import csv
-import io
-from collections.abc import Mapping
+import re
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.errors import InputError
 
 COLUMNS = ("latitude", "longitude", "region")
+MAX_TITLE_ROW_COUNT = 50
+
+_COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "long": "longitude", "lng": "longitude"}
+_DEGREE_UNIT = re.compile(r"[ _(\[]{0,2}(?:°|deg|degrees)[)\]]?$")
 
 
 def read_locations(path: Path) -> list[Location]:
     try:
-        text = path.read_text(encoding="utf-8-sig")
+        with path.open(encoding="utf-8-sig") as file:
+            lines = list(file)
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8; save the file as 'CSV UTF-8'") from None
-    delimiter = max(",;\t", key=text.partition("\n")[0].count)
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
+    header_line, delimiter, header = _find_header(path, lines)
+    reader = csv.reader(
+        lines[header_line:], delimiter=delimiter, skipinitialspace=True, strict=True
+    )
+    locations: list[Location] = []
     try:
-        header = [name.strip().lower() for name in next(reader, [])]
-        if any(header.count(name) != 1 for name in COLUMNS):
-            raise InputError(f"the header needs each of {', '.join(COLUMNS)} once")
-        locations: list[Location] = []
         for cells in reader:
             if not "".join(cells).strip():
                 continue
@@ -30,21 +37,33 @@ def read_locations(path: Path) -> list[Location]:
                 raise InputError(f"the row has {len(cells)} cells, the header {len(header)}")
             locations.append(_parse_row(dict(zip(header, cells, strict=True)), len(locations)))
     except (csv.Error, InputError) as error:
-        raise InputError(f"{path}, line {reader.line_num or 1}: {error}") from None
+        raise InputError(f"{path}, line {header_line + reader.line_num}: {error}") from None
     return locations
 
 
+def _find_header(path: Path, lines: Sequence[str]) -> tuple[int, str, list[str]]:
+    """Return the line number, delimiter and column names of the header, below any title rows."""
+    for number, line in enumerate(lines[:MAX_TITLE_ROW_COUNT], 1):
+        text, delimiter = line[: csv.field_size_limit()], max(",;\t", key=line.count)
+        cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+        names = [_DEGREE_UNIT.sub("", cell.strip().lower()) for cell in cells]
+        header = [_COLUMN_ALIASES.get(name, name) for name in names]
+        if all(header.count(name) == 1 for name in COLUMNS):
+            return number, delimiter, header
+    raise InputError(f"{path} has no header row that names each of {', '.join(COLUMNS)} once")
+
+
 def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
-    if row.get("id", str(receiver_id)).strip() != str(receiver_id):
+    if "id" in row and not re.fullmatch(rf"0*{receiver_id}([.,]0+)?", row["id"].strip()):
         raise InputError(f"id is {row['id']!r}, expected {receiver_id}: ids count up from 0")
     region = row["region"].strip() or "default"
     return _parse_degrees(row, "latitude", 90), _parse_degrees(row, "longitude", 180), region
 
 
 def _parse_degrees(row: Mapping[str, str], column: str, limit: int) -> float:
+    text = row[column].strip().removesuffix("°").replace(",", ".").replace("\N{MINUS SIGN}", "-")
     try:
-        value = float(row[column].replace(",", "."))
-        if abs(value) <= limit:
+        if abs(value := float(text)) <= limit:
             return value
     except ValueError:
         pass
