@@ -5,7 +5,7 @@ import hashlib
 import itertools
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import partial
 from typing import Any, Self
 
@@ -17,10 +17,10 @@ from spectrum_watch.api import OccupancyMap
 from spectrum_watch.chaos import history
 from spectrum_watch.chaos.history import DELIVERY, RadioHistory, allocate_shared
 from spectrum_watch.client.radio import Radio
-from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
+from spectrum_watch.simulation.harness import connect_subscriber
 
 
 class RecordingRadio(Radio):
@@ -74,15 +74,6 @@ class RecordingRadio(Radio):
                 self._delays[row] = min(int(abs(delay_s) / history.DELAY_UNIT_S), history.MAX_DELAY)
 
 
-def connect_gateways(cluster: Cluster, urls: Sequence[str], retry_timeout_s: float) -> Subscriber:
-    return Subscriber(
-        urls,
-        token=cluster.read_token("read"),
-        authority_path=cluster.authority_path if cluster.configuration.tls else None,
-        retry_timeout_s=retry_timeout_s,
-    )
-
-
 def describe_delivery(item: OccupancyMap) -> tuple[int, float, int]:
     now = time.time()
     digest = hashlib.blake2b(msgspec.msgpack.encode(item), digest_size=8).digest()
@@ -123,7 +114,7 @@ class Subscribers:
 
     def _subscribe(self, name: str) -> None:
         rows, count = self._rows[name], self._counts[name]
-        with connect_gateways(self._cluster, self._urls[name], math.inf) as subscriber:
+        with connect_subscriber(self._cluster, math.inf, self._urls[name]) as subscriber:
             gc.freeze()
             for item in itertools.islice(subscriber.stream_maps(self._frames.start), len(rows)):
                 rows[count[0]] = describe_delivery(item)

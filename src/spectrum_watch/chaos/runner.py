@@ -13,19 +13,14 @@ import numpy as np
 
 from spectrum_watch.chaos.history import DELIVERY, History, RadioHistory, SavedMap, allocate_shared
 from spectrum_watch.chaos.injection import Injector
-from spectrum_watch.chaos.recording import (
-    RecordingRadio,
-    Subscribers,
-    connect_gateways,
-    describe_delivery,
-)
+from spectrum_watch.chaos.recording import RecordingRadio, Subscribers, describe_delivery
 from spectrum_watch.chaos.requirements import Phase
 from spectrum_watch.chaos.schedules import SCHEDULES
 from spectrum_watch.chaos.testbed import RECOVERY_TIMEOUT_S, RecoveryError, Testbed, wait_until
 from spectrum_watch.client.subscriber import GatewayUnavailableError
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, Role
-from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames
+from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames, connect_subscriber
 from spectrum_watch.simulation.radios import RadioFleet
 from spectrum_watch.simulation.sources import ScenarioSource
 
@@ -77,7 +72,7 @@ def run_schedules(
         frames = range(choose_frames(cluster, None).start, capacity.stop)
         fleet.start(frames)
         subscribers = stack.enter_context(Subscribers(cluster, frames))
-        client = stack.enter_context(connect_gateways(cluster, cluster.get_api_urls(), 5))
+        client = stack.enter_context(connect_subscriber(cluster, 5))
         parts = cluster, source, injector, client, subscribers, radios, frame_offsets
         testbed = Testbed(*parts, duration_s, is_external=bool(external_radios))
         failures = _inject_faults(testbed, names)
@@ -126,7 +121,7 @@ def _read_log(cluster: Cluster, url: str, history: History, name: str) -> None:
     logger.info("%s", name)
     is_first = not any(client.startswith("re-read") for client in history.deliveries)
     rows = []
-    with connect_gateways(cluster, [url], READ_TIMEOUT_S) as client:
+    with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
         try:
             for item in client.iterate_maps(history.frames.start, history.frames.stop):
                 rows.append(describe_delivery(item))

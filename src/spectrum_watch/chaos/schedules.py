@@ -15,7 +15,6 @@ from typing import get_args
 from spectrum_watch.chaos import requirements
 from spectrum_watch.chaos.injection import Direction, DiskDamage
 from spectrum_watch.chaos.peers import run_bad_peers
-from spectrum_watch.chaos.recording import connect_gateways
 from spectrum_watch.chaos.requirements import (
     Figure,
     Phase,
@@ -28,6 +27,8 @@ from spectrum_watch.chaos.requirements import (
 )
 from spectrum_watch.chaos.testbed import FULL_ROSTER_SIZE, Testbed, wait_until
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.harness import connect_subscriber
 
 PAUSE_S = 0.05
 KILLS_PER_SECOND = 5
@@ -259,7 +260,7 @@ def run_gateway_faults(testbed: Testbed) -> None:
             os.kill(subscribers.pids[name], signal.SIGSTOP)
             stack.callback(os.kill, subscribers.pids[name], signal.SIGCONT)
             # A stream of the whole log also fills the socket's buffers.
-            client = stack.enter_context(connect_gateways(cluster, [url], REPORT_TIMEOUT_S))
+            client = stack.enter_context(connect_subscriber(cluster, REPORT_TIMEOUT_S, [url]))
             response = client.open_response("GET", "/v1/maps/stream", {"from_frame": 0})
             stack.enter_context(closing(response))
         time.sleep(testbed.get_duration(6))
@@ -409,3 +410,11 @@ SCHEDULES: dict[str, Callable[[Testbed], None]] = {
     "pauses-and-churn": run_pauses_and_churn,
     "random": run_random_faults,
 }
+
+
+def parse_schedule_names(text: str) -> list[str]:
+    """Return the names in `text`, which is `all` or a comma-separated list."""
+    names = list(SCHEDULES) if text == "all" else text.split(",")
+    if unknown := [name for name in names if name not in SCHEDULES]:
+        raise InputError(f"unknown fault {unknown[0]!r}; choose from all, {', '.join(SCHEDULES)}")
+    return names

@@ -17,16 +17,25 @@ from spectrum_watch.cli.options import (
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
 
+FaultOption = Annotated[
+    str,
+    typer.Option(
+        help="all, or a comma-separated list of: none, pauses, receivers, servers, coordinator, "
+        "quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, bad-peers, "
+        "holder-disks, receiver-restart, pauses-and-churn, random."
+    ),
+]
+DirectoryOption = Annotated[
+    Path | None,
+    typer.Option(
+        help="A running cluster to record and check, with `--fault none`. If the directory "
+        "holds no cluster, one is created there and kept, with its nodes.log."
+    ),
+]
+
 
 def chaos(
-    fault: Annotated[
-        str,
-        typer.Option(
-            help="all, or a comma-separated list of: none, pauses, receivers, servers, "
-            "coordinator, quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, "
-            "bad-peers, holder-disks, receiver-restart, pauses-and-churn, random."
-        ),
-    ] = "all",
+    fault: FaultOption = "all",
     duration: Annotated[
         float | None, typer.Option(help="Seconds of each sustained fault. Default: its own.")
     ] = None,
@@ -43,13 +52,7 @@ def chaos(
     safety_only: Annotated[
         bool, typer.Option("--safety-only", help="Show latencies, but do not judge them.")
     ] = False,
-    cluster_directory: Annotated[
-        Path | None,
-        typer.Option(
-            help="A running cluster to record and check, with `--fault none`. If the directory "
-            "holds no cluster, one is created there and kept, with its nodes.log."
-        ),
-    ] = None,
+    cluster_directory: DirectoryOption = None,
     radios: Annotated[
         str | None, typer.Option(help="FIRST-LAST: feed only these receivers of a running cluster.")
     ] = None,
@@ -57,15 +60,13 @@ def chaos(
     """Inject faults under load, and check what radios and subscribers saw. Fails on a violation."""
     from spectrum_watch.chaos.report import Report
     from spectrum_watch.chaos.runner import run_schedules
-    from spectrum_watch.chaos.schedules import SCHEDULES
+    from spectrum_watch.chaos.schedules import parse_schedule_names
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.harness import create_locations
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
 
-    names = list(SCHEDULES) if fault == "all" else fault.split(",")
-    if unknown := [name for name in names if name not in SCHEDULES]:
-        raise InputError(f"unknown fault {unknown[0]!r}; choose from all, {', '.join(SCHEDULES)}")
+    names = parse_schedule_names(fault)
     cluster = external_radios = None
     if cluster_directory and (cluster_directory / "cluster.toml").exists():
         if names != ["none"]:

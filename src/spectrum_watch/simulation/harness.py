@@ -5,7 +5,7 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
@@ -40,9 +40,12 @@ def create_locations(receiver_ids: range) -> list[Location]:
     ]
 
 
-def connect_subscriber(cluster: Cluster, retry_timeout_s: float = 60) -> Subscriber:
+def connect_subscriber(
+    cluster: Cluster, retry_timeout_s: float, urls: Sequence[str] = ()
+) -> Subscriber:
+    """Return a client with read access through `urls`, by default those of every gateway."""
     return Subscriber(
-        cluster.get_api_urls(),
+        urls or cluster.get_api_urls(),
         token=cluster.read_token("read"),
         authority_path=cluster.authority_path if cluster.configuration.tls else None,
         retry_timeout_s=retry_timeout_s,
