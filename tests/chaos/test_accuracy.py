@@ -12,6 +12,7 @@ from spectrum_watch.simulation.sources import ScenarioSource
 
 RECEIVER_COUNT = 800
 SIGMA = np.sqrt(RECEIVER_COUNT * 2 * 63 / 66)
+SOURCE = ScenarioSource(Scenario(channel_count=256))
 
 
 def fit_terms(columns, values):
@@ -24,20 +25,39 @@ def fit_terms(columns, values):
     return np.array(terms)
 
 
+def create_checker(signals, source=SOURCE):
+    return AccuracyChecker(signals, source.get_active_channels)
+
+
+def create_map(status, channels, terms):
+    """Return frame 7's map, and each receiver's transmitted terms in standard deviations."""
+    terms = 64 * (np.round(255 * np.sqrt(terms / 64)) / 255) ** 2 / SIGMA
+    scores = (terms.sum(axis=0) - RECEIVER_COUNT / SIGMA).round(1).tolist()
+    return SavedMap(7, status, channels, scores, ((0, RECEIVER_COUNT - 1),), {}), terms
+
+
 @pytest.fixture(scope="module")
 def signals():
-    return ScenarioSource(Scenario(channel_count=256)).open_signals(range(RECEIVER_COUNT))
+    return SOURCE.open_signals(range(RECEIVER_COUNT))
 
 
 @pytest.fixture(scope="module")
 def solved_frame(signals):
-    """Return a correct map, and each receiver's transmitted terms in standard deviations."""
     measurements = signals.get_measurements(7)
     channels = list(Reference(signals.matrices).run(measurements[None])[0].channels)
-    terms = compute_terms(signals.matrices[:, :, channels], measurements)
-    terms = 64 * (np.round(255 * np.sqrt(terms / 64)) / 255) ** 2 / SIGMA
-    scores = (terms.sum(axis=0) - RECEIVER_COUNT / SIGMA).round(1).tolist()
-    return SavedMap(7, "ok", channels, scores, ((0, RECEIVER_COUNT - 1),), {}), terms
+    return create_map("ok", channels, compute_terms(signals.matrices[:, :, channels], measurements))
+
+
+@pytest.fixture(scope="module")
+def crowded_frame():
+    """Return a checker, a saturated map with nothing fitted, its terms, and an idle channel."""
+    source = ScenarioSource(Scenario("crowded", channel_count=512))
+    signals, active = source.open_signals(range(RECEIVER_COUNT)), source.get_active_channels(7)
+    channels = sorted(active)[:48]
+    columns, values = signals.matrices[:, :, channels], signals.get_measurements(7)[..., None]
+    terms = 64 * (columns * values).sum(1) ** 2 / (columns**2).sum(1) / (values**2).sum(1)
+    idle_channel = min(set(range(512)).difference(active))
+    return create_checker(signals, source), *create_map("saturated", channels, terms), idle_channel
 
 
 def add_terms(item, terms):
@@ -53,12 +73,12 @@ def test_terms_equal_their_definition(signals):
 def test_wrong_channels_are_a_mismatch(signals, solved_frame):
     correct_map, _ = solved_frame
     wrong_map = replace(correct_map, channels=correct_map.channels[1:])
-    assert AccuracyChecker(signals).compute_match_rate([correct_map, wrong_map]) == 0.5
+    assert create_checker(signals).compute_match_rate([correct_map, wrong_map]) == 0.5
 
 
 def test_any_receiver_counted_twice_is_noticed(signals, solved_frame):
     correct_map, terms = solved_frame
-    checker = AccuracyChecker(signals)
+    checker = create_checker(signals)
     for receiver_id in np.argsort(terms.max(axis=1))[[0, 1, 400, -1]]:
         wrong_map = add_terms(correct_map, terms[receiver_id])
         assert checker.compute_term_error(wrong_map) > MAX_TERM_ERROR
@@ -66,8 +86,36 @@ def test_any_receiver_counted_twice_is_noticed(signals, solved_frame):
 
 def test_one_wrong_map_is_found_in_a_history(signals, solved_frame):
     correct_map, terms = solved_frame
-    checker, history = AccuracyChecker(signals), History(RECEIVER_COUNT, 0.01, range(20), None, 0.5)
+    checker, history = create_checker(signals), History(RECEIVER_COUNT, 0.01, range(20), None, 0.5)
     history.add_map(correct_map)
     assert checker.find_largest_term_error(history, history.frames) < 1e-6
     history.add_map(add_terms(correct_map, terms[0]))
     assert MAX_TERM_ERROR < checker.find_largest_term_error(history, history.frames) < np.inf
+
+
+def test_a_saturated_map_is_recomputed_at_the_same_tolerance(crowded_frame):
+    checker, correct_map, terms, _ = crowded_frame
+    assert checker.compute_term_error(correct_map) < MAX_TERM_ERROR
+    assert checker.compute_term_error(replace(correct_map, status="ok")) > MAX_TERM_ERROR
+    for receiver_id in np.argsort(terms.max(axis=1))[[0, -1]]:
+        wrong_map = add_terms(correct_map, terms[receiver_id])
+        assert checker.compute_term_error(wrong_map) > MAX_TERM_ERROR
+
+
+def test_a_saturated_map_must_be_as_good_as_the_reference(crowded_frame):
+    checker, correct_map, _, idle_channel = crowded_frame
+    wrong_maps = [
+        replace(correct_map, status="ok"),
+        replace(correct_map, channels=correct_map.channels[:1]),
+        replace(correct_map, channels=[idle_channel, *correct_map.channels[1:]]),
+    ]
+    assert checker.compute_match_rate([correct_map]) == 1
+    assert checker.compute_match_rate(wrong_maps) == 0
+
+
+def test_other_channels_are_a_mismatch_unless_the_reference_is_saturated(signals, solved_frame):
+    correct_map, _ = solved_frame
+    channels = sorted(SOURCE.get_active_channels(7), reverse=True)
+    wrong_map = replace(correct_map, status="saturated", channels=channels)
+    assert len(channels) >= len(correct_map.channels)
+    assert create_checker(signals).compute_match_rate([wrong_map]) == 0

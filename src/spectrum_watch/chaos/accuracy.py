@@ -3,10 +3,13 @@
 Channels come from centralized SOMP. Scores come from the definition, in plain NumPy, with each
 term rounded to its 8-bit code: a receiver that was counted twice, or summed but not listed, shifts
 them by its own terms.
+
+A `saturated` map may end before SOMP would (docs/algorithm.md). Its scores may then be those with
+nothing fitted, and its channels must be as good as SOMP's by the simulation's ground truth.
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -16,7 +19,7 @@ from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
 from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.cluster.processes import fork_child
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
-from spectrum_watch.recovery.reference import Reference
+from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.simulation.sources import Signals
 
 MIN_MATCH_RATE = 0.99
@@ -28,8 +31,11 @@ SCORE_ROUNDING = 0.05
 
 
 class AccuracyChecker:
-    def __init__(self, signals: Signals) -> None:
+    def __init__(
+        self, signals: Signals, get_active_channels: Callable[[int], Sequence[int] | None]
+    ) -> None:
         self._signals = signals
+        self._get_active_channels = get_active_channels
         self._reference = Reference(signals.matrices)
 
     def compute_match_rate(self, maps: Sequence[SavedMap]) -> float:
@@ -40,21 +46,30 @@ class AccuracyChecker:
         ids = np.arange(measurements.shape[1])
         masks = np.array([np.isin(ids, item.list_contributors()) for item in maps])
         results = self._reference.run(measurements, masks)
-        pairs = zip(maps, results, strict=True)
-        return sum(item.channels == list(result.channels) for item, result in pairs) / len(maps)
+        return sum(map(self._is_match, maps, results)) / len(maps)
+
+    def _is_match(self, item: SavedMap, result: ReferenceResult) -> bool:
+        channels = item.channels or []
+        return item.channels == list(result.channels) or (
+            item.status == "saturated"
+            and result.saturated
+            and len(channels) >= len(result.channels)
+            and set(channels).issubset(self._get_active_channels(item.frame) or ())
+        )
 
     def compute_term_error(self, item: SavedMap) -> float:
         if not item.channels:
             return 0
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]
-        terms = compute_terms(columns, self._signals.get_measurements(item.frame)[ids])
-        projection_count = columns.shape[1]
-        codes = np.round(np.sqrt(terms / projection_count) * MAX_COARSE_CODE)
-        totals = projection_count * ((codes / MAX_COARSE_CODE) ** 2).sum(axis=0)
-        sigma = np.sqrt(len(ids) * 2 * (projection_count - 1) / (projection_count + 2))
-        differences = np.abs(len(ids) + sigma * np.array(item.scores) - totals)
-        return float(differences.max() - sigma * SCORE_ROUNDING)
+        measurements = self._signals.get_measurements(item.frame)[ids]
+        fits = [compute_terms(columns, measurements)]
+        if item.status == "saturated":
+            singles = np.split(columns, len(item.channels), axis=2)
+            fits.append(np.hstack([compute_terms(column, measurements) for column in singles]))
+        return min(
+            _compare_scores(np.array(item.scores), terms, columns.shape[1]) for terms in fits
+        )
 
     def find_largest_term_error(self, history: History, frames: range) -> float:
         """Check every map, on every core. The result is infinite if a worker fails."""
@@ -69,6 +84,16 @@ class AccuracyChecker:
         for pid in [fork_child(partial(check_share, index)) for index in range(worker_count)]:
             os.waitpid(pid, 0)
         return float(errors.max())
+
+
+def _compare_scores(
+    scores: NDArray[np.float64], terms: NDArray[np.float64], projection_count: int
+) -> float:
+    """Return the largest difference between `scores[K]` and the sums of `terms[L, K]`, in terms."""
+    codes = np.round(np.sqrt(terms / projection_count) * MAX_COARSE_CODE)
+    totals = projection_count * ((codes / MAX_COARSE_CODE) ** 2).sum(axis=0)
+    sigma = np.sqrt(len(terms) * 2 * (projection_count - 1) / (projection_count + 2))
+    return float(np.abs(len(terms) + sigma * scores - totals).max() - sigma * SCORE_ROUNDING)
 
 
 def compute_terms(

@@ -29,7 +29,8 @@ class Report:
         self._run = run
         self._checks_timing = checks_timing
         history = run.history
-        checker = AccuracyChecker(source.open_signals(range(history.roster_size)))
+        signals = source.open_signals(range(history.roster_size))
+        checker = AccuracyChecker(signals, source.get_active_channels)
         for schedule, group in groupby(run.phases, lambda phase: phase.schedule):
             phases = list(group)
             window = Window(history, (), phases[0].started_at, phases[-1].ended_at)
