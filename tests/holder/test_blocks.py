@@ -55,6 +55,26 @@ def test_any_changed_byte_is_detected_or_harmless():
         decode_block(block._replace(data=b""))
 
 
+def test_deeply_nested_rows_are_damage():
+    frames = [zstandard.compress(part) for part in (b"\x91" * 100_000, b"")]
+    with pytest.raises(DamagedBlockError):
+        decode_block(Block(GENESIS, GENESIS, encode_record(frames)))
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        encode_record([GENESIS.frame, 2**48 - 1, 2, [], []]),
+        encode_record([GENESIS.frame, 1, 0, [], [], [], [], [], 0, 0, [], None])[:-1]
+        + b"\x91" * 100_000,
+    ],
+    ids=["end frame out of range", "deeply nested extra field"],
+)
+def test_unusable_record_never_enters_the_log(record):
+    with pytest.raises(ProtocolError):
+        LogWindow(GENESIS, [record])
+
+
 def test_large_records_end_a_block_early():
     assert count_block_records([bytes(MAX_BLOCK_BYTES // 2)] * 9) == 3
     assert count_block_records([bytes(2 * MAX_BLOCK_BYTES)] * 2) == 1

@@ -77,6 +77,15 @@ def test_newer_format_is_refused(tmp_path):
         store.load()
 
 
+def test_database_whose_schema_page_lists_no_table_is_corrupt(tmp_path):
+    create_history(tmp_path, 3)
+    with (tmp_path / DATABASE_NAME).open("r+b") as file:
+        file.seek(103)  # The cell count of page 1.
+        file.write(bytes(2))
+    with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
+        store.load()
+
+
 def test_damaged_file_never_yields_a_wrong_record(tmp_path):
     records = create_history(tmp_path / "original", 530)
     original, random = (tmp_path / "original" / DATABASE_NAME).read_bytes(), Random(2)

@@ -25,6 +25,14 @@ MAX_DECOMPRESSED_BYTES = 64 << 20
 _PLANE_COUNT = 4
 _COLUMN_FIELDS = (5, 6, 7)
 """The indexes of `channels`, `score_tenths` and `supporter_counts` in a record's array."""
+_DECODING_ERRORS = (
+    zstandard.ZstdError,
+    ValueError,
+    IndexError,
+    TypeError,
+    OverflowError,
+    RecursionError,
+)
 
 _compress = zstandard.ZstdCompressor(level=3).compress
 _decompressor = zstandard.ZstdDecompressor()
@@ -74,7 +82,7 @@ def decode_block(block: Block) -> list[bytes]:
             records = _decode_parts(parts[0])
         else:
             records = _join_columns(parts, block.start.frame)
-    except (zstandard.ZstdError, ValueError, IndexError, TypeError, OverflowError) as error:
+    except _DECODING_ERRORS as error:
         raise DamagedBlockError(block, str(error)) from None
     chain_hash = block.start.hash
     for record in records:

@@ -97,7 +97,8 @@ class SqliteStore:
         execute = self._connection.execute
         with self._translate_errors():
             (version,) = execute("PRAGMA user_version").fetchone()
-            is_empty = execute("SELECT 1 FROM sqlite_master").fetchone() is None
+            # A database with a version has had tables, so their absence is damage.
+            is_empty = version == 0 and execute("SELECT 1 FROM sqlite_master").fetchone() is None
             if version > FORMAT_VERSION:
                 raise InputError(
                     f"{self._path} has format version {version}; "

@@ -17,8 +17,9 @@ from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import ReceiverId
 
 MAX_ATTACHMENT_COUNT = 8
+FRAME_LIMIT = 2**48
 
-Frame = Annotated[int, Meta(ge=0, lt=2**48)]
+Frame = Annotated[int, Meta(ge=0, lt=FRAME_LIMIT)]
 _Ranges = Annotated[tuple[tuple[ReceiverId, ReceiverId], ...], Meta(max_length=MAX_RECEIVER_COUNT)]
 _PerChannel = Annotated[tuple[int, ...], Meta(max_length=32_768)]
 
@@ -41,7 +42,7 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One frame's map, or a run of `insufficient` frames with the same contributors."""
 
     frame: Frame
-    frame_count: Annotated[int, Meta(ge=1, lt=2**48)]
+    frame_count: Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)]
     status: Status
     contributors: _Ranges
     excluded: Annotated[tuple[tuple[Exclusion, _Ranges], ...], Meta(max_length=len(Exclusion))]
@@ -75,9 +76,12 @@ _decoder = msgspec.msgpack.Decoder(MapRecord)
 
 def decode_record(data: bytes) -> MapRecord:
     try:
-        return _decoder.decode(data)
-    except msgspec.DecodeError as error:
+        record = _decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError) as error:
         raise ProtocolError(f"malformed record: {error}") from None
+    if record.end_frame >= FRAME_LIMIT:  # Its `Position` could be stored but never decoded.
+        raise ProtocolError(f"a record ends at frame {record.end_frame}, limit {FRAME_LIMIT - 1}")
+    return record
 
 
 def compute_genesis_hash(configuration: Configuration) -> bytes:
