@@ -5,6 +5,7 @@ from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
+from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 
 Bytes = NDArray[np.uint8]
@@ -16,7 +17,7 @@ Votes = NDArray[np.uint32]
 _subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 
 
-@njit(cache=True)
+@compile_cached()
 def add_answers(
     layout: Integers, payloads: bytes, table: Integers, moments: Moments, votes: Votes
 ) -> None:
