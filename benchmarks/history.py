@@ -24,13 +24,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from benchmarks.history_writer import write_history
 from spectrum_watch.api import Licence
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.history import counts, database, strips
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.holder.history import write_history
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status

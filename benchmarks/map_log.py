@@ -23,6 +23,7 @@ import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from benchmarks.history_writer import write_history
 from spectrum_watch.configuration import (
     Cluster,
     Configuration,
@@ -32,7 +33,6 @@ from spectrum_watch.configuration import (
     Role,
 )
 from spectrum_watch.coordinator.proposer import Proposer
-from spectrum_watch.holder.history import write_history
 from spectrum_watch.holder.server import run_holder
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from spectrum_watch.holder.history import write_history
+from benchmarks.history_writer import write_history
 from spectrum_watch.holder.store import get_genesis
 from spectrum_watch.protocol.records import MapRecord, Status, encode_record
 from tests.simulator.cluster import create_configuration
