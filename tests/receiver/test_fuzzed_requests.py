@@ -35,10 +35,16 @@ def generate_query(random, projection_count, channel_count):
     base_count = random.randint(0, min(len(channels), random.choice([projection_count, 512])))
     draft_count = min(random.choice([0, 2, 8, 64]), len(channels) - base_count)
     state, pushes = [], []
+    is_ascending = random.random() < 0.7  # A receiver refuses any other path.
     for _ in range(random.choice([0, 3, 30, 255]) if draft_count else 0):
         deepest = min(len(state), draft_count - 1)
         del state[random.choice([deepest, random.randint(0, deepest)]) :]
-        state.append(random.choice([index for index in range(draft_count) if index not in state]))
+        if is_ascending and draft_count - 1 in state:
+            state.pop()
+        indices = [index for index in range(draft_count) if index not in state]
+        if is_ascending:
+            indices = [index for index in indices if index > max(state, default=-1)][:3]
+        state.append(random.choice(indices))
         pushes.append((len(state) - 1, state[-1]))
     fitted_count = base_count + random.randint(0, draft_count)
     proposal = random.choice([0, 1, 256, 800, 65_535]), random.randrange(15)
