@@ -52,3 +52,21 @@ whether its radio is sending, and only then is the reason `late`.
 
 The later change of the acknowledgement limit, from 0.8 s to two group commits plus 0.3 s, was
 reviewed by another author. It only adds measurements to those that must have been used.
+
+## Saturated maps
+
+`chaos --scenario crowded` failed on correct maps. A saturated frame may end before SOMP would
+(`saturated-frames.md`): offline at 800 receivers, none of 24 maps equalled SOMP, and the scores were
+up to 437 terms from leave-one-out, because nothing had been fitted. With 128 receivers it passed,
+since those maps are nearly empty.
+
+| Option | Verdict |
+|---|---|
+| Skip both checks for saturated maps | A double count or an invented channel would pass under a jammer |
+| Find the fitted channels by search | A search over subsets can explain any error in a few scores |
+| Store the fitted channels in the record | A format change for the checker's sake |
+| Also accept the scores with nothing fitted, at the same tolerance (kept) | One receiver counted twice is still noticed |
+
+A sampled saturated map that differs from SOMP passes only if SOMP's is saturated too, every channel
+is occupied in the ground truth, and it lists at least as many. That admits other true channels than
+SOMP's, which the documented behaviour needs, and nothing else.
