@@ -10,13 +10,14 @@ import argparse
 import multiprocessing
 import os
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from spectrum_watch.recovery.compilation import compile_kernels
+from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.fusion import Fusion, Occupancy, choose_hint, start_fusion
 from spectrum_watch.recovery.pursuit import LOCAL_STEP_COUNT, LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import Query, encode_queries
@@ -73,9 +74,12 @@ class Fleet:
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
         """Run consecutive frames, each with a hint from earlier results."""
         solutions: list[Solution] = []
+        monitor = CrowdingMonitor()
         for frame in frames:
             recent = solutions[-HINT_LAG - HINT_FRAME_COUNT + 1 : -HINT_LAG + 1]
-            solutions.append(self.solve(frame, choose_hint([s.occupancy for s in recent])))
+            solution = self.solve(frame, choose_hint([s.occupancy for s in recent]))
+            occupancy = monitor.classify_frame(solution.occupancy)
+            solutions.append(replace(solution, occupancy=occupancy))
         return solutions
 
 

@@ -92,7 +92,7 @@ def test_overfull_band_is_saturated_at_bounded_cost(large_band, active_count, sn
         assert solution.occupancy.saturated
         assert set(solution.occupancy.channels) <= set(truth)
         assert len(solution.occupancy.channels) >= len(result.channels) - 2
-        assert solution.iteration_count <= SATURATED_ITERATION_LIMIT
+        assert solution.iteration_count <= SATURATED_ITERATION_LIMIT + 1  # One more rescores.
         assert solution.byte_count < 6000
 
 
@@ -176,3 +176,15 @@ def test_scores_are_leave_one_out_after_stepwise_iterations(band):
             np.testing.assert_allclose(solution.occupancy.scores, expected, atol=0.3)
             iteration_counts.append(solution.iteration_count)
     assert max(iteration_counts) > 6
+
+
+@pytest.mark.parametrize("active_count", [27, 40, 55, 70])
+def test_saturated_scores_are_leave_one_out_or_unfitted(band, active_count):
+    for seed in range(8):
+        frame, _ = band.create_frame(seed, active_count, (5, 35))
+        occupancy = band.fleet.solve(frame).occupancy
+        channels = occupancy.channels
+        fitted = [compute_scores(band.matrices, frame, set(channels) - {c})[c] for c in channels]
+        unfitted = compute_scores(band.matrices, frame, ())[list(channels)]
+        sums = 64 + np.array(occupancy.scores) * np.sqrt(64 * band.shape.term_variance)
+        assert any(np.allclose(sums, expected, atol=3) for expected in (fitted, unfitted))

@@ -65,7 +65,7 @@ def test_terms_equal_least_squares(sizes, scale):
     ]
     codes = np.sqrt(total.moments[-QUERY.precise_term_count :])
     np.testing.assert_allclose(codes, np.sqrt(np.array(expected) / sizes[0]) * 65535, atol=0.6)
-    level_db = scores.build_occupancy((), is_crowded=False).residual_level_db
+    level_db = scores.build_occupancy((), is_crowded=False, crowding_evidence=0).residual_level_db
     columns = matrix[:, QUERY.channels[:4]].astype(np.float64)
     energy = np.linalg.lstsq(columns, measurement.astype(np.float64))[1][0]
     assert level_db == pytest.approx(10 * np.log10(energy / (sizes[0] - 4)), abs=0.02)

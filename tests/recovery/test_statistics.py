@@ -7,7 +7,7 @@ from spectrum_watch.recovery.statistics import (
     Shape,
     compute_threshold,
     get_minimum_roster_size,
-    measure_crowding,
+    measure_spread,
 )
 from tests.recovery.support import compute_scores
 
@@ -45,9 +45,9 @@ def test_unsupported_shape_is_refused(sizes):
 def test_crowding_separates_many_weak_channels_from_a_few():
     deviations = np.random.default_rng(0).standard_normal(4096)
     deviations[:10] += 7
-    assert measure_crowding(deviations) < 0.5
+    assert measure_spread(deviations).crowding < 0.5
     deviations[:400] += 2.5
-    assert measure_crowding(deviations) > 1
+    assert measure_spread(deviations).crowding > 1
 
 
 def test_crowding_finds_adjacent_channels_too_weak_to_widen_the_distribution():
@@ -55,6 +55,6 @@ def test_crowding_finds_adjacent_channels_too_weak_to_widen_the_distribution():
     for start in (0, 1000, 3696):
         deviations = generator.standard_normal(4096)
         deviations[2000:2012] += 7
-        assert measure_crowding(deviations) < 0.5
+        assert measure_spread(deviations).crowding < 0.5
         deviations[start : start + 400] += 0.6
-        assert measure_crowding(deviations) > 1
+        assert measure_spread(deviations).crowding > 1

@@ -22,6 +22,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import MAX_SPAN_COUNT, Outcome, Sums, Work
 from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.fusion import Occupancy, choose_hint, start_fusion
 from spectrum_watch.recovery.query import encode_queries
 from spectrum_watch.recovery.statistics import Shape
@@ -63,6 +64,7 @@ class Pipeline:
         self._jobs: list[Job] = []
         self._ticks: dict[int, list[tuple[Job, Attempt]]] = {}
         self._recent: deque[Occupancy] = deque(maxlen=HINT_FRAME_COUNT)
+        self._crowding = CrowdingMonitor()
         self._quorum_seen_at = -math.inf
         self._outage_since = math.inf
         self._follows_insufficient = False
@@ -228,7 +230,7 @@ class Pipeline:
             attempt.looks_final = True
         else:
             self._recent.append(result)
-            self._finish(job, attempt, result)
+            self._finish(job, attempt, self._crowding.classify_frame(result))
 
     def _settle_shortfall(self, job: Job, attempt: Attempt, now: float) -> None:
         """Retry, close as `insufficient`, or keep waiting for an attempt that lacks a quorum."""

@@ -17,9 +17,10 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from spectrum_watch.recovery.crowding import compute_evidence
 from spectrum_watch.recovery.query import MAX_QUERY_CHANNEL_COUNT, Query
 from spectrum_watch.recovery.scores import Occupancy, Scores
-from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.statistics import Shape, Spread
 from spectrum_watch.recovery.tree import build_tree
 from spectrum_watch.recovery.votes import (
     FLOOR_SIGMA,
@@ -99,6 +100,8 @@ class Fusion:
     """Channels measured far below the threshold since `votes` were cast."""
     pinned_contributors: int = 0
     """In a stepwise iteration, the contributors for which SOMP selects the whole base."""
+    is_rescoring: bool = False
+    """The base is the result of a saturated frame, and is fitted only to give it scores."""
 
     @property
     def is_stepwise(self) -> bool:
@@ -107,7 +110,16 @@ class Fusion:
 
     def evaluate(self, total: ScoreSum) -> Fusion | Occupancy:
         """Return the result over `total`'s contributors, or the next iteration. Pure."""
-        return _Evaluation(self, total).decide()
+        evaluation = _Evaluation(self, total)
+        outcome = evaluation.decide()
+        if isinstance(outcome, Fusion) or not outcome.channels:
+            return outcome
+        if evaluation.scores.fitted in (set(), set(outcome.channels)):
+            return outcome
+        # A saturated frame can end at any fit, whose scores nobody could interpret or recompute.
+        query = _build_query(list(outcome.channels), [], 0, (), [], None)
+        iteration = self.iteration + 1
+        return Fusion(self.shape, query, iteration, None, evaluation.votes, is_rescoring=True)
 
 
 class _Evaluation:
@@ -132,6 +144,9 @@ class _Evaluation:
 
     def decide(self) -> Fusion | Occupancy:
         fusion = self.fusion
+        if fusion.is_rescoring:
+            spread = self.votes.measure_spread(self.base)
+            return self._build_occupancy(self.base, spread, is_crowded=True)
         support = self.base + [channel for channel, _ in self.replay.steps]
         if fusion.is_stepwise and self._is_base_valid():
             outcome = self._pin_steps()
@@ -216,16 +231,15 @@ class _Evaluation:
 
     def _finish(self, support: list[int]) -> Occupancy | None:
         """Return the result, unless wider proposals must first tell if the band is crowded."""
-        crowding = self.votes.measure_crowding(support)
-        is_crowded = crowding >= _CERTAIN_CROWDING
+        spread = self.votes.measure_spread(support)
         if (
-            _SUSPECT_CROWDING <= crowding < _CERTAIN_CROWDING
+            _SUSPECT_CROWDING <= spread.crowding < _CERTAIN_CROWDING
             and self.votes.width is not get_widest_width(self.shape)
             and len(support) < self.shape.max_support_size
         ):
             self.needs_widest = True
             return None
-        return self.scores.build_occupancy(support, is_crowded)
+        return self._build_occupancy(support, spread, spread.crowding >= _CERTAIN_CROWDING)
 
     def _finish_if_saturated(self) -> Occupancy | None:
         """Return the best channels that pass the exact test, if more are certainly occupied."""
@@ -234,9 +248,14 @@ class _Evaluation:
         # SOMP might still select the best-voted channels, so at first they do not count as excess.
         is_late = self.fusion.iteration >= _SPECULATION_ITERATION_LIMIT
         selected = passed if is_late else passed + self.votes.ranking[:limit]
-        if len(passed) > limit or self.votes.measure_crowding(selected) >= _CERTAIN_CROWDING:
-            return self.scores.build_occupancy(passed[:limit], is_crowded=True)
+        spread = self.votes.measure_spread(selected)
+        if len(passed) > limit or spread.crowding >= _CERTAIN_CROWDING:
+            return self._build_occupancy(passed[:limit], spread, is_crowded=True)
         return None
+
+    def _build_occupancy(self, support: list[int], spread: Spread, is_crowded: bool) -> Occupancy:
+        evidence = compute_evidence(self.shape, self.scores.contributor_count, spread)
+        return self.scores.build_occupancy(support, is_crowded, evidence)
 
     def _list_passing_channels(self, channels: Collection[int]) -> list[int]:
         """Return the measured `channels` that reach the threshold, best first."""
@@ -316,7 +335,7 @@ class _Evaluation:
             if len(candidates) <= _MAX_SHORTLIST_COUNT:
                 return candidates, None
         is_repeat = votes.fitted == set(support) and votes.width.share >= width.share
-        if not is_repeat and votes.measure_crowding(support) < _SUSPECT_CROWDING:
+        if not is_repeat and votes.measure_spread(support).crowding < _SUSPECT_CROWDING:
             return [], width
         # Many channels are just under the threshold, so new proposals would name as many.
         if candidates is not None:
@@ -371,7 +390,8 @@ class _Evaluation:
         passed = self._list_passing_channels(self.fusion.query.channels[len(self.base) :])
         support = (self.base + passed[:1])[: self.shape.max_support_size]
         if not passed or len(support) == self.shape.max_support_size:
-            return self.scores.build_occupancy(support, is_crowded=False)
+            spread = self.votes.measure_spread(support)
+            return self._build_occupancy(support, spread, is_crowded=False)
         return self._plan_stepwise(support, self._estimate_stepwise_terms())
 
     def _plan_stepwise(self, base: list[int], estimates: dict[int, float]) -> Fusion:

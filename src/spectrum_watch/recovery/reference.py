@@ -26,7 +26,7 @@ from spectrum_watch.recovery.statistics import (
     RESIDUAL_ENERGY_FLOOR,
     Shape,
     compute_threshold,
-    measure_crowding,
+    measure_spread,
 )
 
 _FRAMES_PER_BATCH = 96
@@ -120,7 +120,7 @@ class Reference:
         best = int(scores.argmax())
         if scores[best] < compute_threshold(self.shape, contributor_count):
             sigma = math.sqrt(contributor_count * self.shape.term_variance)
-            crowding = measure_crowding(np.delete(scores, support) / sigma)
+            crowding = measure_spread(np.delete(scores, support) / sigma).crowding
             return ReferenceResult(tuple(sorted(support)), saturated=crowding >= 1)
         support.append(best)
         if len(support) == self.shape.max_support_size:

@@ -37,6 +37,8 @@ class Occupancy:
     """The number of equal contributions that would give each score its mean and spread."""
     residual_level_db: float
     """The contributors' mean residual power per projection, in dB of the measurement's unit."""
+    crowding_evidence: float = 0.0
+    """This frame's input to `crowding.CrowdingMonitor`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,7 +123,9 @@ class Scores:
             state |= 1 << draft.index(best)
         return Replay(steps, remaining, is_complete=True)
 
-    def build_occupancy(self, support: Collection[int], is_crowded: bool) -> Occupancy:
+    def build_occupancy(
+        self, support: Collection[int], is_crowded: bool, crowding_evidence: float
+    ) -> Occupancy:
         channels = tuple(sorted(support))
         return Occupancy(
             saturated=is_crowded or len(channels) == self.shape.max_support_size,
@@ -129,6 +133,7 @@ class Scores:
             scores=tuple([(self.terms[channel] - 1) / self.sigma for channel in channels]),
             supporter_counts=tuple(map(self._count_supporters, channels)),
             residual_level_db=self._level_db,
+            crowding_evidence=crowding_evidence,
         )
 
     def _count_supporters(self, channel: int) -> int:

@@ -12,7 +12,6 @@ from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import gammainccinv
 
 from spectrum_watch.errors import InputError
 
@@ -67,6 +66,8 @@ class Shape:
 @lru_cache(maxsize=8192)
 def compute_threshold(shape: Shape, contributor_count: int) -> float:
     """Return the score that a channel must reach when `contributor_count` terms are summed."""
+    from scipy.special import gammainccinv  # Slow to import, and a receiver never needs it.
+
     variance = shape.term_variance
     tail_probability = FALSE_ALARM_RATE / shape.channel_count
     return variance * float(gammainccinv(contributor_count / variance, tail_probability))
@@ -86,21 +87,36 @@ def get_minimum_roster_size(shape: Shape) -> int:
     return roster_size
 
 
-def measure_crowding(deviations: NDArray[np.floating]) -> float:
-    """Return the evidence for emitters too many to resolve; 1 or more means `saturated`.
+@dataclass(frozen=True, slots=True)
+class Spread:
+    """The traces of emitters too many to resolve, in standard errors above an idle band.
 
-    `deviations` holds the unfitted channels' scores in channel order, in standard deviations of an
-    idle channel. Such emitters raise their channels slightly. That widens the distribution, and if
+    Such emitters raise their channels slightly. That widens the distribution over channels, and if
     they are adjacent it raises the sum over a window, which a small roster sees much sooner.
-    Clipping keeps a few channels just under the threshold from doing either.
+    """
+
+    dispersion: float
+    window_peak: float
+
+    @property
+    def crowding(self) -> float:
+        """1 or more means `saturated`."""
+        return max(
+            self.dispersion / _DISPERSION_LIMIT_SIGMA, (self.window_peak / _WINDOW_LIMIT_SIGMA) ** 2
+        )
+
+
+def measure_spread(deviations: NDArray[np.floating]) -> Spread:
+    """`deviations` holds the unfitted channels' scores in channel order, in sigma of an idle one.
+
+    Clipping keeps a few channels just under the threshold from raising either statistic.
     """
     count = len(deviations)
     centered = np.minimum(deviations - deviations.mean(), _CROWDING_CLIP_SIGMA)
     dispersion = (float(centered @ centered) - count) / math.sqrt(2 * count)
     starts, ends, scales = _list_windows(count)
     sums = np.cumsum(centered - centered.mean())
-    peak = float(((sums[ends] - sums[starts]) * scales).max(initial=0))
-    return max(dispersion / _DISPERSION_LIMIT_SIGMA, (peak / _WINDOW_LIMIT_SIGMA) ** 2)
+    return Spread(dispersion, float(((sums[ends] - sums[starts]) * scales).max(initial=0)))
 
 
 @lru_cache(maxsize=256)

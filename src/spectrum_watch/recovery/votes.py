@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from scipy.special import betaincinv, ndtri
 
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT, THRESHOLD_CODES_PER_TERM
-from spectrum_watch.recovery.statistics import Shape, compute_threshold, measure_crowding
+from spectrum_watch.recovery.statistics import Shape, Spread, compute_threshold, measure_spread
 
 if TYPE_CHECKING:
     from spectrum_watch.recovery.scores import Scores
@@ -34,6 +34,9 @@ _FIRST_SHARE = 1 / 64
 _HINTED_FIRST_SHARE = 1 / 181  # Only the few strong channels that the hint lacks must stand out.
 _IDLE_CANDIDATE_COUNT = 0.1
 """The mean number of idle channels above the floor. Any one of them costs a further iteration."""
+_FREE_FLOOR_SIGMA = 5.0  # An idle channel of 4,096 exceeds it in about one scan of 1,000.
+_MIN_PROPOSALS_PER_CHANNEL = 4
+"""Sparser votes hide most of a crowded band's dispersion, which a small roster barely sees."""
 MAX_GAIN = 1.35
 
 
@@ -58,6 +61,12 @@ class ProposalWidth:
             contributor_count * _interpolate(term, self.terms, self.means),
             contributor_count * _interpolate(term, self.terms, self.variances),
         )
+
+    def compute_idle_ceiling(self, sigma: float, contributor_count: int) -> float:
+        """Return the vote that an idle channel exceeds as often as a normal law exceeds `sigma`."""
+        deviation = sigma * math.sqrt(contributor_count * self.idle_variance)
+        # The last part is the Cornish-Fisher correction for the skew of a compound Poisson law.
+        return contributor_count * self.means[0] + deviation + (sigma**2 - 1) / 2
 
 
 def _interpolate(point: float, points: list[float], values: list[float]) -> float:
@@ -120,11 +129,9 @@ def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
     for share in _SHARES:
         width = _build_width(shape.projection_count, share)
         mean, variance = width.predict_vote(term, contributor_count)
-        idle_mean, _ = width.predict_vote(1, contributor_count)
-        # The second part is the Cornish-Fisher correction for the skew of a compound Poisson law.
-        idle_ceiling = idle_sigma * math.sqrt(contributor_count * width.idle_variance)
-        idle_ceiling += (idle_sigma**2 - 1) / 2
-        if mean - FLOOR_SIGMA * math.sqrt(variance) >= idle_mean + idle_ceiling:
+        idle_ceiling = width.compute_idle_ceiling(idle_sigma, contributor_count)
+        is_dense = share * contributor_count >= _MIN_PROPOSALS_PER_CHANNEL
+        if is_dense and mean - FLOOR_SIGMA * math.sqrt(variance) >= idle_ceiling:
             break
     return width
 
@@ -181,9 +188,11 @@ class Votes:
         `terms` estimates the mean terms of `support`. None means that these votes cannot tell.
         """
         gain = compute_gain(scores.shape, self.fitted, support, terms)
-        if gain > MAX_GAIN:
-            return None
         voter_count = self.contributors.bit_count()
+        # Half the planned density is accepted, because the contributors change.
+        min_share = min(_MIN_PROPOSALS_PER_CHANNEL / 2 / voter_count, _SHARES[-1])
+        if gain > MAX_GAIN or self.width.share < min_share:
+            return None
         changed_share = (self.contributors ^ scores.contributors).bit_count() / voter_count
         changed_count = len(self.fitted.symmetric_difference(support))
         term = 1 + (level - 1) / gain
@@ -193,15 +202,17 @@ class Votes:
         )
         mean, variance = self.width.predict_vote(term, voter_count)
         lower_mean, _ = self.width.predict_vote(max(term - spread, 1), voter_count)
-        floor = mean - floor_sigma * math.sqrt(variance + (mean - lower_mean) ** 2)
+        margin = floor_sigma * math.sqrt(variance + (mean - lower_mean) ** 2)
+        # Where idle votes stay far below the floor, up to twice the margin costs nothing.
+        idle_ceiling = self.width.compute_idle_ceiling(_FREE_FLOOR_SIGMA, voter_count)
+        floor = min(mean - margin, max(mean - 2 * margin, idle_ceiling))
         count = bisect_right(self.negated_counts, -max(floor, MIN_WEIGHT))
         return self.ranking[:count] if count <= MAX_CANDIDATE_COUNT else None
 
     def estimate_terms(self, significance: float) -> dict[int, float]:
         """Return the mean terms of channels whose vote is `significance` sigma above idle."""
         width, voter_count = self.width, self.contributors.bit_count()
-        minimum = voter_count * width.means[0] + (significance**2 - 1) / 2
-        minimum += significance * math.sqrt(voter_count * width.idle_variance)
+        minimum = width.compute_idle_ceiling(significance, voter_count)
         return {
             self.ranking[index]: _interpolate(
                 -self.negated_counts[index] / voter_count, width.means, width.terms
@@ -209,11 +220,11 @@ class Votes:
             for index in range(bisect_right(self.negated_counts, -minimum))
         }
 
-    def measure_crowding(self, support: Collection[int]) -> float:
-        """Return `statistics.measure_crowding` of the votes, which understates that of scores."""
+    def measure_spread(self, support: Collection[int]) -> Spread:
+        """Return `statistics.measure_spread` of the votes, which understates that of scores."""
         counts = np.delete(self.counts, list(self.fitted.union(support))).astype(np.float64)
         variance = counts.mean() * self.width.idle_variance / self.width.means[0]
-        return measure_crowding(counts / math.sqrt(variance)) if variance else 0.0
+        return measure_spread(counts / math.sqrt(variance)) if variance else Spread(0, 0)
 
 
 @lru_cache(maxsize=8)

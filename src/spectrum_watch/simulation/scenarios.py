@@ -9,12 +9,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
 
@@ -183,7 +183,7 @@ class RadioArray:
         measurements[has_spur] += 1e3 * self._columns[has_spur, self._scenario.channel_count // 3]
 
 
-@numba.njit(cache=True)
+@compile_cached()
 def _draw_normals(
     seed: int, frame: int, receiver_ids: NDArray[np.int64], count: int
 ) -> NDArray[np.float64]:
@@ -202,7 +202,7 @@ def _draw_normals(
     return normals[:, :count]
 
 
-@numba.njit(cache=True)
+@compile_cached()
 def _add_signals(
     measurements: NDArray[np.float64],
     columns: NDArray[np.float32],

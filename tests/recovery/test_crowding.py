@@ -1,0 +1,43 @@
+import numpy as np
+import pytest
+
+from benchmarks.fusion import Fleet
+from spectrum_watch.recovery.crowding import CrowdingMonitor, compute_evidence
+from spectrum_watch.recovery.scores import Occupancy
+from spectrum_watch.recovery.statistics import Shape, Spread
+from spectrum_watch.simulation.scenarios import RadioArray, Scenario
+
+MINIMUM_ROSTER = range(32)
+
+
+def generate_frames(name, frame_count):
+    radios = RadioArray(Scenario(name, seed=0), MINIMUM_ROSTER)
+    return [radios.generate_measurements(frame) for frame in range(frame_count)]
+
+
+def list_saturated_flags(fleet, frames):
+    return [solution.occupancy.saturated for solution in fleet.solve_stream(np.array(frames))]
+
+
+@pytest.fixture(scope="module")
+def fleet():
+    return Fleet(RadioArray(Scenario(seed=0), MINIMUM_ROSTER).matrices)
+
+
+@pytest.mark.parametrize("name", ["crowded", "jammed"])
+def test_minimum_roster_flags_a_crowded_band_until_it_clears(fleet, name):
+    flags = list_saturated_flags(fleet, generate_frames(name, 60) + generate_frames("empty", 20))
+    assert all(flags[15:60])
+    assert not any(flags[65:])
+
+
+@pytest.mark.parametrize("name", ["empty", "mixed", "limit-20", "channel-noise", "faulty"])
+def test_minimum_roster_does_not_flag_a_sparse_band(fleet, name):
+    assert not any(list_saturated_flags(fleet, generate_frames(name, 100)))
+
+
+def test_large_roster_is_not_affected_by_earlier_frames():
+    shape, monitor = Shape(64, 4096), CrowdingMonitor()
+    for spread, is_saturated in [(Spread(300, 80), True)] + [(Spread(6, 6), False)] * 100:
+        frame = Occupancy(is_saturated, (), (), (), 0, compute_evidence(shape, 800, spread))
+        assert monitor.classify_frame(frame) == frame
