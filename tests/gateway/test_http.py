@@ -96,9 +96,23 @@ def test_page_is_selected_by_a_time_with_nanoseconds(client):
 
 def test_methods(client):
     assert client.head("/healthz").status_code == client.head("/readyz").status_code == 200
-    response = client.get("/v1/roster")
-    assert (response.status_code, response.headers["allow"]) == (405, "POST")
     assert client.get("/v1/absent").json() == {"detail": "Not Found"}
+
+
+@pytest.mark.parametrize(
+    ("path", "expected"),
+    [
+        ("/v1/roster", "POST"),
+        ("/v1/licences", "GET, PUT"),
+        ("/v1/receivers/3", "GET"),
+        ("/healthz", "GET, HEAD"),
+        ("/", "GET, HEAD"),
+    ],
+)
+def test_wrong_method_lists_every_allowed_method(client, path, expected):
+    response = client.delete(path)
+    assert (response.status_code, response.headers["allow"]) == (405, expected)
+    assert expected in response.json()["detail"]
 
 
 def test_frame_beyond_the_gateway_is_never_reported_absent(client):
@@ -195,6 +209,10 @@ def test_reports_accept_times_and_frequencies(client):
         ("/v1/receivers/40", "no receiver 40"),
         ("/v1/exports/xml", "export_format"),
         ("/v1/exports/csv?to_time=2999-01-01T00:00:00Z", "future"),
+        ("/v1/maps?from_time=2999-01-01T00:00:00Z", "future"),
+        (f"/v1/maps?from_frame={2**63 - 2}", "future"),
+        (f"/v1/maps/stream?from_frame={10 * FIRST_FRAME}", "future"),
+        (f"/v1/alerts/stream?from_frame={10 * FIRST_FRAME}", "future"),
     ],
 )
 def test_bad_parameter_is_named(client, path, cause):
@@ -323,6 +341,8 @@ def test_damaged_index_is_rebuilt_and_lost_holders_give_503(tmp_path):
             holder.is_frozen = True
         wait_until(lambda: client.get("/readyz").status_code == 503)
         assert client.get("/v1/maps/stream").status_code == 503
+        # Without a holder, a gateway cannot tell a future frame from its own slow clock.
+        assert client.get("/v1/maps", params={"from_frame": 10 * FIRST_FRAME}).status_code == 503
         assert client.get("/v1/occupancy").status_code == 503
         assert client.get("/v1/status").json()["serving"] is False
 

@@ -1,5 +1,6 @@
 """Assembles the FastAPI application: routes, access control, errors and the dashboard."""
 
+from http import HTTPMethod
 from importlib.metadata import version
 from pathlib import Path
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import msgspec
 from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
+from starlette.routing import Match
 from starlette.staticfiles import StaticFiles
 from starlette.types import Scope
 
@@ -24,6 +26,7 @@ from spectrum_watch.gateway.routes.responses import (
 )
 
 DASHBOARD_DIRECTORY = Path(__file__).parent / "dashboard"
+DASHBOARD_METHODS = ("GET", "HEAD")
 DASHBOARD_HEADERS = {
     "cache-control": "no-cache",
     "content-security-policy": (
@@ -66,6 +69,7 @@ def create_application(gateway: Gateway) -> FastAPI:
             (InputError, RequestValidationError, UnavailableError), _report_error
         ),
     )
+    application.add_exception_handler(405, _report_wrong_method)
     application.state.gateway = gateway
     for module in (maps, history, exports, operations):
         application.include_router(module.router, dependencies=[Depends(require_read)])
@@ -84,6 +88,19 @@ async def _report_error(request: Request, error: Exception) -> Response:
         causes = (f"{item['loc'][-1]}: {_describe_cause(item)}" for item in error.errors())
         return JsonResponse(ErrorBody("; ".join(causes)), 400)
     return JsonResponse(ErrorBody(str(error)), 400)
+
+
+async def _report_wrong_method(request: Request, error: Exception) -> Response:
+    """Starlette's own `Allow` header lists only the methods of the path's first route."""
+    methods = [
+        method
+        for method in HTTPMethod
+        for route in request.app.routes
+        if route.matches({**request.scope, "method": method})[0] is Match.FULL
+    ]
+    allowed = ", ".join(methods or DASHBOARD_METHODS)
+    body = ErrorBody(f"method {request.method} is not allowed; this path takes {allowed}")
+    return JsonResponse(body, 405, {"allow": allowed})
 
 
 def _describe_cause(error: dict[str, Any]) -> str:

@@ -4,16 +4,15 @@ The head arrives before any token is checked, and parsing it holds up the live s
 """
 
 import asyncio
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Iterable
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 MAX_HEAD_BYTES = 1 << 16
 HEAD_TIMEOUT_S = 10.0
 
-Writer = Callable[[bytes], bool]
-"""`request.state.try_write`: appends to a streaming response, unless its client is behind."""
+Stream = RequestResponseCycle
+"""`request.state.stream`: the response that `write_streams` appends to."""
 
 
 class HttpConnection(HttpToolsProtocol):
@@ -39,15 +38,23 @@ class HttpConnection(HttpToolsProtocol):
         self._head_bytes = 0
         self._head_timer.cancel()
         super().on_headers_complete()
-        self.scope["state"]["try_write"] = partial(_try_write, self.cycle)
+        self.scope["state"]["stream"] = self.cycle
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0
         super().on_body(body)
 
 
-def _try_write(cycle: RequestResponseCycle, data: bytes) -> bool:
-    if cycle.flow.write_paused or cycle.transport.is_closing():
-        return False
-    cycle.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if cycle.chunked_encoding else data)
-    return True
+def write_streams(streams: Iterable[Stream], data: bytes) -> list[Stream]:
+    """Append `data` to each started response, and return those skipped as backlogged or closed.
+
+    The last subscriber waits for the whole loop, so it makes no Python call and copies nothing.
+    """
+    chunk, skipped = b"%x\r\n%b\r\n" % (len(data), data), []
+    for stream in streams:
+        transport = stream.transport
+        if stream.flow.write_paused or transport.is_closing():
+            skipped.append(stream)
+        else:
+            transport.write(chunk if stream.chunked_encoding else data)
+    return skipped

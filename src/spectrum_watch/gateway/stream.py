@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator
 from contextlib import suppress
 
 from spectrum_watch.api import expand_record
-from spectrum_watch.gateway.connection import Writer
+from spectrum_watch.gateway.connection import Stream, write_streams
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.maps import encode_events, read_events
@@ -29,11 +29,11 @@ class MapFeed:
         self._log = log
         self._pool = pool
         self._end_frame = log.tail.end_frame
-        self._live: dict[Writer, asyncio.Future[int]] = {}
+        self._live: dict[Stream, asyncio.Future[int]] = {}
         """The subscribers whose cursor is `_end_frame`."""
         log.handle_change = self._broadcast
 
-    async def generate_events(self, frame: int, try_write: Writer) -> AsyncGenerator[bytes]:
+    async def generate_events(self, frame: int, stream: Stream) -> AsyncGenerator[bytes]:
         """Yield or write the event of every map from `frame`, until no holder has the next."""
         log, tail, sent_at = self._log, self._log.tail, time.monotonic()
         with suppress(UnavailableError):
@@ -46,7 +46,7 @@ class MapFeed:
                     end_frame = min(frame + HISTORY_CHUNK_FRAMES, tail.end_frame)
                     yield await self._pool.call(read_events, frame, end_frame)
                 else:
-                    end_frame = await self._follow_live(frame, try_write)
+                    end_frame = await self._follow_live(frame, stream)
                 if end_frame > frame:
                     frame, sent_at = end_frame, time.monotonic()
                 elif frame >= tail.end_frame:
@@ -55,25 +55,26 @@ class MapFeed:
                         sent_at = time.monotonic()
                         yield HEARTBEAT
 
-    async def _follow_live(self, frame: int, try_write: Writer) -> int:
+    async def _follow_live(self, frame: int, stream: Stream) -> int:
         """Return the subscriber's cursor once it falls behind, or the log is idle."""
         if frame > self._end_frame:
             await self._log.changed.wait()
             return frame
-        self._live[try_write] = asyncio.get_running_loop().create_future()
+        self._live[stream] = asyncio.get_running_loop().create_future()
         try:
-            return await self._live[try_write]
+            return await self._live[stream]
         finally:
-            del self._live[try_write]
+            self._live.pop(stream, None)
 
     def _broadcast(self) -> None:
         tail, frame = self._log.tail, self._end_frame
         self._end_frame = tail.end_frame
-        chunk = None
         if self._live and frame in tail and tail.end_frame - frame <= TAIL_CHUNK_FRAMES:
-            chunk = _encode_tail(self._log, frame, tail.end_frame)
-        for try_write, cursor in self._live.items():
-            if not cursor.done() and not (chunk and try_write(chunk)):
+            skipped = write_streams(self._live, _encode_tail(self._log, frame, tail.end_frame))
+        else:
+            skipped = list(self._live)
+        for cursor in map(self._live.pop, skipped):
+            if not cursor.cancelled():
                 cursor.set_result(frame)
 
 

@@ -22,6 +22,7 @@ from spectrum_watch.gateway.history import (
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.routes.parameters import (
     KEY_PATTERN,
+    MAP_HORIZON_S,
     Frame,
     Hertz,
     IntervalParameters,
@@ -32,6 +33,7 @@ from spectrum_watch.gateway.routes.parameters import (
     clip_to_log,
     convert_to_channels,
     convert_to_frame,
+    refuse_future,
     refuse_parameters,
 )
 from spectrum_watch.gateway.routes.responses import (
@@ -185,6 +187,7 @@ async def stream_alerts(
     frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
     frame, channel = parse_key(last_event_id) if last_event_id else (frame, -1)
     cursor = max((frame, channel + 1), (log.configuration.first_frame, 0))
+    refuse_future(log, cursor[0], MAP_HORIZON_S)
     alert_events = gateway.alerts.generate_events(cursor)
     return EventResponse(gateway, alert_events, {api.FROM_FRAME_HEADER: str(cursor[0])})
 

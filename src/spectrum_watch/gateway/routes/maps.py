@@ -8,7 +8,12 @@ from pydantic import Field
 from spectrum_watch.api import FROM_FRAME_HEADER, MapPage, OccupancyMap
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.maps import read_page
-from spectrum_watch.gateway.routes.parameters import IntervalParameters, StreamParameters
+from spectrum_watch.gateway.routes.parameters import (
+    MAP_HORIZON_S,
+    IntervalParameters,
+    StreamParameters,
+    refuse_future,
+)
 from spectrum_watch.gateway.routes.responses import (
     EVENT_STREAM,
     EventResponse,
@@ -31,7 +36,7 @@ async def get_maps(gateway: CurrentGateway, query: Annotated[PageParameters, Que
     """Return the first maps of `[from_frame, to_frame)`. Continue from `next_frame`.
 
     A page is empty only if the range is. If `from_frame` has not reached this gateway, the
-    request waits for 2 s and then gets status 503.
+    request waits for 2 s and then gets status 503. If it is over a day ahead, the status is 400.
     """
     log = gateway.log
     frames = query.get_frames(log.configuration.band)
@@ -39,6 +44,7 @@ async def get_maps(gateway: CurrentGateway, query: Annotated[PageParameters, Que
     end_frame = min(from_frame + query.limit, frames.stop)
     if from_frame >= end_frame:
         return JsonResponse(MapPage([], from_frame))
+    refuse_future(log, from_frame, MAP_HORIZON_S)
     await log.wait_for_frame(from_frame)
     end_frame = min(end_frame, log.follower.saved_end_frame)
     return JsonResponse(await gateway.stream_pool.call(read_page, from_frame, end_frame))
@@ -61,5 +67,6 @@ async def stream_maps(
     if last_event_id is not None:
         from_frame = last_event_id + 1
     from_frame = max(from_frame, log.configuration.first_frame)
-    events = gateway.maps.generate_events(from_frame, request.state.try_write)
+    refuse_future(log, from_frame, MAP_HORIZON_S)
+    events = gateway.maps.generate_events(from_frame, request.state.stream)
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)})

@@ -15,6 +15,9 @@ from spectrum_watch.gateway.log import MapLog
 
 KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,5}$"
 END_OF_LOG = 2**63 - 1
+QUERY_HORIZON_S = 60
+MAP_HORIZON_S = 86_400
+"""Longer, because a client may wait for maps by polling or by opening a stream early."""
 
 
 def _parse_time(text: str) -> datetime:
@@ -131,11 +134,13 @@ async def clip_to_log(log: MapLog, frames: range) -> range:
     return range(start, min(frames.stop, log.follower.saved_end_frame))
 
 
-def refuse_future(log: MapLog, frame: int) -> None:
-    """Refuse a frame for which waiting is pointless."""
+def refuse_future(log: MapLog, frame: int, horizon_s: int = QUERY_HORIZON_S) -> None:
+    """Refuse a frame that is over `horizon_s` ahead of both the clock and the log's end."""
     band, end_frame = log.configuration.band, log.follower.saved_end_frame
-    if frame > max(end_frame, band.get_frame(time.time())) + 60_000 // band.frame_period_ms:
+    clock_frame = band.get_frame(time.time())
+    if frame > max(end_frame, clock_frame) + 1000 * horizon_s // band.frame_period_ms:
+        log.require_holder()  # Otherwise a slow clock would make a saved frame look future.
         raise InputError(
-            f"frame {frame} is in the future; the log ends at frame {end_frame} "
-            f"({band.format_time(end_frame)})"
+            f"frame {frame} is over {horizon_s} s in the future: the gateway's clock is at frame "
+            f"{clock_frame} ({band.format_time(clock_frame)}); its log ends at frame {end_frame}"
         )
