@@ -4,8 +4,9 @@ Frame ranges are half-open, receiver id ranges are inclusive, and times are RFC 
 versions may add fields, so decoders ignore unknown ones.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import datetime
+from functools import cache
 from typing import Annotated, Literal, cast
 
 from msgspec import Meta, Struct
@@ -207,11 +208,17 @@ class ChannelRange(Struct):
     high_hz: float
 
 
+@cache
+def compute_edges_hz(band: Band) -> Sequence[float]:
+    """Return each channel's lower edge, then the band's upper edge."""
+    return [band.start_hz + edge * band.channel_width_hz for edge in range(band.channel_count + 1)]
+
+
 def describe_channels(band: Band, channels: range) -> ChannelRange:
-    low_hz, high_hz = (
-        band.start_hz + edge * band.channel_width_hz for edge in (channels.start, channels.stop)
+    edges_hz = compute_edges_hz(band)
+    return ChannelRange(
+        channels.start, channels.stop - 1, edges_hz[channels.start], edges_hz[channels.stop]
     )
-    return ChannelRange(channels.start, channels.stop - 1, low_hz, high_hz)
 
 
 class Occupancy(Struct, gc=False):

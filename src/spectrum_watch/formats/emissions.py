@@ -50,36 +50,37 @@ class EmissionTracker:
 
         A started emission is updated in place until it is returned as ended.
         """
-        frame, by_channel = record.frame, self._by_channel
-        end_frame = frame + 1
+        frame, by_channel, open_emissions = record.frame, self._by_channel, self.open_emissions
+        end_frame, start_uncertain = frame + 1, not self.previous_frame_ok
         started: list[Emission] = []
+        adjacent_channel = -1  # The one that would widen `started[-1]`.
         for channel, score in zip(record.channels, record.score_tenths, strict=True):
-            emission = by_channel.get(channel)
-            if emission is None:
-                if started and started[-1].last_channel == channel - 1:
-                    emission = started[-1]
-                    emission.last_channel = channel
-                else:
-                    emission = Emission(frame, frame, channel, channel, not self.previous_frame_ok)
-                    started.append(emission)
-                    self.open_emissions[channel] = emission
-                by_channel[channel] = emission
-            if emission.end_frame < frame:
-                emission.gap_frame_count += frame - emission.end_frame
-            emission.end_frame = end_frame
+            if channel in by_channel:
+                emission = by_channel[channel]
+                if emission.end_frame < frame:
+                    emission.gap_frame_count += frame - emission.end_frame
+                emission.end_frame = end_frame
+            elif channel == adjacent_channel:
+                emission = by_channel[channel] = started[-1]
+                emission.last_channel, adjacent_channel = channel, channel + 1
+            else:
+                emission = Emission(frame, end_frame, channel, channel, start_uncertain)
+                by_channel[channel] = open_emissions[channel] = emission
+                started.append(emission)
+                adjacent_channel = channel + 1
             if score > emission.peak_score_tenths:
                 emission.peak_score_tenths = score
 
         self.previous_frame_ok = record.status is Status.OK
         if not self.previous_frame_ok:
             return started, []
-        ended = [
-            emission for emission in self.open_emissions.values() if emission.end_frame != end_frame
-        ]
+        ended = [emission for emission in open_emissions.values() if emission.end_frame <= frame]
         for emission in ended:
             emission.end_uncertain = emission.end_frame < frame
-            del self.open_emissions[emission.first_channel]
-            for channel in range(emission.first_channel, emission.last_channel + 1):
+            channel = emission.first_channel
+            del open_emissions[channel], by_channel[channel]
+            while channel < emission.last_channel:  # A `range` would cost more than the rest.
+                channel += 1
                 del by_channel[channel]
         return started, ended
 

@@ -12,7 +12,7 @@ from operator import attrgetter
 
 import msgspec
 
-from spectrum_watch.api import STATUS_NAMES
+from spectrum_watch.api import STATUS_NAMES, compute_edges_hz
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.emissions import Emission
 from spectrum_watch.protocol.records import MapRecord, Status
@@ -70,10 +70,11 @@ def generate_annotations(
     """
     first, end = frames.start, frames.stop
     frame_samples, edges_hz = band.width_hz * band.frame_period_ms / 1000, _encode_edges(band)
+    count_samples = cache(lambda frame_count: round(frame_count * frame_samples))
     annotations = [
         _Annotation(
-            round((item.start_frame - first) * frame_samples),
-            round((item.end_frame - item.start_frame) * frame_samples),
+            count_samples(item.start_frame - first),
+            count_samples(item.end_frame - item.start_frame),
             edges_hz[item.first_channel],
             edges_hz[item.last_channel + 1],
             "emission",
@@ -92,7 +93,7 @@ def generate_annotations(
         run = list(group)
         span = range(max(run[0].frame, first), min(run[-1].end_frame, end))
         if span and status is not Status.OK:
-            samples = round((span.start - first) * frame_samples), round(len(span) * frame_samples)
+            samples = count_samples(span.start - first), count_samples(len(span))
             annotation = _Annotation(*samples, edges_hz[0], edges_hz[-1], STATUS_NAMES[status])
             insort(annotations, annotation, key=attrgetter("sample_start"))
     for index in range(0, len(annotations), CHUNK_ANNOTATION_COUNT):
@@ -101,10 +102,7 @@ def generate_annotations(
 
 @cache
 def _encode_edges(band: Band) -> list[msgspec.Raw]:
-    return [
-        msgspec.Raw(_encode(band.start_hz + index * band.channel_width_hz))
-        for index in range(band.channel_count + 1)
-    ]
+    return [msgspec.Raw(_encode(edge_hz)) for edge_hz in compute_edges_hz(band)]
 
 
 def _cut(emission: Emission, frames: range) -> Emission:

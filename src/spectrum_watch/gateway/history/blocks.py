@@ -4,6 +4,8 @@ Replay yields emissions and alerts in `Key` order. A cursor is the first key not
 """
 
 import sqlite3
+from collections.abc import Iterator
+from itertools import islice
 from typing import TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError
@@ -30,6 +32,18 @@ def parse_key(text: str) -> Key:
 
 def get_block_end(frame: int) -> int:
     return frame - frame % BLOCK_FRAMES + BLOCK_FRAMES
+
+
+def select_runs(block_frames: Iterator[int]) -> tuple[list[range], int | None]:
+    """Return the frames that one page replays, and the first block that is left for the next.
+
+    Adjacent blocks form one run, so that the log is read ahead and no segment is read twice.
+    """
+    runs: list[range] = []
+    for frame in islice(block_frames, MAX_REPLAYED_BLOCKS):
+        start = runs.pop().start if runs and runs[-1].stop == frame else frame
+        runs.append(range(start, get_block_end(frame)))
+    return runs, next(block_frames, None)
 
 
 def find_block(database: sqlite3.Connection, frame: int) -> int:

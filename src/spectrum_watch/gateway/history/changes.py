@@ -85,10 +85,13 @@ class Licensing:
     def list_unlicensed(self, channels: range, frame: int, period: int) -> list[int]:
         if period != self._period:
             self._period, self._coverage = period, {}
+        unlicensed = []
         for channel in channels:
             if channel not in self._coverage:
                 self._coverage[channel] = bool(self.table.find_licences(channel, frame))
-        return [channel for channel in channels if not self._coverage[channel]]
+            if not self._coverage[channel]:
+                unlicensed.append(channel)
+        return unlicensed
 
 
 def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Licensing | None:

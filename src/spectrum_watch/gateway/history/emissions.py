@@ -2,10 +2,11 @@
 
 import sqlite3
 from bisect import bisect_left
-from collections.abc import Container, Iterator
-from functools import cache, partial
+from collections.abc import Callable, Container, Iterator
+from functools import cache
 from heapq import merge
 from itertools import chain, groupby, islice
+from operator import attrgetter
 
 import msgspec
 
@@ -23,6 +24,8 @@ from spectrum_watch.protocol.records import MapRecord
 
 Block = tuple[list[MapRecord], list[Emission]]
 """A block's records, and the emissions that start in them."""
+
+_get_key: Callable[[Emission], Key] = attrgetter("start_frame", "first_channel")
 
 
 def read_emissions(
@@ -124,11 +127,10 @@ class _Search:
         query = "SELECT frame, starts FROM blocks WHERE frame >= ? AND frame < ? ORDER BY frame"
         rows = self._database.execute(query, (frames.start, frames.stop))
         matches = (frame for frame, starts in rows if decode_bitmap(decompress(starts)) & mask)
-        for index, frame in enumerate(matches):
-            if index == blocks.MAX_REPLAYED_BLOCKS:
-                self.unsearched_key = frame, 0
-                return
-            for _, emissions in self.replay_blocks(frame, frame):
+        runs, next_frame = blocks.select_runs(matches)
+        self.unsearched_key = None if next_frame is None else (next_frame, 0)
+        for run in runs:
+            for _, emissions in self.replay_blocks(run.start, run[-1]):
                 yield from emissions
 
     def replay_blocks(self, block_frame: int, last_frame: int) -> Iterator[Block]:
@@ -155,10 +157,6 @@ class _Search:
         return _decode_emission(blocks.fetch_value(self._database, bytes, query, *key))
 
 
-def _get_key(emission: Emission) -> Key:
-    return emission.start_frame, emission.first_channel
-
-
 def _decode_emission(data: bytes) -> Emission:
     return Emission(*msgspec.msgpack.decode(data))
 
@@ -166,11 +164,10 @@ def _decode_emission(data: bytes) -> Emission:
 def _describe_emissions(
     band: Band, emissions: list[Emission], ongoing: Container[Key]
 ) -> Iterator[api.Emission]:
-    format_time = cache(band.format_time)
-    describe_channels = cache(partial(api.describe_channels, band))
+    format_time, edges_hz = cache(band.format_time), api.compute_edges_hz(band)
     for item in emissions:
         key, start_frame, end_frame = _get_key(item), item.start_frame, item.end_frame
-        extent = describe_channels(range(item.first_channel, item.last_channel + 1))
+        low_hz, high_hz = edges_hz[item.first_channel], edges_hz[item.last_channel + 1]
         yield api.Emission(
             id=format_key(key),
             start_frame=start_frame,
@@ -178,11 +175,11 @@ def _describe_emissions(
             start_time=format_time(start_frame),
             end_time=format_time(end_frame),
             duration_s=(end_frame - start_frame) * band.frame_period_ms / 1000,
-            first_channel=extent.first_channel,
-            last_channel=extent.last_channel,
-            low_hz=extent.low_hz,
-            high_hz=extent.high_hz,
-            bandwidth_hz=extent.high_hz - extent.low_hz,
+            first_channel=item.first_channel,
+            last_channel=item.last_channel,
+            low_hz=low_hz,
+            high_hz=high_hz,
+            bandwidth_hz=high_hz - low_hz,
             peak_score=item.peak_score_tenths / 10,
             gap_frame_count=item.gap_frame_count,
             start_uncertain=item.start_uncertain,
