@@ -9,7 +9,7 @@ import typer
 
 from spectrum_watch.api import Activity, Emission, EmissionPage, OccupancyReport
 from spectrum_watch.cli import queries, tables
-from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import (
     QUERY_TIMEOUT_S,
     FromOption,
@@ -85,8 +85,7 @@ def emissions(
     pages = queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters, limit)
     items = (item for page in pages for item in page.emissions)
     if as_json:
-        for item in islice(items, limit):
-            print_json(item)
+        tables.print_lines(map(format_json, islice(items, limit)))
     elif not _print_emissions(islice(items, limit)):
         print("No emission matches.")
     if limit and next(items, None):

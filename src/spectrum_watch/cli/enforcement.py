@@ -11,7 +11,7 @@ import typer
 
 from spectrum_watch.api import Alert, AlertPage, LicenceList, SavedChange
 from spectrum_watch.cli import queries, tables
-from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.errors import InputError
@@ -78,23 +78,20 @@ def alerts(
     as_json: JsonOption = False,
 ) -> None:
     """Print one alert per unlicensed emission, in order, without gaps or duplicates."""
-    print_alert = print_json if as_json else _print_alert
+    format_alert = format_json if as_json else _format_alert
     if after is not None and start is not None:
         raise InputError("give --after or --from, not both")
     if follow or after is not None:
         if end != "now":
             raise InputError("--to cannot be combined with --follow or --after")
         for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
-            print_alert(alert)
+            print(format_alert(alert), flush=True)
         return
     limit = queries.resolve_limit(limit)
     parameters = queries.parse_interval(start or "-1m", end)
     pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters, limit)
     items = (alert for page in pages for alert in page.alerts)
-    alert_count = 0
-    for alert in islice(items, limit):
-        print_alert(alert)
-        alert_count += 1
+    alert_count = tables.print_lines(map(format_alert, islice(items, limit)))
     if limit and next(items, None):
         tables.print_limit_notice(limit)
     elif not alert_count and not as_json:
@@ -120,7 +117,7 @@ def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> 
             print(f"retrying: {error}", file=sys.stderr)
 
 
-def _print_alert(alert: Alert) -> None:
+def _format_alert(alert: Alert) -> str:
     centre = tables.format_megahertz((alert.low_hz + alert.high_hz) / 2)
     width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
-    print(f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}", flush=True)
+    return f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}"

@@ -104,8 +104,12 @@ def parse_radios(text: str | None, receiver_count: int) -> range:
     return range(int(match[1]), int(match[2]) + 1)
 
 
+def format_json(value: object) -> str:
+    return msgspec.json.encode(value).decode()
+
+
 def print_json(value: object) -> None:
-    print(msgspec.json.encode(value).decode(), flush=True)
+    print(format_json(value), flush=True)
 
 
 @contextmanager

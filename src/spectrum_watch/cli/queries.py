@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from multiprocessing.pool import ThreadPool
 from typing import Annotated, Any, Concatenate, Literal, TypeVar
 
 import typer
@@ -137,18 +138,20 @@ def iterate_pages(
     parameters: dict[str, Any],
     limit: int | None,
 ) -> Iterator[Page]:
-    """Yield every page. The first one fixes the interval, so a growing log cannot prolong it."""
+    """Yield every page. The first one fixes the interval, so a growing log cannot prolong it.
+
+    The gateway computes the next page while the caller prints the current one.
+    """
+    get_page = functools.partial(subscriber.get_object, path, page_type, timeout_s=QUERY_TIMEOUT_S)
     parameters = parameters | {"limit": min((limit or MAX_LIST_SIZE) + 1, MAX_LIST_SIZE)}
-    while True:
-        page = subscriber.get_object(path, page_type, parameters, timeout_s=QUERY_TIMEOUT_S)
-        yield page
-        if page.next_cursor is None:
-            return
-        parameters = parameters | {
-            "cursor": page.next_cursor,
-            "to_frame": page.interval.to_frame,
-            "to_time": None,
-        }
+    page = get_page(parameters)
+    parameters |= {"to_frame": page.interval.to_frame, "to_time": None}
+    with ThreadPool(1) as pool:  # Unlike an executor, it does not delay the exit for a request.
+        while page.next_cursor is not None:
+            next_page = pool.apply_async(get_page, [parameters | {"cursor": page.next_cursor}])
+            yield page
+            page = next_page.get()
+    yield page
 
 
 def resolve_limit(limit: int | None) -> int | None:

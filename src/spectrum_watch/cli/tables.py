@@ -1,8 +1,8 @@
 """Plain-text tables. Rows are never wrapped or cut, so they survive `grep` and narrow windows."""
 
 import sys
-from collections.abc import Iterable, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import islice, repeat
 
 from rich.cells import cell_len
 
@@ -19,24 +19,29 @@ def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> in
     Rows are printed in batches, in constant memory, so a column can widen further down.
     """
     labels = [heading.removeprefix(">") for heading in headings]
-    widths, row_count = list(map(cell_len, labels)), 0
-
-    def format_line(cells: Sequence[str]) -> str:
-        return "  ".join(
-            _pad_cell(cell, width, heading.startswith(">"))
-            for cell, width, heading in zip(cells, widths, headings, strict=True)
-        ).rstrip()
-
-    lines = ([_replace_unprintable(str(cell)) for cell in row] for row in rows)
-    while batch := list(islice(lines, BATCH_ROW_COUNT)):
-        for index, column in enumerate(zip(*batch, strict=True)):
-            widths[index] = max(widths[index], *map(_get_width, column))
+    widths, row_count, remaining = list(map(cell_len, labels)), 0, iter(rows)
+    while batch := list(islice(remaining, BATCH_ROW_COUNT)):
+        columns = []
+        for index, cells in enumerate(zip(labels, *batch, strict=True)):
+            pad = str.rjust if headings[index].startswith(">") else str.ljust
+            padded, widths[index] = _pad_column(list(map(str, cells)), widths[index], pad)
+            columns.append(padded)
+        heading, *lines = map(str.rstrip, map("  ".join, zip(*columns, strict=True)))
         if not row_count:
-            console.print(format_line(labels), style="bold", soft_wrap=True)
-        text = "\n".join(map(format_line, batch))
+            console.print(heading, style="bold", soft_wrap=True)
+        text = "\n".join(lines)
         print(text.encode(sys.stdout.encoding, "backslashreplace").decode(sys.stdout.encoding))
         row_count += len(batch)
     return row_count
+
+
+def print_lines(lines: Iterator[str]) -> int:
+    """Print in batches, since a system call per line would take longer than the query."""
+    line_count = 0
+    while batch := list(islice(lines, BATCH_ROW_COUNT)):
+        print("\n".join(batch), flush=True)
+        line_count += len(batch)
+    return line_count
 
 
 def print_licences(licences: Iterable[Licence]) -> None:
@@ -96,13 +101,17 @@ def format_ids(ids: Iterable[int]) -> str:
     return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
 
 
-def _get_width(text: str) -> int:
-    return len(text) if text.isascii() else cell_len(text)
-
-
-def _pad_cell(text: str, width: int, is_right_aligned: bool) -> str:
-    padding = " " * (width - _get_width(text))
-    return padding + text if is_right_aligned else text + padding
+def _pad_column(
+    cells: list[str], min_width: int, pad: Callable[[str, int], str]
+) -> tuple[list[str], int]:
+    """Return the cells padded to one width on a terminal, and that width."""
+    text = "".join(cells)
+    if text.isascii() and text.isprintable():
+        width = max(min_width, *map(len, cells))
+        return list(map(pad, cells, repeat(width))), width
+    cells = list(map(_replace_unprintable, cells))
+    width = max(min_width, *map(cell_len, cells))
+    return [pad(cell, width + len(cell) - cell_len(cell)) for cell in cells], width
 
 
 def _replace_unprintable(text: str) -> str:
