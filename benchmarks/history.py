@@ -14,6 +14,7 @@ import shutil
 import subprocess
 import sys
 import time
+import timeit
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
@@ -25,10 +26,11 @@ import msgspec
 import numpy as np
 
 from benchmarks.history_writer import write_history
-from spectrum_watch.api import Licence
+from spectrum_watch.api import MAX_LIST_SIZE, Licence, RosterChange
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.formats.licences import MAX_LICENCE_COUNT
 from spectrum_watch.gateway.history import counts, database, strips
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.store import DATABASE_NAME
@@ -42,6 +44,10 @@ LATE_FRAME_SHARE = 0.02
 CHUNK_FRAMES = 10_000
 COMMAND = [sys.executable, "-m", "spectrum_watch"]
 GATEWAY = NodeId(Role.GATEWAY, 0)
+PLAIN_PATHS = (
+    *("/v1/status", "/v1/fleet", "/v1/licences", "/v1/changes", "/metrics"),
+    *("/healthz", "/readyz", "/openapi.json", "/"),
+)
 
 
 def generate_records(scenario: str, receiver_count: int, first_frame: int) -> list[MapRecord]:
@@ -193,6 +199,7 @@ def measure_queries(cluster: Cluster) -> None:
                 seconds, _ = download(client, f"/v1/exports/{name}", **edges)
                 print(f"export {name} of {count:,}: {count / seconds:,.0f} maps/s")
             print(f"peak MiB: {read_peak_memory_mib(processes[GATEWAY])}")
+        report_changes(cluster)
     finally:
         for process in processes.values():
             process.terminate()
@@ -208,10 +215,14 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
     month = {"from_frame": first_frame + 1234, "to_frame": frames.stop - 1234}
     minute = {"from_frame": frames.stop - 26_000, "to_frame": frames.stop - 20_000}
     stored, last = {"from_frame": frames.start}, {"frame": frames[-1]}
+    largest_grid, largest_page = {"max_rows": 2048, "max_columns": 4096}, {"limit": MAX_LIST_SIZE}
     requests: dict[str, tuple[str, dict[str, int]]] = {
         "occupancy, 30 days, band": ("/v1/occupancy", month),
         "occupancy, 30 days, 1-minute periods": ("/v1/occupancy", month | {"period_minutes": 1}),
         "occupancy, 30 days, 3,000 channels": ("/v1/occupancy", month | {"last_channel": 2999}),
+        "occupancy, 1 minute": ("/v1/occupancy", minute),
+        "waterfall, 30 days, largest grid": ("/v1/waterfall", month | largest_grid),
+        "waterfall, 1 minute, largest grid": ("/v1/waterfall", minute | largest_grid),
         "waterfall, 30 days": ("/v1/waterfall", month),
         "waterfall, 1 hour": ("/v1/waterfall", {"from_frame": frames.stop - 360_000}),
         "waterfall, 1 minute": ("/v1/waterfall", minute),
@@ -221,17 +232,45 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
         "emissions of one channel": ("/v1/emissions", stored | {"last_channel": 0}),
         "emissions over 1 minute long": ("/v1/emissions", stored | {"min_duration_s": 60}),
         "1,000 alerts": ("/v1/alerts", minute),
+        "10,000 emissions": ("/v1/emissions", minute | largest_page),
+        "10,000 alerts": ("/v1/alerts", minute | largest_page),
         "1,000 maps": ("/v1/maps", minute),
         "receiver history": ("/v1/receivers/7", stored),
+        "receiver history, 1 minute": ("/v1/receivers/7", minute),
     }
-    for path in ("/v1/status", "/v1/fleet", "/v1/licences", "/v1/changes", "/metrics"):
+    for path in PLAIN_PATHS:
         requests[path] = path, {}
     for name, (path, parameters) in requests.items():
-        times_ms = [round(1000 * download(client, path, **parameters)[0]) for _ in range(3)]
-        print(f"{name}: {times_ms} ms")
-    started = time.monotonic()
-    count = sum(1 for _ in islice(client.stream_alerts(frames.start), 100_000))
-    print(f"alert stream: {count / (time.monotonic() - started):,.0f} alerts/s")
+        report_times(name, partial(download, client, path, **parameters))
+    for name, stream in (("map", client.stream_maps), ("alert", client.stream_alerts)):
+        started = time.monotonic()
+        count = sum(1 for _ in islice(stream(frames.start), 100_000))
+        print(f"{name} stream: {count / (time.monotonic() - started):,.0f} events/s")
+
+
+def report_times(name: str, request: Callable[[], object]) -> None:
+    times_ms = [round(1000 * seconds) for seconds in timeit.repeat(request, repeat=3, number=1)]
+    print(f"{name}: {times_ms} ms")
+
+
+def report_changes(cluster: Cluster) -> None:
+    """Time the smallest and largest changes, and the reads that depend on the licence table."""
+    with Subscriber(cluster.get_api_urls()[:1], token=cluster.read_token("admin")) as client:
+        send = partial(client.open_response, timeout_s=60, stream=False)
+        for count in (1, len(cluster.configuration.receivers)):
+            body = msgspec.json.encode(RosterChange("release", list(range(count)), "benchmark"))
+            report_times(
+                f"roster change of {count}", partial(send, "POST", "/v1/roster", content=body)
+            )
+        for count in (1, MAX_LICENCE_COUNT):
+            rows = (f"L{n},Holder {n},{n * 90_000},{n * 90_000 + 25_000}\n" for n in range(count))
+            body = ("id,holder,low_hz,high_hz\n" + "".join(rows)).encode()
+            report_times(
+                f"load {count} licences", partial(send, "PUT", "/v1/licences", content=body)
+            )
+            report_times(f"list {count} licences", partial(download, client, "/v1/licences"))
+            activity = partial(download, client, "/v1/activity", frequency_hz=10**9)
+            report_times(f"activity with {count} licences", activity)
 
 
 def report_commands(cluster: Cluster, frames: range) -> None:

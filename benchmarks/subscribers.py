@@ -8,15 +8,18 @@ subscriber, which separates the loaded gateway's delay from the cluster's.
 """
 
 import argparse
+import gc
 import os
 import re
-import selectors
+import select
 import socket
 import time
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import accumulate
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -31,6 +34,9 @@ from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
 SETTLING_S = 1
+READ_BYTES = 1 << 16
+"""`os.read` allocates this much first. From 128 KiB, that costs system calls and page faults."""
+EVENT = re.compile(rb"id: (\d+)\ndata: [^\n]+\n\n")
 HEAVY_PATHS = ("/v1/exports/csv", "/v1/occupancy", "/v1/waterfall", "/v1/emissions")
 LOADS = {"none": (1, ()), "200 subscribers": (200, ()), "queries": (1, HEAVY_PATHS)}
 """Subscriber count, and the paths that are requested in loops."""
@@ -64,29 +70,41 @@ def run_queries(cluster: Cluster, paths: tuple[str, ...]) -> Iterator[None]:
 def measure_latencies_ms(
     cluster: Cluster, frames: range, gateway_number: int, subscriber_count: int
 ) -> Latencies:
-    """Read all subscribers' streams in this process."""
+    """Read each subscriber's own connection in this process, and check what it delivered."""
     band, endpoint = cluster.configuration.band, cluster.configuration.gateways[gateway_number]
-    chunks, arrival_times = [], []
-    last_id = b"\nid: %d\n" % frames[-1]
-    with selectors.DefaultSelector() as selector, ExitStack() as stack:
+    reads: dict[int, list[tuple[bytes, float]]] = {}
+    next_id, open_count = b"\nid: %d\n" % frames.stop, subscriber_count
+    gc.disable()  # A collection would delay every subscriber of this process.
+    with select.epoll() as epoll, ExitStack() as stack:
         for _ in range(subscriber_count):
             stream = stack.enter_context(socket.create_connection((endpoint.host, endpoint.port)))
             stream.sendall(b"GET /v1/maps/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            selector.register(stream, selectors.EVENT_READ)
-        while selector.get_map():
-            for key, _ in selector.select():
-                chunks.append(os.read(key.fd, 1 << 20))
-                arrival_times.append(time.time())
-                assert chunks[-1], "a stream ended"
-                if last_id in chunks[-1]:
-                    selector.unregister(key.fileobj)
-    deliveries = sorted(
-        (frame, 1000 * (arrival_time - band.get_start_time(frame + 1)))
-        for chunk, arrival_time in zip(chunks, arrival_times, strict=True)
-        for frame in map(int, re.findall(rb"\nid: (\d+)\n", chunk))
-        if frame in frames
+            epoll.register(stream, select.EPOLLIN)
+            reads[stream.fileno()] = []
+        while open_count:
+            for descriptor, _ in epoll.poll():
+                data = os.read(descriptor, READ_BYTES)
+                reads[descriptor].append((data, time.time()))
+                assert data, "a stream ended"
+                if next_id in data:
+                    epoll.unregister(descriptor)
+                    open_count -= 1
+    events, arrival_times = zip(
+        *(find_events(item, frames) for item in reads.values()), strict=True
     )
-    return np.array(deliveries)[:, 1].reshape(len(frames), subscriber_count)
+    assert len(set(events)) == 1, "two subscribers received different maps"
+    end_times = [band.get_start_time(frame + 1) for frame in frames]
+    return 1000 * (np.array(arrival_times) - end_times).T
+
+
+def find_events(reads: list[tuple[bytes, float]], frames: range) -> tuple[bytes, list[float]]:
+    """Return the events of `frames`, and the time at which the last byte of each was read."""
+    chunks, read_times = zip(*reads, strict=True)
+    offsets = list(accumulate(map(len, chunks)))
+    events = [item for item in EVENT.finditer(b"".join(chunks)) if int(item[1]) in frames]
+    assert [int(item[1]) for item in events] == list(frames), "a map is missing or repeated"
+    arrival_times = [read_times[bisect_left(offsets, item.end())] for item in events]
+    return b"".join(item[0] for item in events), arrival_times
 
 
 def measure_phase(cluster: Cluster, load: str, duration_s: float) -> list[Latencies]:
