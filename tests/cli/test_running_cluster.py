@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import socket
 from contextlib import suppress
 from random import Random
@@ -23,10 +24,9 @@ def read_pids(cluster):
 
 
 def test_status_describes_the_cluster(live_cluster):
-    assert (
-        "40 of 40 connected; a map needs 24"
-        in run_command("status", "-C", live_cluster.directory).stdout
-    )
+    text = run_command("status", "-C", live_cluster.directory).stdout
+    assert "40 of 40 connected; a map needs 24" in text
+    assert len(re.findall(r"^Coordinator \d +(active|standby)", text, re.MULTILINE)) == 3
     report = json.loads(run_command("status", "--url", live_cluster.urls[1], "--json").stdout)
     assert report["gateway"] == 1
     assert report["first_frame"] <= report["last_saved_frame"]

@@ -65,6 +65,11 @@ def test_only_a_gateway_package_has_tokens(directory, tmp_path):
             assert set(archive.getnames()) == COMMON_FILES | expected
 
 
+def test_certify_names_every_node_to_restart(directory, capsys):
+    certify(directory, ["holder-3", *(f"receiver-{number}" for number in range(12))])
+    assert capsys.readouterr().out == "Issued 13: receiver 0-11; holder 3\n"
+
+
 def test_rehearsal_on_loopback_is_packaged_by_host(tmp_path):
     hosts = [f"127.0.0.{number}" for number in range(11, 16)]
     layout = Layout([(0, 0, "north")] * 12, BAND, hosts=hosts, base_port=20_000, tls=True)

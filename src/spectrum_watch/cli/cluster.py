@@ -15,12 +15,21 @@ from spectrum_watch.cli.options import (
     ProjectionCountOption,
     console,
 )
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId
+from spectrum_watch.cli.tables import format_ids
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
 
 Hosts = list[str] | None
 NodeNames = Annotated[
     list[str] | None, typer.Argument(help="ROLE-ID, such as receiver-17.", show_default=False)
+]
+LocationsOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--locations",
+        help="A CSV with latitude, longitude and region, one row per receiver. Default: "
+        "simulated locations.",
+    ),
 ]
 
 
@@ -30,14 +39,7 @@ def init(
         int | None,
         typer.Option("--receivers", min=1, max=MAX_RECEIVER_COUNT, help="Default: 800."),
     ] = None,
-    locations_path: Annotated[
-        Path | None,
-        typer.Option(
-            "--locations",
-            help="A CSV with latitude, longitude and region, one row per receiver. Default: "
-            "simulated locations.",
-        ),
-    ] = None,
+    locations_path: LocationsOption = None,
     channel_count: ChannelCountOption = 4096,
     projection_count: ProjectionCountOption = 64,
     frame_period_ms: Annotated[
@@ -167,7 +169,9 @@ def up(
 
 
 def _list_names(nodes: Sequence[NodeId]) -> str:
-    return ", ".join(map(str, nodes[:8])) + (", ..." if nodes[8:] else "")
+    """Name every node, as in "holder 3; receiver 0-799"."""
+    numbers = {role: [node.number for node in nodes if node.role is role] for role in Role}
+    return "; ".join(f"{role} {format_ids(ids)}" for role, ids in numbers.items() if ids)
 
 
 def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:

@@ -1,60 +1,58 @@
 """Commands that show a running cluster: `watch` and `status`."""
 
-import itertools
-import math
+import sys
+from collections.abc import Iterator
+from itertools import islice
 from typing import Annotated
 
 import typer
 
-from spectrum_watch.api import ClusterStatus, HolderReport
-from spectrum_watch.cli.options import (
-    AuthorityOption,
-    ClusterOption,
-    JsonOption,
-    TokenOption,
-    UrlOption,
-    connect,
-    print_json,
-)
+from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
+from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.queries import inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 
 
+@inject_subscriber()
 def watch(
-    cluster_directory: ClusterOption = None,
-    url: UrlOption = None,
-    token: TokenOption = None,
-    authority: AuthorityOption = None,
+    subscriber: Subscriber,
     from_frame: Annotated[int | None, typer.Option(min=0, help="Default: the next map.")] = None,
     count: Annotated[int | None, typer.Option(min=1, help="Stop after this many maps.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Print every map as it is saved, in order and without gaps."""
-    with connect(cluster_directory, url, token, authority) as subscriber:
-        subscriber.get_status()  # A wrong address fails now; a later outage is waited out.
-    with connect(cluster_directory, url, token, authority, retry_timeout_s=math.inf) as subscriber:
-        for item in itertools.islice(subscriber.stream_maps(from_frame), count):
-            if as_json:
-                print_json(item)
-            else:
-                channels = " ".join(map(str, item.channels or ()))
-                receivers = f"{item.contributor_count} receivers"
-                print(item.frame, item.time, item.status, receivers, channels, sep="  ", flush=True)
+    for item in islice(_follow_maps(subscriber, from_frame), count):
+        if as_json:
+            print_json(item)
+        else:
+            channels = " ".join(map(str, item.channels or ()))
+            receivers = f"{item.contributor_count} receivers"
+            print(item.frame, item.time, item.status, receivers, channels, sep="  ", flush=True)
 
 
-def status(
-    cluster_directory: ClusterOption = None,
-    url: UrlOption = None,
-    token: TokenOption = None,
-    authority: AuthorityOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@inject_subscriber()
+def status(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     """Show the latest map, the fleet's margin, latency, and each holder's disk."""
-    with connect(cluster_directory, url, token, authority) as subscriber:
-        report = subscriber.get_status()
+    report = subscriber.get_status()
     if as_json:
         print_json(report)
     else:
         print_rows(_describe_status(report))
+
+
+def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[OccupancyMap]:
+    """A wrong address fails at once; a later outage is reported and waited out."""
+    last_saved_frame = subscriber.get_status().last_saved_frame
+    if from_frame is None and last_saved_frame is not None:
+        from_frame = last_saved_frame + 1
+    while True:
+        try:
+            for item in subscriber.stream_maps(from_frame):
+                from_frame = item.frame + 1
+                yield item
+        except GatewayUnavailableError as error:
+            print(f"retrying: {error}", file=sys.stderr)
 
 
 def _describe_status(report: ClusterStatus) -> dict[str, str]:
@@ -69,7 +67,7 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
         f"a map needs {report.quorum}"
     )
     rows["Aggregators"] = f"{report.connected_aggregator_count} connected"
-    rows["Coordinators"] = ", ".join(f"{item.id} {item.state}" for item in report.coordinators)
+    rows |= {f"Coordinator {item.id}": item.state for item in report.coordinators}
     if latency := report.latency:
         rows["Latency at gateway"] = f"p50 {latency.p50_ms:.1f} ms, p99 {latency.p99_ms:.1f} ms"
     rows |= {f"Holder {holder.id}": _describe_holder(holder) for holder in report.holders}
@@ -81,8 +79,12 @@ def _describe_holder(holder: HolderReport) -> str:
     parts: list[str] = [holder.state]
     if holder.used_bytes is not None and holder.free_bytes is not None:
         parts.append(
-            f"{holder.used_bytes / 1e6:,.1f} MB used, {holder.free_bytes / 1e9:,.1f} GB free"
+            f"{_format_size(holder.used_bytes)} used, {_format_size(holder.free_bytes)} free"
         )
     if holder.days_until_full is not None:
         parts.append(f"full in {holder.days_until_full:,.0f} days")
     return ", ".join(parts)
+
+
+def _format_size(size_bytes: int) -> str:
+    return f"{size_bytes / 1e6:.1f} MB" if size_bytes < 1e9 else f"{size_bytes / 1e9:,.1f} GB"
