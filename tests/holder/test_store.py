@@ -86,6 +86,14 @@ def test_database_whose_schema_page_lists_no_table_is_corrupt(tmp_path):
         store.load()
 
 
+def test_intact_row_of_another_table_is_corrupt(tmp_path):
+    create_history(tmp_path, 530)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection, connection:
+        connection.execute("UPDATE blocks SET header = (SELECT value FROM state)")
+    with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
+        read_all(store)
+
+
 def test_damaged_file_never_yields_a_wrong_record(tmp_path):
     records = create_history(tmp_path / "original", 530)
     original, random = (tmp_path / "original" / DATABASE_NAME).read_bytes(), Random(2)

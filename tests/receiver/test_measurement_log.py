@@ -192,10 +192,11 @@ def test_malformed_message_names_its_cause_and_changes_nothing(message, cause):
     assert driver.get_payload(5) == compute_payload(5)
 
 
-def test_damaged_matrix_is_requested_again():
+@pytest.mark.parametrize("prefix", [b"", b'{"x":' + b"[" * 100_000], ids=["truncated", "nested"])
+def test_damaged_matrix_is_requested_again(prefix):
     driver = Driver()
     driver.commit()
-    driver.files["matrix"] = driver.files["matrix"][:-1]
+    driver.files["matrix"] = prefix + driver.files["matrix"][:-1]
     assert driver.restart()[0].matrix_digest is None
     with pytest.raises(ProtocolError, match="before the matrix"):
         driver.send_frames(5)

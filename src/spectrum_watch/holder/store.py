@@ -209,4 +209,7 @@ def _unseal(data: object, value_type: Any) -> Any:
         or zlib.crc32(data[4:]).to_bytes(4) != data[:4]
     ):
         raise CorruptStoreError("the state or a block header is missing or fails its checksum")
-    return msgspec.msgpack.decode(data[4:], type=value_type)
+    try:
+        return msgspec.msgpack.decode(data[4:], type=value_type)
+    except msgspec.DecodeError as error:  # A damaged page number can lead to another table's row.
+        raise CorruptStoreError(f"the state or a block header is malformed: {error}") from None

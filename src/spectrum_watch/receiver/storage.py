@@ -51,7 +51,7 @@ def decode_matrix(owner: str, data: bytes) -> bytes | None:
     line, _, values = data.partition(b"\n")
     try:
         header = msgspec.json.decode(line, type=_MatrixHeader)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
     if header.format_version != FORMAT_VERSION:
         raise InputError(
