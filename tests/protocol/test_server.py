@@ -1,8 +1,12 @@
 """Handshakes, identity and failure detection, on real sockets."""
 
+import fcntl
 import math
 import socket
 import ssl
+import sys
+import termios
+import threading
 from contextlib import ExitStack, suppress
 from random import Random
 
@@ -75,10 +79,41 @@ def connect_peer(cluster, node=RECEIVER):
     return Peer.connect(cluster, AGGREGATOR, path)
 
 
+def count_unacknowledged_bytes(connection):
+    return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
 def check_still_serving(cluster, server):
     with connect_peer(cluster, OTHER_RECEIVER) as peer:
         peer.open_session(OTHER_RECEIVER).send(HEALTH)
         wait_until(lambda: (OTHER_RECEIVER, HEALTH) in server.machine.events)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_backlog_is_read_in_one_step(tmp_path, tls):
+    cluster = create_tiny_cluster(tmp_path, tls=tls)
+    is_paused, is_resumed, batch_sizes = threading.Event(), threading.Event(), []
+
+    class PausingRecorder(Recorder):
+        def advance(self, now):
+            batch_sizes.append(len(self.events))
+            if (RECEIVER, HEALTH) in self.events and not is_paused.is_set():
+                is_paused.set()
+                is_resumed.wait()
+            self.events.clear()
+            return math.inf
+
+    server = Server(cluster, AGGREGATOR, PausingRecorder(), listen=True)
+    with run_in_thread(server), connect_peer(cluster) as peer:
+        peer.open_session(RECEIVER).send(HEALTH)
+        is_paused.wait()
+        batch_sizes.clear()
+        for _ in range(20):
+            peer.send(HEALTH)
+        wait_until(lambda: not count_unacknowledged_bytes(peer.connection))
+        is_resumed.set()
+        wait_until(lambda: sum(batch_sizes) == 20)
+    assert max(batch_sizes) == 20
 
 
 @pytest.mark.parametrize("tls", [False, True])

@@ -33,6 +33,9 @@ MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
 WARNING_INTERVAL_S = 5.0
 
+Event = tuple[int, int]
+"""A descriptor and its epoll mask."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -102,11 +105,9 @@ class Server:
         """Handle one batch of events, and return the latest time for the next step."""
         events = self._epoll.poll(timeout_s, MAX_EVENT_COUNT)
         now = time.monotonic()
-        for descriptor, _ in events:
-            if (link := self._links.get(descriptor)) is not None:
-                self.serve_link(link, now)
-            elif self._listener is not None and descriptor == self._listener.fileno():
-                self._accept(self._listener, now)
+        self._serve_events(events, now)
+        if events and self._configuration.tls:
+            self._serve_remaining_records(events, now)
         # Running a little early lets maintenance share a wake-up with a timer of equal period.
         if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
             self._maintain_links(now)
@@ -175,6 +176,22 @@ class Server:
                 else:
                     self._send(link, data, now)
         outbox.clear()
+
+    def _serve_events(self, events: Iterable[Event], now: float) -> None:
+        for descriptor, _ in events:
+            if (link := self._links.get(descriptor)) is not None:
+                self.serve_link(link, now)
+            elif self._listener is not None and descriptor == self._listener.fileno():
+                self._accept(self._listener, now)
+
+    def _serve_remaining_records(self, events: Iterable[Event], now: float) -> None:
+        """A TLS read returns one record, so a backlog would otherwise never become a batch."""
+        ready = set(events)
+        for _ in range(MAX_DRAIN_READ_COUNT):
+            ready.intersection_update(self._epoll.poll(0, MAX_EVENT_COUNT))
+            if not ready:
+                break
+            self._serve_events(ready, now)
 
     def _send(self, link: Link, data: bytes, now: float) -> None:
         try:
