@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import RosterAction
-from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.fusion import Outcome, Tick
 from spectrum_watch.protocol.records import Exclusion, Status
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
+from tests.simulator.world import UNIX_OFFSET_S
 
 INSUFFICIENT_TIMEOUT_S = TIMING.insufficient_timeout_ms / 1000
 STRAGGLER_TIMEOUT_S = TIMING.straggler_timeout_ms / 1000
@@ -155,6 +156,31 @@ def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):
     assert cluster.observer.status.lagging == ((39, 39),)
     cluster.delays_s[39] = 0.01
     check_maps(cluster.run_for(1)[5:], ((0, 39),))
+
+
+def test_receiver_that_stalls_briefly_is_waited_for_after_its_first_timely_answer(cluster):
+    cluster.delays_s[39] = math.inf
+    cluster.run_for(2.5 * STRAGGLER_TIMEOUT_S)
+    assert cluster.observer.records[-1].excluded == ((Exclusion.LATE, ((39, 39),)),)
+    cluster.delays_s[39] = STRAGGLER_TIMEOUT_S / 2
+    check_maps(cluster.run_for(1)[1:], ((0, 39),))
+
+
+@pytest.mark.parametrize(("round_trip_s", "lead_tick_count"), [(0.045, 0), (0.055, 1), (0.4, 1)])
+def test_distant_fleet_is_asked_at_most_one_tick_before_a_frame_ends(
+    cluster, round_trip_s, lead_tick_count
+):
+    cluster.delays_s = dict.fromkeys(range(40), round_trip_s)
+    cluster.run_for(15)  # Earlier round trips leave the window's sample.
+    leads_s = []
+
+    def record_lead(sender, recipient, tick):
+        end_time = BAND.get_start_time(max(tick.work.frames) + 1)
+        leads_s.append(end_time - UNIX_OFFSET_S - cluster.world.now)
+
+    cluster.world.send_observers[Tick].append(record_lead)
+    check_maps(cluster.run_for(2), ((0, 39),))
+    assert max(leads_s) == pytest.approx(lead_tick_count * TIMING.tick_period_ms / 1000, abs=0.004)
 
 
 def test_returning_receiver_that_stalls_again_delays_no_map(cluster):

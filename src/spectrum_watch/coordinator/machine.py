@@ -147,7 +147,7 @@ class Coordinator(StateMachine):
         if cluster_time is None or self._epoch is None:
             self._tick_time = now + period_s
             return
-        cluster_time -= timing.ingest_delay_ms / 1000
+        cluster_time += pipeline.window.get_lead_time() - timing.ingest_delay_ms / 1000
         # The margin keeps a correction of the clock estimate from landing just before a frame end.
         self._tick_time = now + period_s - (cluster_time + period_s / 10) % period_s + period_s / 10
         clock_frame = self._configuration.band.get_frame(cluster_time + period_s / 10)

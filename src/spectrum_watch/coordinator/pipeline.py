@@ -136,7 +136,8 @@ class Pipeline:
 
     def forget_routes(self, rerouted: int, now: float) -> None:
         """Stop waiting for receivers whose requests may have been lost."""
-        self._stop_waiting(rerouted, now)
+        self._stop_waiting(rerouted)
+        self.stragglers.start_probation(rerouted, now)
         for job in self._list_unfinished_jobs():
             if job.attempt:
                 job.attempt.asked &= ~rerouted
@@ -175,8 +176,8 @@ class Pipeline:
             self._open_range = None
         return records
 
-    def _stop_waiting(self, receivers: int, now: float) -> None:
-        self.stragglers.add_receivers(receivers, now)
+    def _stop_waiting(self, receivers: int) -> None:
+        self.stragglers.lagging |= receivers
         self.window.forget_receivers(receivers)
 
     def _pop_finished_records(self) -> Iterator[MapRecord]:
@@ -222,7 +223,7 @@ class Pipeline:
                 return
         elif stragglers:
             self._counters["straggler_timeouts"] += 1
-            self._stop_waiting(stragglers, now)
+            self._stop_waiting(stragglers)
         result = job.fusion.evaluate(attempt.total)
         if not isinstance(result, Occupancy):
             job.fusion, job.attempt, job.retry_count = result, None, 0

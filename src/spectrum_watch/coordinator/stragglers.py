@@ -3,7 +3,7 @@
 from collections import deque
 
 PROBATION_S = 0.3
-"""A receiver that returns is busy with its radio's resends. Waiting for it again after its first
+"""A receiver that reconnects is busy with its radio's resends. Waiting for it again after its first
 timely answer would cost another straggler timeout. See journal/overload.md."""
 
 
@@ -13,9 +13,8 @@ class Stragglers:
         self._probations: deque[tuple[float, int]] = deque()
         """(end time, receivers), oldest first."""
 
-    def add_receivers(self, receivers: int, now: float) -> None:
+    def start_probation(self, receivers: int, now: float) -> None:
         self._end_probations(now)
-        self.lagging |= receivers
         self._probations.append((now + PROBATION_S, receivers))
 
     def note_timely_answers(self, receivers: int, now: float) -> None:
