@@ -118,6 +118,15 @@ def test_backup_aggregator_is_on_another_host(tmp_path):
         assert sorted(configuration.get_endpoint(node).host for node in route) == hosts
 
 
+def test_primary_aggregator_is_on_the_receivers_host(tmp_path):
+    hosts = ["first.example", "second.example", "third.example"]
+    layout = Layout(LOCATIONS, BAND, aggregator_count=3, hosts=hosts, base_port=20_000)
+    configuration = create_cluster(tmp_path, layout).configuration
+    for number, site in enumerate(configuration.receivers):
+        primary, backup = map(configuration.get_endpoint, configuration.get_aggregators(number))
+        assert primary.host == site.host != backup.host
+
+
 def test_every_new_file_and_directory_entry_is_synced(tmp_path, monkeypatch):
     synced_inodes = set()
     monkeypatch.setattr(

@@ -6,7 +6,7 @@ import random
 import secrets
 import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -103,19 +103,17 @@ def _create_configuration(layout: Layout) -> Configuration:
             f"cannot create a channel) to {MAX_RECEIVER_COUNT}"
         )
     default_aggregator_count = max(2, math.ceil(receiver_count / RECEIVERS_PER_AGGREGATOR))
-    placements = [
-        (layout.gateway_count, layout.hosts[::-1]),
-        (layout.coordinator_count, layout.hosts),
-        (layout.holder_count, layout.hosts),
-        (
-            layout.aggregator_count or default_aggregator_count,
-            layout.aggregator_hosts or layout.hosts,
-        ),
-        (receiver_count, layout.receiver_hosts or layout.hosts),
+    aggregator_count = layout.aggregator_count or default_aggregator_count
+    hosts_by_role = [
+        _spread_hosts(layout.hosts[::-1], layout.gateway_count),
+        _spread_hosts(layout.hosts, layout.coordinator_count),
+        _spread_hosts(layout.hosts, layout.holder_count),
+        _spread_hosts(layout.aggregator_hosts or layout.hosts, aggregator_count),
+        _interleave_hosts(layout.receiver_hosts or layout.hosts, receiver_count),
     ]
-    ports = itertools.count(layout.base_port or _find_free_ports(sum(n for n, _ in placements)))
+    ports = itertools.count(layout.base_port or _find_free_ports(sum(map(len, hosts_by_role))))
     gateways, coordinators, holders, aggregators, receivers = (
-        tuple(_place_nodes(count, hosts, ports)) for count, hosts in placements
+        tuple(Endpoint(host, next(ports)) for host in hosts) for hosts in hosts_by_role
     )
     everything = gateways + coordinators + holders + aggregators + receivers
     configuration = Configuration(
@@ -144,9 +142,13 @@ def _validate(configuration: Configuration) -> Configuration:
         raise InputError(str(error)) from None
 
 
-def _place_nodes(count: int, hosts: Sequence[str], ports: Iterator[int]) -> Iterator[Endpoint]:
-    for number in range(count):
-        yield Endpoint(hosts[number * len(hosts) // count], next(ports))
+def _spread_hosts(hosts: Sequence[str], count: int) -> list[str]:
+    return [hosts[number * len(hosts) // count] for number in range(count)]
+
+
+def _interleave_hosts(hosts: Sequence[str], count: int) -> list[str]:
+    """Matches `get_aggregators`: with one aggregator on each host, every primary is local."""
+    return [hosts[number % len(hosts)] for number in range(count)]
 
 
 def _find_free_ports(count: int) -> int:
