@@ -16,7 +16,7 @@ from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.simulation.radios import RadioFleet
+from spectrum_watch.simulation.radios import UNBOUNDED_FRAME_COUNT, RadioFleet
 from spectrum_watch.simulation.scenarios import compute_positions
 from spectrum_watch.simulation.sources import Source
 
@@ -25,7 +25,6 @@ MAX_READY_BACKLOG_S = 6.0
 """Frames from before the radios start are `insufficient`, which can take the outage timeout."""
 START_DELAY_S = 0.45
 """Time to close the frames that precede the first. It must be within the clock tolerance."""
-UNBOUNDED_FRAME_COUNT = 2**40
 
 
 def create_locations(receiver_ids: range) -> list[Location]:

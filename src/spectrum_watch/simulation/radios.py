@@ -8,7 +8,7 @@ import gc
 import multiprocessing
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from multiprocessing.connection import Connection
 from typing import Self
@@ -16,7 +16,7 @@ from typing import Self
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.cluster.nodes import raise_descriptor_limit
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
-from spectrum_watch.configuration import Cluster
+from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.sources import Signals, Source
 
@@ -25,6 +25,8 @@ POLL_FRAME_INTERVAL = 25
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
 PREPARATION_S = 0.003
 """How long before a frame's end its measurements are computed. Earlier, a tick has the cores."""
+UNBOUNDED_FRAME_COUNT = 2**40
+MIN_CLOCK_STEP_S = 5.0
 
 
 class RadioFleet:
@@ -102,7 +104,7 @@ class RadioFleet:
         band = self._cluster.configuration.band
         for radio in radios:
             radio.skip_to(frames.start)
-        for frame in frames:
+        for frame in iterate_frames(band, frames):
             end_time = band.get_start_time(frame + 1)
             _wait_until(radios, end_time - PREPARATION_S)
             index = self._source.get_index(frame, frames.start)
@@ -112,6 +114,17 @@ class RadioFleet:
             _wait_until(radios, end_time)
             for radio, values in zip(radios, measurements, strict=True):
                 radio.send(frame, values)
+
+
+def iterate_frames(band: Band, frames: range) -> Iterator[int]:
+    """Yield `frames`. An unbounded run omits those that a forward clock step or a suspend skips."""
+    frame, offset_s = frames.start, time.time() - time.monotonic()
+    while frame < frames.stop:
+        yield frame
+        frame += 1
+        previous_offset_s, offset_s = offset_s, time.time() - time.monotonic()
+        if len(frames) == UNBOUNDED_FRAME_COUNT and offset_s > previous_offset_s + MIN_CLOCK_STEP_S:
+            frame = max(frame, band.get_frame(time.time()))
 
 
 def _wait_until(radios: list[Radio], unix_time: float) -> None:

@@ -1,0 +1,27 @@
+"""Which frames simulated radios send after their clock steps forward."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.simulation import radios
+
+
+@pytest.mark.parametrize(
+    ("frame_count", "elapsed_s", "expected_frame"),
+    [
+        (radios.UNBOUNDED_FRAME_COUNT, 0, 360_100),
+        (radios.UNBOUNDED_FRAME_COUNT, 3600, 101),  # The process was merely paused.
+        (10, 0, 101),
+    ],
+)
+def test_only_an_unbounded_run_follows_a_clock_step(
+    monkeypatch, frame_count, elapsed_s, expected_frame
+):
+    clock = SimpleNamespace(time=lambda: 1, monotonic=lambda: 0)
+    monkeypatch.setattr(radios, "time", clock)
+    frames = radios.iterate_frames(Band(), range(100, 100 + frame_count))
+    assert next(frames) == 100
+    clock.time, clock.monotonic = lambda: 3601, lambda: elapsed_s
+    assert [next(frames), next(frames)] == [expected_frame, expected_frame + 1]
