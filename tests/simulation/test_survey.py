@@ -97,6 +97,12 @@ def test_malformed_survey_names_the_cause(tmp_path, text, message):
         parse_survey(tmp_path, text)
 
 
+def test_file_is_not_read_beyond_the_requested_sweeps(tmp_path):
+    text = format_sweep({7}) + format_sweep((), floor="-inf") + format_sweep({8}) * 2 + "damaged\n"
+    (tmp_path / "survey.csv").write_text(text)
+    assert list_channels(read_survey(tmp_path / "survey.csv", max_sweep_count=2)) == [[7], [8]]
+
+
 def test_dataset_command_keeps_the_survey_truth_and_band(tmp_path):
     survey = parse_survey(tmp_path, format_sweep({7}) + format_sweep({8, 90}))
     directory = tmp_path / "dataset"

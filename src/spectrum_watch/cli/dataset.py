@@ -14,6 +14,7 @@ from spectrum_watch.cli.options import (
     ScenarioOption,
     SeedOption,
     console,
+    error_console,
     show_progress,
 )
 
@@ -46,7 +47,10 @@ def dataset(
 
     traffic = None
     if survey is not None:
-        traffic = read_survey(survey, threshold_db, channel_count, projection_count)
+        with error_console.status("Reading the survey"):
+            traffic = read_survey(
+                survey, threshold_db, channel_count, projection_count, max_sweep_count=frame_count
+            )
         channel_count = traffic.band.channel_count
         console.print(traffic.describe(), soft_wrap=True)
     with show_progress("Writing frames", frame_count) as set_completed:

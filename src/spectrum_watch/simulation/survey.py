@@ -8,8 +8,9 @@ uncalibrated, so occupancy is relative to each sweep's median.
 import csv
 import math
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,8 +35,18 @@ _ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t])[ "]*\d\d?:\d\d')
 class _Row(NamedTuple):
     low_hz: float
     high_hz: float
-    levels_db: NDArray[np.float64]
-    """One per bin; NaN where the bin was not observed."""
+    levels_db: list[float]
+    """One per bin; not finite where the bin was not observed."""
+
+
+class _Sweep(NamedTuple):
+    """A sweep's extent and its occupied bins. The others are dropped, which bounds memory."""
+
+    low_hz: float
+    high_hz: float
+    bin_width_hz: float
+    centres_hz: NDArray[np.float64]
+    snr_db: NDArray[np.float64]
 
 
 @dataclass(frozen=True)
@@ -51,7 +62,7 @@ class Survey:
     def describe(self) -> str:
         band, counts = self.band, [len(sweep.channels) for sweep in self.sweeps]
         text = (
-            f"The survey has {len(counts)} sweeps of {band.channel_count} channels from "
+            f"Read {len(counts)} sweeps of {band.channel_count} channels from "
             f"{band.start_hz / 1e6:g} to {(band.start_hz + band.width_hz) / 1e6:g} MHz, "
             f"with {min(counts)} to {max(counts)} occupied."
         )
@@ -65,28 +76,23 @@ def read_survey(
     threshold_db: float = DEFAULT_THRESHOLD_DB,
     max_channel_count: int = 4096,
     projection_count: int = 64,
+    max_sweep_count: int | None = None,
 ) -> Survey:
     """Return the channels more than `threshold_db` above the median, with that excess as SNR.
 
     Each bin is a channel. Beyond `max_channel_count`, a channel takes the highest of several bins.
+    The file is not read beyond `max_sweep_count` sweeps.
     """
     if not 0 < threshold_db < math.inf:
         raise InputError(f"threshold_db must be positive, got {threshold_db}")
     try:
-        band = _infer_band(_read_rows(path), max_channel_count, projection_count)
-        positions = np.random.default_rng(0).random((band.channel_count, 2))
-        sweeps = []
-        for rows in _group_sweeps(_read_rows(path)):
-            snr_db = _compute_snr_db(band, rows)
-            if not np.isnan(snr_db).all():
-                channels = np.flatnonzero(snr_db > threshold_db)
-                limited_snr_db = np.minimum(snr_db[channels], MAX_SNR_DB)
-                sweeps.append(Emitters(channels, limited_snr_db, positions[channels]))
-        if not sweeps:
-            raise InputError("no row has a finite level")
+        candidates = (_detect_bins(rows, threshold_db) for rows in _group_sweeps(_read_rows(path)))
+        sweeps = list(islice(filter(None, candidates), max_sweep_count))
+        band = _infer_band(sweeps, max_channel_count, projection_count)
     except (OSError, UnicodeDecodeError, csv.Error, InputError) as error:
         raise InputError(f"{path}: {error}") from None
-    return Survey(band, sweeps)
+    positions = np.random.default_rng(0).random((band.channel_count, 2))
+    return Survey(band, [_create_emitters(sweep, band, positions) for sweep in sweeps])
 
 
 def save_band(dataset_directory: Path, band: Band) -> None:
@@ -137,24 +143,19 @@ def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
     # The step is printed with two decimals, so it only serves to count the bins.
     bin_count = round((high_hz - low_hz) / step_hz)
     # Windows builds print infinity as "-1.#J".
-    levels_db = np.array([math.nan if "#" in cell else float(cell) for cell in cells[4:]])
+    levels_db = [math.nan if "#" in cell else float(cell) for cell in cells[4:]]
     if may_be_short and len(levels_db) < bin_count:
         high_hz = low_hz + (high_hz - low_hz) * len(levels_db) / bin_count
     elif not bin_count <= len(levels_db) <= bin_count + MAX_EXTRA_LEVEL_COUNT:
         raise ValueError(f"{len(levels_db)} levels, but the range and step give {bin_count} bins")
-    levels_db[np.isinf(levels_db)] = math.nan
     return _Row(low_hz, high_hz, levels_db[:bin_count])
 
 
-def _infer_band(rows: Iterable[_Row], max_channel_count: int, projection_count: int) -> Band:
-    low_hz, high_hz, bin_width_hz = math.inf, 0.0, 0.0
-    for row in rows:
-        low_hz, high_hz = min(low_hz, row.low_hz), max(high_hz, row.high_hz)
-        bin_width_hz = max(bin_width_hz, (row.high_hz - row.low_hz) / len(row.levels_db))
-    if not bin_width_hz:
-        raise InputError(
-            "no row starts with a date and a time, as rtl_power and hackrf_sweep rows do"
-        )
+def _infer_band(sweeps: Sequence[_Sweep], max_channel_count: int, projection_count: int) -> Band:
+    if not sweeps:
+        raise InputError("no row has a finite level")
+    low_hz, high_hz = min(item.low_hz for item in sweeps), max(item.high_hz for item in sweeps)
+    bin_width_hz = max(item.bin_width_hz for item in sweeps)
     bin_count = round((high_hz - low_hz) / bin_width_hz)
     bins_per_channel = math.ceil(bin_count / max_channel_count)
     channel_count = math.ceil(bin_count / bins_per_channel)
@@ -174,22 +175,33 @@ def _group_sweeps(rows: Iterable[_Row]) -> Iterator[list[_Row]]:
             yield list(sweep.values())
             sweep = {}
         sweep[row.low_hz] = row
+    if not sweep:
+        raise InputError(
+            "no row starts with a date and a time, as rtl_power and hackrf_sweep rows do"
+        )
     yield list(sweep.values())
 
 
-def _compute_snr_db(band: Band, rows: list[_Row]) -> NDArray[np.float64]:
-    """Return each channel's highest level above the sweep's median, or NaN if it has none."""
-    snr_db = np.full(band.channel_count, math.nan)
-    levels_db = np.concatenate([row.levels_db for row in rows])
-    if np.isnan(levels_db).all():
-        return snr_db
-    channel_width_hz = band.channel_width_hz
-    centres_hz = np.concatenate([_compute_centres_hz(row) for row in rows])
-    channels = ((centres_hz - band.start_hz) / channel_width_hz).astype(np.int64)
-    np.fmax.at(snr_db, channels, levels_db - np.nanmedian(levels_db))
-    return snr_db
+def _detect_bins(rows: Sequence[_Row], threshold_db: float) -> _Sweep | None:
+    """Keep the bins over `threshold_db` above the median. Return None if no level is finite."""
+    levels_db = np.array([level for row in rows for level in row.levels_db])
+    if not (is_observed := np.isfinite(levels_db)).any():
+        return None
+    snr_db = levels_db - np.median(levels_db[is_observed])
+    bins = np.flatnonzero(is_observed & (snr_db > threshold_db))
+    low_hz, high_hz = np.array([(row.low_hz, row.high_hz) for row in rows]).T
+    bin_counts = np.array([len(row.levels_db) for row in rows])
+    widths_hz, first_bins = (high_hz - low_hz) / bin_counts, np.cumsum(bin_counts) - bin_counts
+    bin_rows = np.searchsorted(first_bins, bins, side="right") - 1
+    centres_hz = low_hz[bin_rows] + (bins - first_bins[bin_rows] + 0.5) * widths_hz[bin_rows]
+    extent = float(low_hz.min()), float(high_hz.max()), float(widths_hz.max())
+    return _Sweep(*extent, centres_hz, snr_db[bins])
 
 
-def _compute_centres_hz(row: _Row) -> NDArray[np.float64]:
-    bin_count = len(row.levels_db)
-    return row.low_hz + (np.arange(bin_count) + 0.5) * ((row.high_hz - row.low_hz) / bin_count)
+def _create_emitters(sweep: _Sweep, band: Band, positions: NDArray[np.float64]) -> Emitters:
+    """Give each channel the highest SNR of its occupied bins."""
+    bin_channels = ((sweep.centres_hz - band.start_hz) / band.channel_width_hz).astype(np.int64)
+    snr_db = np.zeros(band.channel_count)
+    np.maximum.at(snr_db, bin_channels, sweep.snr_db)
+    channels = np.flatnonzero(snr_db)
+    return Emitters(channels, np.minimum(snr_db[channels], MAX_SNR_DB), positions[channels])
