@@ -14,6 +14,7 @@ from spectrum_watch.cli.options import (
     ClusterArgument,
     ProjectionCountOption,
     console,
+    error_console,
 )
 from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
@@ -68,9 +69,10 @@ def init(
     """Write a cluster directory: configuration, tokens and certificates."""
     from spectrum_watch.cluster.locations import read_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
-    from spectrum_watch.simulation.harness import create_locations
 
     if locations_path is None:
+        from spectrum_watch.simulation.harness import create_locations
+
         locations = create_locations(range(receiver_count or 800))
     else:
         locations = read_locations(locations_path)
@@ -91,7 +93,8 @@ def init(
         base_port=base_port,
         tls=tls,
     )
-    cluster = create_cluster(directory, layout)
+    with error_console.status("Writing the cluster directory"):
+        cluster = create_cluster(directory, layout)
     node_count = len(cluster.configuration.list_nodes())
     console.print(f"Wrote {directory / 'cluster.toml'} with {node_count} nodes.", soft_wrap=True)
     if host or aggregator_host or receiver_host:
@@ -122,7 +125,8 @@ def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
     cluster = Cluster.load(directory)
     if not cluster.configuration.tls:
         raise InputError(f"{directory / 'cluster.toml'} has tls = false")
-    issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
+    with error_console.status("Issuing certificates"):
+        issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
     listing = _list_names(issued)
     console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
 

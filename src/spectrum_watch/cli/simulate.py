@@ -16,6 +16,7 @@ from spectrum_watch.cli.options import (
     SeedOption,
     console,
     count_frames,
+    error_console,
     parse_radios,
     print_json,
     show_progress,
@@ -111,6 +112,7 @@ def replay(
             cluster_directory, Layout(create_locations(range(receiver_count)), band)
         )
     source = DatasetSource(data)
+    error_console.print("Starting the cluster. The first run also compiles its kernels.")
     with SimulatedCluster(cluster, source) as simulation:
         with show_progress("Starting receivers", receiver_count) as set_completed:
             simulation.wait_until_ready(set_completed)
