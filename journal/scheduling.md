@@ -60,3 +60,20 @@ instead of 3.0 with TLS), which added load. The share is therefore 95%.
 
 No option helps when the host takes cores. With 6 to 12 cores stolen, every variant had a p99 of 0.7
 to 4 s; with about 2, `mixed` had 90 to 110 ms. Final figures list the steal beside each run.
+
+Steal was later imitated with real-time processes that took 40% of four cores in bursts of about 4 ms,
+under 100 receivers with TLS. The guess was a feedback loop: starved radios fall behind, and a receiver
+that waits for its radio leaves the express path. The loop exists (0.43 answers per frame for 0.29
+requests), but removing it only halves a backlog that is there anyway. Single 8 s runs, on a busy machine:
+
+| Variant | p50 | p99 |
+|---|---|---|
+| Unchanged | 943 | 1,781 |
+| The express path waits 25 ms for the radio, not 4, and TLS backlogs are read whole | 934 | 1,828 |
+| Receivers at niceness 15 | 599 | 1,116 |
+| The second row, with niceness 15; with 19 | 637; 455 | 978; 840 |
+| The second row, with 17 radios per process, not 50 | 450 | 878 |
+
+With 300 receivers on six cores, no variant was better than another. In a backlog, `perf` shows why
+larger ticks do not help: about 60 µs per frame go to the simulated radio and 50 µs to ingest, commits
+and heartbeats, however few ticks there are. Niceness and the radios stayed as they were.
