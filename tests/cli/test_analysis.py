@@ -5,8 +5,8 @@ import json
 import pytest
 from typer.testing import CliRunner
 
+from spectrum_watch.cli.application import create_app
 from spectrum_watch.cli.export import save_file
-from spectrum_watch.cli.main import create_app
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import generate_bundle
 from spectrum_watch.protocol.records import Status

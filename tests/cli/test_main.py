@@ -7,7 +7,7 @@ from importlib.metadata import version
 import pytest
 from typer.testing import CliRunner
 
-from spectrum_watch.cli.main import create_app
+from spectrum_watch.cli.application import create_app
 from spectrum_watch.cli.options import count_frames, parse_radios
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
@@ -28,16 +28,28 @@ def test_help_is_printed(command):
 
 
 @pytest.mark.parametrize(
-    ("command_name", "unexpected_modules"),
-    [(None, {"numpy", "numba", "scipy", "fastapi"}), ("node", {"httpx", "rich.console"})],
+    ("arguments", "unexpected_modules"),
+    [
+        (["--help"], {"numpy", "numba", "scipy", "fastapi"}),
+        (["node", "missing", "receiver-0"], {"typer", "httpx", "rich"}),
+    ],
 )
-def test_command_imports_only_what_it_needs(command_name, unexpected_modules):
+def test_command_imports_only_what_it_needs(arguments, unexpected_modules):
+    command = [sys.executable, "-X", "importtime", "-m", "spectrum_watch", *arguments]
+    lines = subprocess.run(command, capture_output=True, text=True).stderr.splitlines()
+    modules = {line.rpartition("|")[2].strip() for line in lines}
+    assert "spectrum_watch.cli.main" in modules
+    assert not unexpected_modules & modules
+
+
+def test_receiver_loads_without_scipy_subpackages():
     program = (
-        "import sys; from spectrum_watch.cli.main import create_app; "
-        f"create_app({command_name!r}); print(*sys.modules)"
+        "import sys; from spectrum_watch.cluster.nodes import Role, load_role; "
+        "load_role(Role.RECEIVER); print(*sys.modules)"
     )
-    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not unexpected_modules & set(modules)
+    for _ in range(2):  # The first run may compile, which imports all that Numba supports.
+        modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"scipy.linalg", "scipy.special"} & set(modules)
 
 
 def test_version_is_printed():

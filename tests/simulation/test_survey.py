@@ -1,7 +1,7 @@
 import pytest
 from typer.testing import CliRunner
 
-from spectrum_watch.cli.main import create_app
+from spectrum_watch.cli.application import create_app
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.dataset import Dataset
 from spectrum_watch.simulation.survey import load_band, read_survey

@@ -8,7 +8,6 @@ from typing import Annotated
 
 import typer
 
-from spectrum_watch.cli.node import parse_node
 from spectrum_watch.cli.options import (
     ChannelCountOption,
     ClusterArgument,
@@ -17,6 +16,7 @@ from spectrum_watch.cli.options import (
     error_console,
 )
 from spectrum_watch.cli.tables import format_ids
+from spectrum_watch.cluster.nodes import parse_node, run_named_node
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
 
@@ -170,6 +170,14 @@ def up(
         while True:
             supervisor.check_health()
             time.sleep(0.2)
+
+
+def node(
+    directory: ClusterArgument,
+    name: Annotated[str, typer.Argument(help="ROLE-ID, such as holder-0.", show_default=False)],
+) -> None:
+    """Run one node in the foreground, as a service manager would."""
+    run_named_node(directory, name)
 
 
 def _list_names(nodes: Sequence[NodeId]) -> str:

@@ -6,9 +6,11 @@ import os
 import resource
 from collections.abc import Callable
 from importlib import import_module
+from pathlib import Path
 
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
 RECEIVER_NICENESS = 5
@@ -48,6 +50,24 @@ def run_node(
     gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
     gc.enable()
     run(cluster, node)
+
+
+def run_named_node(directory: Path, name: str) -> None:
+    """Serve the node that `name`, such as "holder-0", identifies in a cluster directory."""
+    cluster = Cluster.load(directory)
+    node_id = parse_node(cluster, name)
+    if node_id.role is Role.RADIO:
+        raise InputError(f"{name!r} is not ROLE-ID of a node; `simulate` runs radios")
+    run_node(cluster, node_id)
+
+
+def parse_node(cluster: Cluster, name: str) -> NodeId:
+    role, _, number = name.partition("-")
+    if role not in set(Role) or not number.isdecimal():
+        raise InputError(f"{name!r} is not ROLE-ID with role {', '.join(Role)}")
+    listed_role = Role.RECEIVER if role == Role.RADIO else Role(role)
+    cluster.configuration.get_endpoint(NodeId(listed_role, int(number)))  # Refuses an unknown id.
+    return NodeId(Role(role), int(number))
 
 
 def raise_descriptor_limit() -> None:
