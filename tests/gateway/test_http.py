@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.gateway.status import describe_map_age
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until
@@ -125,6 +126,16 @@ def test_last_event_id_overrides_from_frame(client):
         assert response.headers["content-type"].startswith("text/event-stream")
         assert next(response.iter_lines()) == f"id: {FIRST_FRAME + 250}"
     wait_until(lambda: client.get("/v1/status").json()["subscriber_count"] == 0)
+
+
+@pytest.mark.parametrize(
+    ("age_s", "expected"),
+    [(-3600, "3600 s ahead"), (-0.5, None), (0.03, None), (5.5, None), (3420, "3420 s old")],
+)
+def test_map_age_is_a_problem_when_overdue_or_ahead(mock, age_s, expected):
+    unix_time = BAND.get_start_time(END_FRAME) + age_s
+    problem = describe_map_age(mock.cluster.configuration, END_FRAME - 1, unix_time)
+    assert expected in problem if expected else problem is None
 
 
 def test_status_fleet_and_metrics_describe_the_cluster(client):

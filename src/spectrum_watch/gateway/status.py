@@ -1,5 +1,6 @@
 """Builds the status and fleet reports from what the follower has heard."""
 
+import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from statistics import median
@@ -16,6 +17,7 @@ SECONDS_PER_DAY = 86_400
 LOW_DISK_DAYS = 7
 MIN_DISK_SAMPLE_COUNT = 12
 MAX_INDEX_LAG = 6000
+MAP_AGE_MARGIN_S = 1.0
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
 
@@ -57,6 +59,10 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         problems=[],
     )
     status.problems = _list_problems(configuration, status, record, active)
+    if last_frame is not None and (
+        problem := describe_map_age(configuration, last_frame, time.time())
+    ):
+        status.problems.append(problem)
     if gateway.index.problem:
         status.problems.append(f"{gateway.node}: {gateway.index.problem}")
     elif (
@@ -147,6 +153,21 @@ def estimate_growth(samples: Sequence[tuple[float, int]]) -> float:
         return 0
     pairs = zip(samples, samples[len(samples) // 4 :], strict=False)
     return median((last[1] - first[1]) / (last[0] - first[0]) for first, last in pairs)
+
+
+def describe_map_age(configuration: Configuration, frame: int, unix_time: float) -> str | None:
+    """Return a problem if the latest saved `frame` is overdue, or ahead of the clock."""
+    band = configuration.band
+    age_s = unix_time - band.get_start_time(frame + 1)
+    if age_s < -MAP_AGE_MARGIN_S:
+        return (
+            f"the latest map, of {band.format_time(frame)}, is {-age_s:.0f} s ahead of this "
+            "gateway's clock; no map is saved until the cluster's clocks pass that time"
+        )
+    expected_age_s = (configuration.timing.insufficient_timeout_ms + band.frame_period_ms) / 1000
+    if age_s > expected_age_s + MAP_AGE_MARGIN_S:
+        return f"the latest map is {age_s:.0f} s old by this gateway's clock"
+    return None
 
 
 def _list_problems(
