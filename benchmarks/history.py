@@ -26,11 +26,10 @@ import msgspec
 import numpy as np
 
 from benchmarks.history_writer import write_history
-from spectrum_watch.api import MAX_LIST_SIZE, Licence, RosterChange
+from spectrum_watch.api import MAX_LIST_SIZE, Licence
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.formats.licences import MAX_LICENCE_COUNT
 from spectrum_watch.gateway.history import counts, database, strips
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.store import DATABASE_NAME
@@ -199,7 +198,6 @@ def measure_queries(cluster: Cluster) -> None:
                 seconds, _ = download(client, f"/v1/exports/{name}", **edges)
                 print(f"export {name} of {count:,}: {count / seconds:,.0f} maps/s")
             print(f"peak MiB: {read_peak_memory_mib(processes[GATEWAY])}")
-        report_changes(cluster)
     finally:
         for process in processes.values():
             process.terminate()
@@ -251,26 +249,6 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
 def report_times(name: str, request: Callable[[], object]) -> None:
     times_ms = [round(1000 * seconds) for seconds in timeit.repeat(request, repeat=3, number=1)]
     print(f"{name}: {times_ms} ms")
-
-
-def report_changes(cluster: Cluster) -> None:
-    """Time the smallest and largest changes, and the reads that depend on the licence table."""
-    with Subscriber(cluster.get_api_urls()[:1], token=cluster.read_token("admin")) as client:
-        send = partial(client.open_response, timeout_s=60, stream=False)
-        for count in (1, len(cluster.configuration.receivers)):
-            body = msgspec.json.encode(RosterChange("release", list(range(count)), "benchmark"))
-            report_times(
-                f"roster change of {count}", partial(send, "POST", "/v1/roster", content=body)
-            )
-        for count in (1, MAX_LICENCE_COUNT):
-            rows = (f"L{n},Holder {n},{n * 90_000},{n * 90_000 + 25_000}\n" for n in range(count))
-            body = ("id,holder,low_hz,high_hz\n" + "".join(rows)).encode()
-            report_times(
-                f"load {count} licences", partial(send, "PUT", "/v1/licences", content=body)
-            )
-            report_times(f"list {count} licences", partial(download, client, "/v1/licences"))
-            activity = partial(download, client, "/v1/activity", frequency_hz=10**9)
-            report_times(f"activity with {count} licences", activity)
 
 
 def report_commands(cluster: Cluster, frames: range) -> None:

@@ -23,12 +23,15 @@ from itertools import accumulate
 from multiprocessing import get_context
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.history import download, read_map_frames
+from benchmarks.history import download, read_map_frames, report_times
+from spectrum_watch.api import RosterChange
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
+from spectrum_watch.formats.licences import MAX_LICENCE_COUNT
 from spectrum_watch.simulation.harness import SimulatedCluster
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
@@ -127,6 +130,26 @@ def print_row(label: str, values: Iterable[float]) -> None:
     print(f"{label:34}", *(f"{value:9.1f}" for value in values), flush=True)
 
 
+def report_changes(cluster: Cluster) -> None:
+    """Time the smallest and largest changes, and the reads that depend on the licence table."""
+    with Subscriber(cluster.get_api_urls()[:1], token=cluster.read_token("admin")) as client:
+        send = partial(client.open_response, timeout_s=60, stream=False)
+        for count in (1, len(cluster.configuration.receivers)):
+            body = msgspec.json.encode(RosterChange("release", list(range(count)), "benchmark"))
+            report_times(
+                f"roster change of {count}", partial(send, "POST", "/v1/roster", content=body)
+            )
+        for count in (1, MAX_LICENCE_COUNT):
+            rows = (f"L{n},Holder {n},{n * 90_000},{n * 90_000 + 25_000}\n" for n in range(count))
+            body = ("id,holder,low_hz,high_hz\n" + "".join(rows)).encode()
+            report_times(
+                f"load {count} licences", partial(send, "PUT", "/v1/licences", content=body)
+            )
+            report_times(f"list {count} licences", partial(download, client, "/v1/licences"))
+            activity = partial(download, client, "/v1/activity", frequency_hz=10**9)
+            report_times(f"activity with {count} licences", activity)
+
+
 def measure_loads(cluster: Cluster, round_count: int, duration_s: float) -> None:
     source = ScenarioSource(Scenario("mixed", seed=1))
     rows: dict[str, list[list[float]]] = {load: [] for load in LOADS}
@@ -140,6 +163,7 @@ def measure_loads(cluster: Cluster, round_count: int, duration_s: float) -> None
         for load in round_count * list(LOADS):
             rows[load].append(summarize_phase(*measure_phase(cluster, load, duration_s)))
             print_row(load, rows[load][-1])
+        report_changes(cluster)  # Here, because a change is saved with the next map.
     for load, values in rows.items():
         print_row(f"{load}: median", np.median(values, axis=0))
         print_row(f"{load}: median added", np.median(np.subtract(values, rows["none"]), axis=0))
