@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.bitmaps import decode_bitmap
-from spectrum_watch.protocol.control import RosterAction
+from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
-from spectrum_watch.protocol.records import Exclusion, Status
+from spectrum_watch.protocol.records import MAX_ATTACHMENT_COUNT, Exclusion, Status
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
@@ -253,6 +253,28 @@ def test_roster_change_takes_effect_at_its_frame_and_survives_the_coordinator(cl
     cluster.change_roster(RosterAction.RELEASE, 39)
     cluster.change_roster(RosterAction.ADD, 0, 1)
     check_maps(cluster.run_for(0.5), ((0, 39),))
+
+
+@pytest.mark.parametrize("change_count", [1, MAX_ATTACHMENT_COUNT + 2])
+def test_changes_that_are_repeated_during_an_outage_are_saved_once(cluster, change_count):
+    observer = cluster.observer
+    changes = [Change(number, bytes([number])) for number in range(change_count)]
+
+    def repeat_unanswered_changes(duration_s):
+        answered = {result.request_id for result in observer.results}
+        observer.outbox += [(COORDINATOR, c) for c in changes if c.request_id not in answered]
+        cluster.run_for(duration_s)
+
+    cluster.set_connected([])
+    cluster.run_for(0.2)
+    for _ in range(MAX_ATTACHMENT_COUNT + 1):
+        repeat_unanswered_changes(0.05)
+    cluster.set_connected(range(40))
+    repeat_unanswered_changes(2)
+    repeat_unanswered_changes(2)
+    assert [result.error for result in observer.results] == [None] * change_count
+    saved = [attachment for record in observer.records for attachment in record.attachments]
+    assert saved == [change.attachment for change in changes]
 
 
 @pytest.mark.parametrize(

@@ -161,12 +161,12 @@ class Coordinator(StateMachine):
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)
-        if self._pipeline is None:
-            return
+        pending = self._unappended_changes + [item[:2] for item in self._unsaved_changes]
+        is_full = len(pending) >= MAX_ATTACHMENT_COUNT
+        if self._pipeline is None or is_full or (gateway, change) in pending:
+            return  # The gateway repeats a change until it has an answer.
         band = self._configuration.band
         try:
-            if len(self._unappended_changes) + len(self._unsaved_changes) >= MAX_ATTACHMENT_COUNT:
-                raise InputError(f"{MAX_ATTACHMENT_COUNT} earlier changes are not saved yet")
             if change.action is not None:
                 receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
                 # Frames in flight start again, so that the next record has the new roster.
