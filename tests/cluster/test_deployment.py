@@ -1,5 +1,6 @@
 """The commands that docs/deployment.md runs on the administrator's machine."""
 
+import re
 import shutil
 import stat
 import tarfile
@@ -9,7 +10,7 @@ import tomlkit
 from cryptography import x509
 
 from spectrum_watch.cli.backup import backup
-from spectrum_watch.cli.cluster import certify, init, package
+from spectrum_watch.cli.cluster import certify, init, package, provision
 from spectrum_watch.cluster.locations import read_locations
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster
@@ -63,6 +64,26 @@ def test_only_a_gateway_package_has_tokens(directory, tmp_path):
         package(directory, tmp_path / host, host=host)
         with tarfile.open(tmp_path / host) as archive:
             assert set(archive.getnames()) == COMMON_FILES | expected
+
+
+@pytest.mark.parametrize(
+    "host",
+    ["a.example,b.example", "a.example:9000", "https://a.example", "10.0.0.256", "ü.example"],
+)
+def test_malformed_host_is_refused_before_anything_is_written(directory, tmp_path, host):
+    configuration = (directory / "cluster.toml").read_bytes()
+    with pytest.raises(InputError, match=re.escape(f"host {host!r} must be")):
+        init(tmp_path / "new", receiver_count=32, host=["::1"], receiver_host=["a.example", host])
+    with pytest.raises(InputError, match="one machine's IP address or ASCII name"):
+        provision(directory, host)
+    assert not (tmp_path / "new").exists()
+    assert (directory / "cluster.toml").read_bytes() == configuration
+
+
+def test_certify_names_a_host_that_is_not_ascii(directory):
+    replace_text(directory, HOSTS[4], "ü.example")
+    with pytest.raises(InputError, match="ASCII"):
+        certify(directory)
 
 
 def test_certify_names_every_node_to_restart(directory, capsys):

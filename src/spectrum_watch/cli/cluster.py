@@ -1,7 +1,9 @@
 """Commands that create, distribute and run a cluster."""
 
+import ipaddress
+import re
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -19,6 +21,8 @@ from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.cluster.nodes import parse_node, run_named_node
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
+
+_HOST_NAME = re.compile(r"(?![\d.]+$)([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
 
 Hosts = list[str] | None
 NodeNames = Annotated[
@@ -70,6 +74,7 @@ def init(
     from spectrum_watch.cluster.locations import read_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
 
+    _check_hosts([*(host or ()), *(aggregator_host or ()), *(receiver_host or ())])
     if locations_path is None:
         from spectrum_watch.simulation.harness import create_locations
 
@@ -113,6 +118,7 @@ def provision(
     """Add a receiver to the configuration and issue its certificates."""
     from spectrum_watch.cluster.provisioning import add_receiver
 
+    _check_hosts([host])
     cluster = add_receiver(Cluster.load(directory), host, (latitude, longitude, region))
     number = len(cluster.configuration.receivers) - 1
     console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
@@ -178,6 +184,19 @@ def node(
 ) -> None:
     """Run one node in the foreground, as a service manager would."""
     run_named_node(directory, name)
+
+
+def _check_hosts(hosts: Iterable[str]) -> None:
+    """Refuse a host that peers cannot dial, before it reaches certificates and other machines."""
+    for host in hosts:
+        try:
+            ipaddress.ip_address(host)
+        except ValueError:
+            if not _HOST_NAME.fullmatch(host):
+                raise InputError(
+                    f"host {host!r} must be one machine's IP address or ASCII name, without a "
+                    "scheme or port; repeat the option for several"
+                ) from None
 
 
 def _list_names(nodes: Sequence[NodeId]) -> str:

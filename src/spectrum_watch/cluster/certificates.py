@@ -123,6 +123,8 @@ def _describe_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
+        if not host.isascii():
+            raise InputError(f"host {host!r} must be in its ASCII (xn--) form") from None
         return x509.DNSName(host)
 
 
