@@ -19,6 +19,12 @@ VARIANTS = {
     "without hints": [(benchmark, "choose_hint", lambda recent: ())],
     "without a draft": [(fusion._Evaluation, "_find_contenders", lambda *arguments: set())],
     "with 16 first proposals": [(votes, "_FIRST_SHARE", 1 / 256)],
+    "with 16 hinted first proposals": [(votes, "_HINTED_FIRST_SHARE", 1 / 256)],
+    "with wider scans": [
+        (votes, "_HINTED_FIRST_SHARE", 1 / 90),
+        (votes, "_IDLE_CANDIDATE_COUNT", 0.02),
+    ],
+    "without wider rescans": [(votes, "_RESCAN_IDLE_CANDIDATE_COUNT", 0.1)],
 }
 
 
@@ -28,6 +34,7 @@ def solve_patched(
     with ExitStack() as stack:
         for target, name, value in patches:
             stack.enter_context(patch.object(target, name, value))
+        votes.choose_width.cache_clear()
         return fleet.solve_stream(frames)
 
 

@@ -10,7 +10,10 @@ from spectrum_watch.recovery.fusion import (
     choose_hint,
     start_fusion,
 )
+from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import ScoreSum
+from spectrum_watch.recovery.votes import choose_width
 from tests.recovery.support import Band, compute_scores
 
 
@@ -188,3 +191,22 @@ def test_saturated_scores_are_leave_one_out_or_unfitted(band, active_count):
         unfitted = compute_scores(band.matrices, frame, ())[list(channels)]
         sums = 64 + np.array(occupancy.scores) * np.sqrt(64 * band.shape.term_variance)
         assert any(np.allclose(sums, expected, atol=3) for expected in (fitted, unfitted))
+
+
+def test_rescan_is_wider_than_the_second_scan():
+    shape = Shape(64, 4096)
+    for count in (200, 800, 4000):
+        second, rescan = (choose_width(shape, count, is_rescan=flag) for flag in (False, True))
+        assert second.share < rescan.share
+
+
+def test_rescoring_keeps_the_channels_and_the_status(band):
+    frame, truth = band.create_frame(0, 5, (10, 25))
+    expected = band.fleet.solve(frame).occupancy
+    query = Query(truth, base_count=5, fitted_count=5)
+    total, _ = band.fleet.collect(query, encode_measurements(frame))
+    for is_saturated in (False, True):
+        result = Occupancy(is_saturated, truth, (), (), 0)
+        actual = Fusion(band.shape, query, 41, None, result=result).evaluate(total)
+        assert (actual.saturated, actual.channels) == (is_saturated, truth)
+        assert actual.scores == pytest.approx(expected.scores, abs=0.01)

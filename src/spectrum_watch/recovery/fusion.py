@@ -7,7 +7,8 @@ many contenders, stepwise iterations replay a few SOMP steps each and pin them. 
 certainly saturated, it ends with the channels that pass, even if SOMP would list others.
 
 Invariants: every published channel passed an exact test, a Fusion is immutable, and a frame ends
-within REVISION_ITERATION_LIMIT + 3M/4 iterations whatever the sums contain. See docs/algorithm.md.
+within REVISION_ITERATION_LIMIT + 3M/4 + 1 iterations whatever the sums contain. See
+docs/algorithm.md.
 """
 
 from __future__ import annotations
@@ -53,11 +54,15 @@ _ORDER_MARGIN = 3.0
 _STEP_MARGIN = 2.5
 _MASKING_MARGIN = 0.7
 _ROUNDING_MARGIN = 4.5
+_CLEARED_MARGIN = 12.0
 # Plans use wider margins than tests, so that the next iteration passes although scores move.
 _PLANNING_SCALE = 1.3
 _PLANNING_FLOOR_SIGMA = FLOOR_SIGMA + 0.25
 
-_VOTE_SIGNIFICANCE = 4.5  # Votes this many sigma above idle are turned into score estimates.
+# Votes this many sigma above idle are turned into score estimates. The first scan is narrow and
+# misses weak channels; after a later one, fitting an idle channel is the likelier error.
+_FIRST_VOTE_SIGNIFICANCE = 4.2
+_VOTE_SIGNIFICANCE = 5.0
 _CLEARED_SHARE = 0.45  # A channel under this share of the threshold's excess is not measured again.
 _MAX_SHORTLIST_COUNT = 112  # Beyond it, new proposals and their shortlist cost fewer bytes.
 _MAX_ORDERING_GAIN = 1.5  # Beyond it, estimates are too rough to identify contenders.
@@ -100,8 +105,8 @@ class Fusion:
     """Channels measured far below the threshold since `votes` were cast."""
     pinned_contributors: int = 0
     """In a stepwise iteration, the contributors for which SOMP selects the whole base."""
-    is_rescoring: bool = False
-    """The base is the result of a saturated frame, and is fitted only to give it scores."""
+    result: Occupancy | None = None
+    """If set, the frame is decided, and `query` fits its channels only to give them scores."""
 
     @property
     def is_stepwise(self) -> bool:
@@ -110,6 +115,11 @@ class Fusion:
 
     def evaluate(self, total: ScoreSum) -> Fusion | Occupancy:
         """Return the result over `total`'s contributors, or the next iteration. Pure."""
+        if result := self.result:
+            scores = Scores(self.shape, self.query, total)
+            return scores.build_occupancy(
+                result.channels, result.saturated, result.crowding_evidence
+            )
         evaluation = _Evaluation(self, total)
         outcome = evaluation.decide()
         if isinstance(outcome, Fusion) or not outcome.channels:
@@ -118,8 +128,7 @@ class Fusion:
             return outcome
         # A saturated frame can end at any fit, whose scores nobody could interpret or recompute.
         query = _build_query(list(outcome.channels), [], 0, (), [], None)
-        iteration = self.iteration + 1
-        return Fusion(self.shape, query, iteration, None, evaluation.votes, is_rescoring=True)
+        return Fusion(self.shape, query, self.iteration + 1, None, result=outcome)
 
 
 class _Evaluation:
@@ -137,16 +146,15 @@ class _Evaluation:
         else:
             assert fusion.votes is not None
             self.votes, cleared = fusion.votes, fusion.cleared
+        drift = scores.get_drift(scores.threshold, len(scores.fitted))
         limit = 1 + _CLEARED_SHARE * (scores.threshold - 1)
+        limit = min(limit, scores.threshold - _CLEARED_MARGIN * drift)
         self.estimates = {channel: term for channel, term in scores.terms.items() if term >= limit}
         self.cleared = cleared.union(scores.terms.keys() - self.estimates.keys())
         self.needs_widest = False
 
     def decide(self) -> Fusion | Occupancy:
         fusion = self.fusion
-        if fusion.is_rescoring:
-            spread = self.votes.measure_spread(self.base)
-            return self._build_occupancy(self.base, spread, is_crowded=True)
         support = self.base + [channel for channel, _ in self.replay.steps]
         if fusion.is_stepwise and self._is_base_valid():
             outcome = self._pin_steps()
@@ -305,7 +313,8 @@ class _Evaluation:
                 estimates[channel] = max(scores.terms[channel], threshold)
         if self.fusion.width is None:
             return estimates
-        estimates = self.votes.estimate_terms(_VOTE_SIGNIFICANCE) | {
+        significance = _VOTE_SIGNIFICANCE if self.fusion.iteration > 1 else _FIRST_VOTE_SIGNIFICANCE
+        estimates = self.votes.estimate_terms(significance) | {
             channel: estimates.get(channel, 1.0) for channel in scores.terms
         }
         # Fitting the new channels removes their share of the residual, which raises all others.
@@ -326,7 +335,9 @@ class _Evaluation:
         widest = get_widest_width(self.shape)
         if self.needs_widest:
             return [], widest
-        width = choose_width(self.shape, scores.contributor_count)
+        width = choose_width(
+            self.shape, scores.contributor_count, is_rescan=self.fusion.iteration > 1
+        )
         if compute_gain(self.shape, votes.fitted, support, estimates) > MAX_GAIN:
             return [], width
         candidates = votes.find_candidates(scores, level, support, estimates, _PLANNING_FLOOR_SIGMA)

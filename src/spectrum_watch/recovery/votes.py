@@ -29,11 +29,13 @@ FLOOR_SIGMA = 2.75
 """How far below its expected vote a channel exactly at the threshold may fall and be found."""
 
 _SCAN_NOISE = 0.107  # The 4-bit scan's error in a correlation of unit variance.
-_SHARES = [2 ** (-exponent / 4) for exponent in range(36, 11, -1)]  # 1/512 to 1/8 of the channels.
+_SHARES = [2 ** (-exponent / 8) for exponent in range(72, 23, -1)]  # 1/512 to 1/8 of the channels.
 _FIRST_SHARE = 1 / 64
 _HINTED_FIRST_SHARE = 1 / 181  # Only the few strong channels that the hint lacks must stand out.
 _IDLE_CANDIDATE_COUNT = 0.1
 """The mean number of idle channels above the floor. Any one of them costs a further iteration."""
+_RESCAN_IDLE_CANDIDATE_COUNT = 0.001
+"""The same from iteration 3. Few frames scan then, and they set the latency's tail."""
 _FREE_FLOOR_SIGMA = 5.0  # An idle channel of 4,096 exceeds it in about one scan of 1,000.
 _MIN_PROPOSALS_PER_CHANNEL = 4
 """Sparser votes hide most of a crowded band's dispersion, which a small roster barely sees."""
@@ -122,10 +124,11 @@ def get_widest_width(shape: Shape) -> ProposalWidth:
 
 
 @lru_cache(maxsize=8192)
-def choose_width(shape: Shape, contributor_count: int) -> ProposalWidth:
+def choose_width(shape: Shape, contributor_count: int, *, is_rescan: bool) -> ProposalWidth:
     """Return the narrowest width at which idle channels rarely exceed the vote floor."""
+    idle_count = _RESCAN_IDLE_CANDIDATE_COUNT if is_rescan else _IDLE_CANDIDATE_COUNT
     term = compute_threshold(shape, contributor_count) / contributor_count
-    idle_sigma = -ndtri(min(_IDLE_CANDIDATE_COUNT / shape.channel_count, 0.01))
+    idle_sigma = -ndtri(min(idle_count / shape.channel_count, 0.01))
     for share in _SHARES:
         width = _build_width(shape.projection_count, share)
         mean, variance = width.predict_vote(term, contributor_count)
