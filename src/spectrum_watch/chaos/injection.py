@@ -210,4 +210,5 @@ def _corrupt_answers() -> None:
 
     server.MIN_EXPRESS_FRAME_COUNT = sys.maxsize  # The express path does not call `answer`.
     answer = LocalPursuit.answer
-    LocalPursuit.answer = lambda *arguments: b"\xff" * len(answer(*arguments))  # type: ignore[method-assign]
+    # Every term code is in range, so without proposals only the extra byte makes it malformed.
+    LocalPursuit.answer = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]

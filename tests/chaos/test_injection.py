@@ -1,0 +1,27 @@
+"""The injected faults are what their schedules say."""
+
+import numpy as np
+import pytest
+
+from spectrum_watch.chaos.injection import _corrupt_answers
+from spectrum_watch.receiver import server
+from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.recovery.query import Query, encode_queries
+from spectrum_watch.recovery.sums import sum_answers
+
+
+@pytest.mark.parametrize("proposal_threshold", [0, 1000])
+def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, proposal_threshold):
+    matrix = np.random.default_rng(0).standard_normal((16, 64), np.float32)
+    pursuit = LocalPursuit(matrix)
+    queries = encode_queries([Query((3, 5), proposal_threshold=proposal_threshold, rice_bits=4)])
+
+    def list_rejected_answers():
+        payload = pursuit.answer(queries, 1, matrix[:, 3].tobytes())
+        return sum_answers(pursuit.shape, queries, [(0, 1, payload)])[1]
+
+    assert list_rejected_answers() == []
+    for owner, name in ((server, "MIN_EXPRESS_FRAME_COUNT"), (LocalPursuit, "answer")):
+        monkeypatch.setattr(owner, name, getattr(owner, name))  # Restores it after the test.
+    _corrupt_answers()
+    assert list_rejected_answers() == [0]
