@@ -15,9 +15,12 @@ alternated, in three rounds of three starts, on a machine that other work had sl
 | The same, and `node` dispatched without Typer (**chosen**) | 1.06 (0.89 to 1.22) |
 | The chosen variant with garbage collection left on | 1.21 (1.05 to 1.28) |
 
-A later comparison under less load gave 1.83 s (1.40 to 2.20, six starts) before and 0.88 s (0.60 to
-1.06, twelve starts) for the chosen variant. Three of the twelve **missed** 1 s. No measurement had an
-idle machine.
+Two later comparisons, each with six starts before and twelve of the chosen variant:
+
+| Load average on 32 cores | Before, s | Chosen, s |
+|---|---|---|
+| About 50 | 1.83 (1.40 to 2.20) | 0.88 (0.60 to 1.06); three starts **missed** 1 s |
+| About 7 | 1.38 (1.20 to 1.52) | 0.66 (0.51 to 0.74) |
 
 Loading the role alone, four times each: 0.93 to 1.11 s before, 0.78 to 0.99 s without
 `scipy.special`, and 0.60 to 0.63 s without Numba's registries too.
