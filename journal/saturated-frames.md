@@ -34,5 +34,58 @@ receivers. The only test was the variance of the unfitted scores, whose signal g
 
 Neither `empty`, `mixed`, `limit-20`, `path-loss` nor `surge` was flagged in 4,960 frames at those
 sizes. With 32 receivers, 150 scattered channels move the variance by about 6 standard errors even
-with exact scores, so no threshold on it is both safe and sufficient there. A likelihood ratio for a
-sparse mixture should do better; it needs calibration for skewed votes and was not built.
+with exact scores, so no threshold on it is both safe and sufficient there. The next section continues from there.
+
+## Pooling frames
+
+**Problem.** With 32 receivers, 960 of 960 `crowded` frames were `ok` and empty, and 54 of 960 with
+100. `jammed` was not safe either: on another seed, 151 of 1,600 frames at 32 were `ok` even with the
+widest proposals, so the 40 frames above were too few.
+
+**One frame cannot decide.** `experiments/crowding_bound.py` simulates the likelihood ratio on exact
+scores, knowing the emitter count and powers, against noise in every channel:
+
+| Contributors | 20 | 32 | 48 | 64 |
+|---|---|---|---|---|
+| Flagged at a false alarm rate of 1e-9 | 1.5% | 38% | 97% | 100% |
+| At 1e-6 | 13% | 76% | 99.8% | 100% |
+
+A real null is harder, since it holds channels just under the threshold. Means in standard errors of
+an empty band (32 receivers, 480 frames, seed 1):
+
+| Statistic | Input | `crowded` | `limit-20` | `faulty` |
+|---|---|---|---|---|
+| Mixture likelihood ratio, clipped at 5σ | exact scores | 6.2 | 2.9 | 5.2 |
+| The same | votes at N/8 | 4.8 | 2.4 | 2.6 |
+| Variance clipped at 4σ | exact scores | 4.4 | 0.9 | 3.7 |
+| **The same (kept)** | **votes at N/8** | 3.5 | 0.7 | 0.6 |
+| The same | votes at N/4 | 3.9 | 0.8 | 0.6 |
+| Positive part clipped at 3σ | votes at N/8 | 2.9 | 0.1 | 0.1 |
+
+The likelihood ratio was expected to win. It rewards the few weak channels of an ordinary band as much
+as it gains, so its gap to `limit-20` is smaller than the variance's. Exact scores lose to votes on
+`faulty`, whose spur and stuck receivers have large terms that the proposals' weight limit clips.
+
+**Kept: a CUSUM of the existing two statistics**, with at least 4 proposals per channel summed over
+the roster (small rosters had used N/76). `saturated` frames of 1,600 at 32 receivers, seed 1:
+
+| Pooled | `crowded` | `jammed` |
+|---|---|---|
+| Variance | 1,566 | 1,449 |
+| Variance and window | 1,566 | 1,595 |
+
+The highest sum in a band that was not crowded was 3.1, against the alarm level of 8. Sign, 0/1 and
+filtered matrices and shapes from 8 × 24 to 128 × 4,096 gave no alarm in 14 runs of 480 frames. A
+sliding window was not built: it would keep the alarm for half its length after the band clears. The
+price is bytes on small rosters: `mixed` went from 227 to 567 B at 32 receivers and from 232 to 286 B
+at 100, and `empty` from one iteration to two.
+
+The wide proposals raised mismatches at 32 receivers from 4 to 7 in 2,880 frames. Two were channels
+3σ or more under their expected vote yet 10σ above idle, so the floor now drops as far as idle votes
+allow (5 mismatches). See `stopping-rule.md` for most of the others.
+
+## Scores of a saturated map
+
+A frame that ended early published the terms of whatever was fitted, which the fault suite could not
+recompute (14 of 24 `crowded` frames at 400 receivers). Unless nothing was fitted, one more iteration
+now fits the listed channels. It needs no scan, and `crowded` at 600 and 800 receivers did not take it in 24 frames each.

@@ -61,3 +61,59 @@ the median. Votes understate it, so a frame in the doubtful range is scanned onc
 
 At first a jammed band asked for new proposals whenever too many channels exceeded the floor, and got
 as many again: 3.99 iterations and 663 B. Measuring up to 320 of them instead gave 2.49 and 295 B.
+
+## The third iteration
+
+**Problem.** With a slow round trip, p99 is set by the `mixed` frames that take three iterations. Of
+1,600 frames (800 receivers, seed 1), 127 did and none took four. The causes: an idle channel above the
+floor (83), a weak new channel that the first scan missed (39), an idle channel fitted by mistake (5).
+
+| Hinted first scan | Idle candidates | Local steps | Significance | Three iterations, of 2,400 | Bytes |
+|---|---|---|---|---|---|
+| N/181 | 0.1 | 3 | 4.5σ | 8.7% | 238 |
+| N/181 | 0.1 | 5 | 4.5σ | 8.3% | 238 |
+| N/181 | 0.1 | 3 | 4.1σ | 8.4% | 238 |
+| N/256 | 0.1 | 3 | 4.1σ | 9.8% | 231 |
+| N/90 | 0.02 | 3 | 4.5σ | 3.8% | 288 |
+| N/90 | 0.005 | 5 | 4.5σ | 2.2% | 318 |
+| N/45 | 0.001 | 5 | 4.8σ | 1.4% | 432 |
+
+p99 drops by an iteration only under 1%, which 432 B does not reach, so no mode for slow links was
+built. Moving bytes between the scans changed nothing (8.1% to 10% in ten splits of 226 to 238 B). The
+curve is flat enough that a grid of widths twice as fine, which picks N/24.7 for N/22.6, saves 11 B;
+it was kept, with 4.2σ for the first scan. On a new seed: 8.0% → 9.0%, and 238 → 227 B.
+
+With 4,000 receivers the share is 16% (15% before).
+
+## The fourth iteration of `surge`
+
+45 new channels take two wide scans, and the second one's idle candidates cost a fourth iteration.
+1,600 frames, seed 1:
+
+| Change | Four iterations | Bytes |
+|---|---|---|
+| None (the finer grid) | 53 | 351 |
+| No hint if under a quarter of the last map persists (dropped) | 57 | 357 |
+| 0.005 idle candidates from iteration 3, with the first scan at 4.2σ | 14 | 375 |
+| And 5σ for later scans | 7 | 375 |
+| **And 0.001 idle candidates** | 2 | 392 |
+
+The wider rescan also costs `jammed` about 60 B. A narrow second scan, for frames that will need a third,
+was not built: in a loop on a shared machine, a receiver's step with 40 fitted channels took no less
+time at N/64 than at N/25.
+
+## Cleared channels
+
+A channel measured under 45% of the threshold's excess was not measured again until the next scan.
+With 40 receivers that is only 8 drifts, and 12 of 33 `surge` mismatches were cleared channels. The limit
+is now also a number of drifts under the threshold, which changes nothing at 800 receivers.
+
+| Drifts | 0 | 10 | **12** | 14 |
+|---|---|---|---|---|
+| `surge` mismatches in 1,600 frames, 40 receivers | 33 | 24 | 21 | 21 |
+| Bytes | 3,991 | 4,382 | 4,883 | 5,241 |
+| `path-loss` mismatches in 960 frames, 32 receivers | 4 | 2 | 1 | 1 |
+
+In the other 21 of the 33, SOMP stopped at 5 to 25 channels, while speculation reached a larger set in
+which each channel passes with the rest fitted. Matching those would need stepwise iterations from
+an empty support, to list fewer channels, so it is a stated limit.
