@@ -39,6 +39,34 @@ working through the cases:
 - A retried change can be saved twice, the second time after a newer table. Each has a random id, and
   only its first copy counts.
 
+## Listing everything
+
+Ten minutes of `mixed` hold 218,000 emissions, and listing them took 5 to 6 s, with the command and
+the gateway taking turns. In one process, over 30,000 maps, with identical output bytes:
+
+| Change | Before | After |
+|---|---|---|
+| Replay adjacent blocks as one run, with read-ahead: segments read for emissions; alerts | 121; 109 | 91; 79 |
+| Emissions: a leaner tracker, a table of channel edges, a key function in C | 45, 62 µs per map | 37 |
+| Alerts: the same, and each frame's time formatted once | 50, 65 µs per map | 26 |
+| SigMF under `hopping`: the tracker, and cached sample counts | 56, 42 µs per map | 38 |
+
+The commands also fetch the next page while they print, pad tables by column, and write 1,000 rows
+at a time. Those three were measured only with the rest. Old and new alternated on a host whose speed
+varied by up to a factor of two, and a command took 1 s to start:
+
+| 10 minutes of maps | Old | New |
+|---|---|---|
+| `emissions` | 7.2, 7.6, 11.0 s | 4.8, 4.8, 6.8 s |
+| `emissions --json` | 6.3, 6.7, 9.4 s | 4.8, 5.5, 7.1 s |
+| `alerts` | 7.3, 6.2, 10.7 s | 4.1, 5.5, 6.4 s |
+| SigMF under `hopping`, median of three downloads | 42, 53, 35 thousand maps/s | 58, 40, 55 |
+
+The SigMF gain is within that noise. Pages follow each other's cursors, so a listing cannot beat one
+worker: 2.2 s for these emissions. A third of that is the tracker's per-channel loop,
+and each page replays again the block in which the previous one ended. The next steps, a compiled
+tracker or pages computed in parallel, were not worth their code off the critical path.
+
 ## Cost left in place
 
 A rebuild runs at 29,000–39,000 maps/s on one core, about two hours for a month. Nearly half of the

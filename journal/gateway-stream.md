@@ -78,6 +78,63 @@ halving did not appear at 800 receivers, where the p50 gap stayed at 3–5 ms. T
 single reading process, which competes with the receivers, are the likely remainder; they were not
 separated.
 
+### The remaining 7 ms were half the benchmark's
+
+Kernel receive timestamps and `/proc/PID/schedstat` split each delivery between gateway and reader.
+With a lean reader, the unchanged gateway added only 3 to 4 ms. The benchmark's reader asked for 1 MiB
+per `os.read`, went through `selectors`, and collected garbage. It now reads 64 KiB through `epoll`
+with the collector off (not measured separately), and checks every connection's frames and bytes.
+
+In the gateway, `perf` gave 60% to the kernel's TCP path, which on loopback includes the receiving
+side, and 29% to the interpreter. The loop framed the same chunk for each subscriber, behind a
+`partial` and a Python call. It now frames once and calls only the transport.
+
+800 receivers, 200 subscribers, old and new alternating, no steal. Each figure is one run's median.
+
+| Gateway | Reader | p99 minus the other gateway's, ms | Gateway CPU per map, ms |
+|---|---|---|---|
+| Old | Old | 7.0, 6.1, 5.9 | |
+| Old | Lean, with timestamps | 4.0, 3.5, 4.2 | 3.0, 2.9, 3.0 |
+| New | Lean, with timestamps | 3.7, 3.8, 3.4 | 2.7, 2.7, 2.7 |
+| New | New | 3.5, 3.9, 4.2 | |
+
+So the reader's change gains about 2.5 ms of measured latency, and the gateway's 0.3 ms of CPU per
+map, with a latency gain that is within the noise. One subscriber costs 0.7 ms per map, so each further
+one costs 10 µs, of which about 7 µs are its `write`.
+
+| Also tried, on the old gateway | Result |
+|---|---|
+| The lean reader as is | 4.4, 3.1, 2.8 ms |
+| The reader under `SCHED_BATCH`, so that it cannot preempt the gateway | 3.3, 2.7, 2.8 ms |
+| Four reading processes | 2.8, 3.6, 3.1 ms, with 0.5 ms more gateway CPU per map |
+| Writing from several threads or processes | Not built: at most 2 ms to gain, and asyncio's transports are not thread-safe |
+
+### Heavy queries slow the whole cluster
+
+On a quiet host the effect that noise had hidden appeared: the four query loops add 11 ms to p50 and
+10 to 15 ms to p99, on both gateways, before and after the changes above. The guess was that a
+receiver under `SCHED_BATCH` cannot preempt a worker. Medians of three rounds of one run, the first
+of which had heavy steal:
+
+| Load | p50 | p99 | Busy cores |
+|---|---|---|---|
+| None | 27 | 42 | 16.2 |
+| All four loops | 38 | 58 | 21.6 |
+| The same, workers at niceness 19 | 40 | 60 | 21.5 |
+| The same, workers under `SCHED_IDLE`; the clients too | 42; 37 | 63; 56 | 21.5; 21.2 |
+| Only the export; the two reports; the emission search | 35; 34; 35 | 53; 48; 49 | 21.1; 20.0; 19.9 |
+
+Priority is no cure. The remaining suspects are shared physical cores and the holder that decodes
+blocks. Two runs that compared busy loops, and queries served from the tail, with queries that read
+a holder were spoilt by steal: p50 without load was 35 to 1,996 ms. The cause is open.
+
+## Frames in the future
+
+`/v1/maps` answered 503 for any frame that it lacked, so a client retried a mistyped frame until its
+timeout, and a stream stayed silent. The history queries' horizon of 60 s would break a client that
+polls for a frame some minutes ahead, and would let a gateway with a slow clock and a stale holder
+refuse a saved map. Maps and streams therefore use a day, and no horizon applies without a holder.
+
 ## Measurements that failed
 
 - The first benchmark read both gateways from one process, so the 200 subscribers delayed the control.
