@@ -53,7 +53,7 @@ class TickWindow:
     def get_lead_time(self) -> float:
         """Return how long before its end a frame may open, so that its request arrives just after.
 
-        It is at most one tick period, so the next tick, which may close the frame, is never early.
+        It is at most one tick period, so the frame has ended by about the next tick.
         """
         one_way_s = min(self._round_trips_s, default=0) / 2
         return self._tick_period_s if one_way_s >= self._tick_period_s else 0
