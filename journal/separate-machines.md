@@ -31,8 +31,26 @@ server at a new address from a backup. Restoring that backup to every holder kep
 
 ## Faults, one at a time
 
-800 receivers on 8 machines and 8 aggregators on 4, at da2d4a3. Four more machines each ran
-`chaos --fault none --radios` for 200 radios. Healthy latency was about 100 ms. Cuts lasted 5 or 6 s.
+800 receivers on 8 machines and 8 aggregators on 4. Four more machines each ran
+`chaos --fault none --radios` for 200 radios.
+
+### The slow cuts again, at ab0bde3
+
+Healthy latency was 83 ms at the median and 128 ms at p99. Coordinators were cut for 3 s and receiver
+machines for 5 s. Each figure is the latest map of one cut and its healing, in ms; every cut is listed.
+
+| Cut | Both ways | Outbound | Inbound |
+|---|---|---|---|
+| The active coordinator (limit 500) | 432, 315, 315, 414 | 351, 459, 334, 315 | 418, 456, 407 |
+| A receiver machine | 425, 333, 289 | 325, 275, 284 | 373, 247, 366 |
+
+All eleven coordinator cuts met the limit, the worst by 41 ms. The receiver rows include the machines'
+noise: just before the first cut, a map took 486 ms with no fault. No promise broke, no cut made a map
+`insufficient`, and 600 of 600 sampled maps equalled the reference.
+
+### Earlier: every fault, at da2d4a3
+
+Healthy latency was about 100 ms. Cuts lasted 5 or 6 s.
 
 | Fault | Latest map, ms |
 |---|---|
@@ -55,36 +73,62 @@ measurements were excluded, none of which had been acknowledged promptly.
 **One violation.** Just after a cut healed, three maps called a punctual measurement
 `no_measurement`. It had queued behind 600 resent ones. A receiver now reports that its radio is
 sending, and such a measurement is `late`. The slow maps around a cut receiver machine were
-attributed to lagging receivers that held the tick window, which 1fcf3d4 changed; that row was not
-remeasured alone.
+attributed to lagging receivers that held the tick window, which 1fcf3d4 changed. They did not recur
+at ab0bde3.
 
 ## Thirty minutes of combined faults
 
-The same layout at eb1a7b9, for 1,850 s. A seeded draw injected a fault about every 13 s: power loss on
-one machine (restarted up to 30 s later, so that faults overlap), power loss on all 22 (nine times), an
-emptied holder disk (seven times), two-way and one-way cuts of mixed roles, 3% packet loss, and 1 h clock
-steps. These draws paused once, for 75 s. Throughout, each machine also disturbed its own nodes: 8,324
-receivers and 182 other nodes were killed, and 16,252 and 391 were paused. There were 57 elections.
+The same layout, in two runs, neither repeated. A seeded draw injected a fault about every 13 s. A machine
+restarted up to 30 s after its power loss, so that faults overlap. Throughout, each machine also
+killed and paused its own nodes. Each of the four recorders had four subscribers, and reread the log
+through both gateways.
 
-Each of the four recorders had four subscribers, reread the log through both gateways, and covered
-about 185,200 frames. Together their radios sent 148 million measurements. **All four passed.**
+| | At 40e3ed9 | Earlier, at eb1a7b9 |
+|---|---|---|
+| Seconds of drawn faults; frames recorded | 1,814; 199,020 | 1,850; about 185,200 |
+| Power loss on all 22 machines | 12, six with 3.9 s or more unsaved | 9 |
+| Power loss on one machine | 39 | Not counted |
+| Emptied holder disks | 9 | 7 |
+| Cuts of mixed roles | 20 two-way and 28 one-way; 11 cut off three holders | Not counted |
+| 3% packet loss; 1 h clock steps | 12; 15 | Not counted |
+| A machine frozen; a disk capped at 100 operations/s | 6; 3 | None |
+| A machine destroyed and replaced | A holder's, and one with 100 receivers | None |
+| Pauses of the draw | 35 s and 47 s, during the replacements | 75 s |
+| Receivers killed; paused | 10,267; 20,508 | 8,324; 16,252 |
+| Other nodes killed; paused | 228; 506 | 182; 391 |
+| Elections | 76 | 57 |
+| Measurements sent | 159 million | 148 million |
+| Latency: p50, p99, maximum | 197 ms, 14.2 s, 19.1 s | 134 ms, 7.0 s, 12.1 s |
+| Maps with all 800 receivers; `insufficient` | 1.2%; 4,550 | 3.5%; 59, while the recorders started |
+| Largest error of a sum, in terms (limit 1) | 0.37 | 0.35 |
+| A holder's backup, bytes per frame | 72 | 71 |
+
+**All four recorders passed in both runs**, and no node exited by itself. At 40e3ed9:
 
 | Promise | Result |
 |---|---|
-| A saved map never changes or disappears | No difference between any recorder's six readers. Each holder's hash chain verified afterwards |
+| A saved map never changes or disappears | Every field of every map was equal in all 24 readers and, afterwards, in a backup of each holder |
+| No map is seen before it is saved | None of the 6,159 frames that ended while three holders were cut off arrived before the cut healed. No map that a client saw was lost |
 | Every client gets every map once, in order, and none early | No violation |
 | `contributors` and `excluded` partition the roster | No violation |
-| `insufficient` exactly under 60% | No violation. Only 59 frames were, while the recorders started |
+| `insufficient` exactly under 60% | No violation, but see below |
 | Every contributor sent a valid measurement; only correctly stamped ones are acknowledged | No violation |
 | An acknowledged measurement is used, or excluded with a true reason | No violation. Clients cannot test `late` and `offline` |
-| A receiver counts at most once | The largest error of a sum was 0.35 terms (limit 1). Each recorder recomputed a quarter of the maps |
-| Maps equal centralized SOMP over their contributors | 320 of 320 for each recorder |
-| No map is seen before it is saved | Only indirectly: none that a client saw was lost in a power loss |
+| A receiver counts at most once | No violation. Each recorder recomputed a different quarter of the maps |
+| Maps equal centralized SOMP over their contributors | 340 of 340 for each recorder |
 | Measurements and matrices stay on their receiver | Not visible to clients |
 
-Latency was 134 ms at the median, 7.0 s at p99 and 12.1 s at most, since maps wait out a power loss. With
-five receivers killed per second, 3.5% of the maps had all 800. No node exited by itself. A holder's
-backup took 71 bytes per frame.
+**One cut lost 848 maps, and no check fails on that.** For 8 s it put the active coordinator and three
+holders on one side, and every aggregator and receiver on the other. The coordinator kept its term,
+since no other could reach a majority of the holders. After `insufficient_timeout_ms` it saved every
+frame of the cut as `insufficient`, with all 800 receivers `offline`. They had promptly acknowledged
+573,749 of those frames' measurements, so waiting would have given the maps. The other 3,702
+`insufficient` frames came from four cuts of receiver and aggregator machines that left under 60%.
+Of those, about 540 had ended before their cut and were still in a backlog.
+
+After six of the total power losses, the backlog drained at 1.7 to 2.1 times real time, while the
+other faults went on. That sets the p99. The 19.1 s came from a power loss with 10 s
+of frames unsaved.
 
 ## Latency
 
