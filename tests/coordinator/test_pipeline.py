@@ -232,6 +232,24 @@ def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
     check_maps(cluster.run_for(1), ((0, 39),))
 
 
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_coordinator_that_reaches_no_aggregator_loses_no_frame(cluster, is_silent):
+    duration_s = 3 * INSUFFICIENT_TIMEOUT_S
+    aggregators = [p for node, p in cluster.world.processes.items() if node.role is Role.AGGREGATOR]
+    for process in aggregators:
+        if is_silent:
+            cluster.world.stall(process.node, COORDINATOR, duration_s)
+        else:
+            process.stop()
+    assert cluster.run_for(duration_s) == []
+    for process in aggregators:
+        if not is_silent:
+            process.start()
+        cluster.run_for(0.5)
+    assert cluster.get_latency_s(cluster.run_for(3)[-1]) < 0.2
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
 def test_receiver_with_a_lower_ids_matrix_is_excluded(cluster):
     cluster.fingerprints[39] = cluster.fingerprints[2]
     check_maps(cluster.run_for(1), ((0, 38),), invalid=((39, 39),))

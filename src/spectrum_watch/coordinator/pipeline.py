@@ -235,6 +235,10 @@ class Pipeline:
 
     def _settle_shortfall(self, job: Job, attempt: Attempt, now: float) -> None:
         """Retry, close as `insufficient`, or keep waiting for an attempt that lacks a quorum."""
+        if not self._fleet.assignments:
+            # With no aggregator in reach, this coordinator may be the one that is cut off.
+            self._outage_since = math.inf
+            return
         waited_s = now - attempt.sent_at
         if attempt.pending and waited_s < self._straggler_timeout_s:
             return
