@@ -20,3 +20,6 @@ tick makes further work; `receiver-wake-up.md`, `tree.md` and `scheduling.md` ha
 
 With two iterations per frame (`stopping-rule.md`, 46393d6), three runs on the same kind of machine
 gave a p99 of 36, 36 and 35 ms. They did not alternate with the baseline.
+
+At 40e3ed9, alternating again: p99 44, 36 and 35 ms with every map complete, against 2,610, 1,080 and
+1,211 ms with 80 to 87%. The first pair ran with 0.2 and 1.0 cores of steal.

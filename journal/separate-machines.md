@@ -133,8 +133,8 @@ of frames unsaved.
 ## Latency
 
 One subscriber on its own machine, 60 s, every frame counted; radios ran beside their receivers.
-**With the round trip, two of the last three runs met 200 ms. At 4,000 it was missed**, and that size was
-not remeasured after most frames came to end in two iterations. No run had a growing backlog.
+These are the first measurements; [the second round](#the-second-round) follows them. No run had a
+growing backlog.
 
 | Setting | Commit | p50 | p99 | Max | Maps with every receiver | Exact match |
 |---|---|---|---|---|---|---|
@@ -173,7 +173,8 @@ Removing the worst two only exposed a third. The destruction itself is not visib
 
 ### What was tried
 
-`git apply experiments/separate_machines.patch` applies A, B and C. Figures are p50/p99 in ms.
+Figures are p50/p99 in ms. C is now in the product. `git apply experiments/separate_machines.patch`
+applies A, a window one tick larger in place of B, and R from the second round.
 
 - **A.** An aggregator waits 12 ms instead of 2 ms for a missing answer, unless that receiver is a
   known straggler. Every extra flush costs the coordinator 8 kB per frame.
@@ -196,7 +197,59 @@ Removing the worst two only exposed a third. The destruction itself is not visib
 
 The first short runs suggested that the flush delay was the bottleneck. That was with 16 aggregators;
 with 8, the 60 s runs differ by less than the machines' noise. A larger window is harmful on machines
-with 100 receivers: three saturated their cores and stayed behind. **None of these changes was
-adopted.** A, B and C together gave the only three-iteration run under 200 ms, and are worth repeating on
-quiet machines. At 4,000, 200 receivers per aggregator gave a lower median than 100, because the
+with 100 receivers: three saturated their cores and stayed behind. None of these changes was
+adopted then. A, B and C together gave the only three-iteration run under 200 ms. At 4,000, 200 receivers per aggregator gave a lower median than 100, because the
 coordinator's load follows the number of aggregators. A second aggregator level was not built.
+
+### The second round
+
+A trace in the coordinator reported each aggregator's round trip, and every machine its own steal.
+"Steal" below is the worst receiver machine's mean. R makes the express path wait 25 ms for the radio,
+not 4. W allows one more tick in flight.
+
+**The first guess was wrong again.** Premature flushes are not the cost: a healthy tick already came
+back as one sum per aggregator. The cost was 400,000 packets a second through the tunnels, on machines
+that were half busy before their hosts took anything. So each receiver machine now runs its own
+aggregator, which `init` produces by assigning receivers to hosts in turn, and is about 30% busy.
+
+| 4,000 receivers | Commit | Seconds | Steal | p50 | p99 | Max | Complete |
+|---|---|---|---|---|---|---|---|
+| 48 machines, with A and R | 2f9e9a8, reading TLS backlogs whole | 25 | 8% | 59 | 101 | 121 | 100% |
+| 32 machines, with R | The same | 20 | 14% | 98 | 200 | 326 | 97.3% |
+| 48 machines, with R | The same | 20 | 13% | 77 | 140 | 179 | 100% |
+| The same, a machine destroyed | The same | 20 | 19% | 79 | 171 | 238 | 86%, counting that machine's as `late` |
+| 48 machines | 7b3bef0 | 60 | 54% | 69 | 168 | 237 | 0% |
+| | | 60 | 54% | 70 | 287 | 868 | 0% |
+| That machine replaced | | 60 | 21% | 84 | 171 | 246 | 98.5% |
+| The worst machine destroyed after 14 s | | 60 | 18% | 71 | 170 | 252 | 98.9% of the others |
+| The next minute | | 60 | 48% | 110 | 241 | 331 | 12% of the others |
+
+The 868 ms is in the first second after the subscriber had stopped to print. The maps sampled at
+7b3bef0 were not copied off the machines, so their match with SOMP is unknown.
+
+A machine that loses half its time has about 3.4 of its 8 cores left, and its aggregator and radios fall
+seconds behind. With 1,000 receivers, a straggler timeout of 250 ms did not bring such a machine back
+(0.3% complete), and W made it worse (14 s behind, against 8 s). No setting gives both 200 ms and
+complete maps there; the machine has to be replaced.
+
+Those runs showed two faults. With TLS, one step read one record per link, so a node that had fallen
+behind answered every stale request instead of skipping it. And a receiver that had stalled once for
+over 80 ms served the 300 ms of probation meant for reconnections, which makes about 30 further maps
+incomplete. Both are fixed and have tests; the machines' noise hides what either gains by itself.
+
+| 800 receivers with the round trip, 38da9fd, consecutive runs | Seconds | Steal; the coordinator's | p50 | p99 | Ticks/s |
+|---|---|---|---|---|---|
+| Without C | 20 | 4%; 2% | 124 | 181 | 66 |
+| C (kept) | 20 | 6%; 1% | 111 | 171 | 65 |
+| C and W | 20 | 7%; 14% | 126 | 203 | 77 |
+| C, W, A and R | 20 | 15%; 13% | 133 | 219 | 72 |
+| C and R | 15 | 17%; 4% | 143 | 225 | 56 |
+| C and W | 15 | 13%; 2% | 144 | 374 | 78 |
+
+Every map was complete, except 3% in the last run. C gains the one tick that it should. The rest is
+within the noise of the steal, so W, A and R stay out. Without added delay, R gave 59/89 against 58/95.
+Five earlier runs shared a machine with 38 to 51% steal: p99 217 to 355 ms, and no complete map.
+
+Not built: skipping the polls of an aggregator that has just sent sums, which are about a third of
+the coordinator's messages at 4,000; and one byte per vote, which would halve its 85 MB/s but changes the
+wire format.
