@@ -32,6 +32,11 @@ gave 194, 355 and 210 ms. With 16 aggregators rather than 8, among other differe
 receivers' for 2 s of stale requests; neither has been profiled. With two iterations per frame
 (`stopping-rule.md`) the row passed four times in four: p99 171, 87, 102 and 153 ms.
 
+That was luck. Alternating runs later gave 424, 1,264 and 227 ms at 2f9e9a8, and 1,730, 379 and 224 ms
+at 1d8bf0b, with 0.2 to 1.2 cores of steal; a full pass at 1d8bf0b gave 886 ms with 0.1. **The miss is
+real, and is not fixed.** Four other runs at 800, with 8 to 14 cores of steal, built a backlog before or
+at their first fault. A full pass at 200 receivers missed only the frozen aggregator (257 ms).
+
 Every other miss, below and in `docs/guarantees.md`, coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.
 
