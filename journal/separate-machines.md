@@ -130,6 +130,36 @@ After six of the total power losses, the backlog drained at 1.7 to 2.1 times rea
 other faults went on. That sets the p99. The 19.1 s came from a power loss with 10 s
 of frames unsaved.
 
+### Eighteen minutes after the fix, at 1d8bf0b
+
+A coordinator that reaches no aggregator now closes no frame. One more run, not repeated, used the
+same roles on 22 machines and a fresh seed: 1,086 s of faults, with a pause of 158 s to replace a holder's
+machine and a receivers' machine. It had 8 power losses on all machines and 26 on one, 6 emptied holder
+disks, 17 two-way and 17 one-way cuts, 7 periods of packet loss, 8 clock steps, 4 frozen machines,
+2 capped disks, over 6,300 killed processes and 57 elections.
+
+**The fix holds.** The first two cuts put all coordinators and most holders on one side, and every
+aggregator and receiver on the other:
+
+| Cut | `insufficient` | Fewest contributors | Latest map |
+|---|---|---|---|
+| 8 s, three holders | 0 of 799 frames | 779 | 9.5 s |
+| 10 s, four holders | 0 of 999 frames | 779 | 15.5 s |
+
+**Three recorders passed, and one failed one check**, on one of 110 million measurements. Frame
+179941825679 lists receiver 381 as `no_measurement`. Its radio had sent the measurement on time, and
+the acknowledgement took 1,268 ms; the checker accepts that reason only beyond 1,300 ms. The receiver
+was killed within 10 ms of the frame's end, and a cut and an election delayed the map by 1.3 s. The
+likely cause, inferred from the logs and the source, is that the restarted receiver answered before its
+radio had reconnected and resent. The reason would then be true as documented, and the checker's
+assumption wrong: a restart can finish within its limit. This was not reproduced, and the check is
+unchanged. The map was `ok`, with 491 contributors.
+
+No other check failed. All 137,002 common frames were equal in the four recorders and in a backup of
+each holder, all 960 sampled maps equalled SOMP, and the largest error of a sum was 0.37 terms. One cut
+of 400 receivers, for 7 s, made 726 frames `insufficient`. Latency was 156 ms at the median, 20.6 s at
+p99 and 25.9 s at most, when a total power loss followed an 8 s one-way cut of half the receivers.
+
 ## Latency
 
 One subscriber on its own machine, 60 s, every frame counted; radios ran beside their receivers.
