@@ -34,7 +34,9 @@ receivers' for 2 s of stale requests; neither has been profiled. With two iterat
 
 That was luck. Alternating runs later gave 424, 1,264 and 227 ms at 2f9e9a8, and 1,730, 379 and 224 ms
 at 1d8bf0b, with 0.2 to 1.2 cores of steal; a full pass at 1d8bf0b gave 886 ms with 0.1. **The miss is
-real, and is not fixed.** Four other runs at 800, with 8 to 14 cores of steal, built a backlog before or
+real, and is not fixed.** In that pass the slow maps were those of the 1.4 s after the receivers
+resumed, with nine cores idle, and the share of unpunctual measurements rose from 25% to 62%. So the
+next suspect is the simulated radios, whose processes also handle 100,000 resends and refusals. Four other runs at 800, with 8 to 14 cores of steal, built a backlog before or
 at their first fault. A full pass at 200 receivers missed only the frozen aggregator (257 ms).
 
 Every other miss, below and in `docs/guarantees.md`, coincided with at least one core of steal. That is a
