@@ -22,6 +22,7 @@ from spectrum_watch.protocol.ingest import (
     Skip,
 )
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.protocol.server import Server
 
 MAX_UNACKNOWLEDGED_COUNT = 60_000
@@ -146,7 +147,7 @@ class Radio:
 
     def send(self, frame: int, values: ArrayLike) -> None:
         array = _convert_array("values", values, (self._band.projection_count,))
-        if not 0 <= frame < 2**48:
+        if not 0 <= frame < FRAME_LIMIT:
             raise InputError(f"frame must be between 0 and 2**48, got {frame}")
         self._machine.submit(Measurement(int(frame), array.tobytes()))
         now = time.monotonic()
