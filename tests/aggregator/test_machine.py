@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from spectrum_watch.aggregator.machine import Aggregator
+from spectrum_watch.aggregator.machine import FLUSH_DELAY_S, Aggregator
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
@@ -49,8 +49,9 @@ class Driver:
         self.machine.outbox.clear()
         return outbox
 
-    def start_tick(self, assigned=0b1111, epoch=(5, 0), work=WORK):
-        requests = self.deliver(COORDINATOR, Tick(epoch, 9, encode_bitmap(assigned), work))
+    def start_tick(self, assigned=0b1111, epoch=(5, 0), work=WORK, lagging=0):
+        tick = Tick(epoch, 9, encode_bitmap(assigned), work, encode_bitmap(lagging))
+        requests = self.deliver(COORDINATOR, tick)
         self.sequence = requests[0][1].sequence if requests else None
         return [node for node, _ in requests]
 
@@ -80,6 +81,15 @@ def test_late_answer_follows_as_a_disjoint_sum():
     driver.send_answer(0)
     driver.send_answer(3)
     assert list_contributors(driver.advance(1)) == [(0, 0b1000), (1, 0b1000)]
+
+
+def test_lagging_receiver_is_included_but_does_not_postpone_the_flush():
+    driver = Driver()
+    driver.start_tick(lagging=0b1100)
+    assert driver.send_answer(0) + driver.send_answer(1) == []
+    assert driver.advance(0.6 * FLUSH_DELAY_S) + driver.send_answer(2) == []
+    assert list_contributors(driver.advance(0.6 * FLUSH_DELAY_S)) == [(0, 0b0111), (1, 0b0111)]
+    assert list_contributors(driver.send_answer(3)) == [(0, 0b1000), (1, 0b1000)]
 
 
 @given(st.lists(st.tuples(st.integers(0, 3), st.integers(0, 3), st.booleans(), st.booleans())))

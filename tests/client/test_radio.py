@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio
+from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio, _RadioMachine
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.ingest import Refusal, RefusalReason
 from tests.peers import (
@@ -16,6 +16,7 @@ from tests.peers import (
     generate_values,
     run_node,
 )
+from tests.receiver.driver import Driver, create_measurement
 
 
 @pytest.mark.parametrize("tls", [False, True])
@@ -50,6 +51,21 @@ def test_backlog_of_many_bursts_is_resent_in_order(tmp_path):
         with run_node(cluster, RECEIVER):
             radio.wait_until_acknowledged()
     assert [frame for item in results for frame in item.frames] == list(frames)
+
+
+def test_backlog_of_saved_frames_is_refused_without_being_resent():
+    results = []
+    machine = _RadioMachine(BAND, RECEIVER, generate_matrix(), results.append)
+    backlog = [create_measurement(frame) for frame in range(3)]
+    for measurement in backlog:
+        machine.submit(measurement)
+    driver = Driver()
+    driver.report_saved(2)
+    machine.handle_message(RECEIVER, driver.machine.ingest.describe_setup(), 0)
+    machine.advance(0)
+    assert machine.outbox == [(RECEIVER, backlog[2])]
+    assert results == [Refusal(item.frame, RefusalReason.FRAME_CLOSED) for item in backlog[:2]]
+    assert machine.counters == {"sent": 3, "frame_closed": 2}
 
 
 def test_timeout_names_the_receivers_refusal(tmp_path):

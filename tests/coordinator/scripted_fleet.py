@@ -127,7 +127,7 @@ class Observer(StateMachine):
 class ScriptedCluster:
     """Tests set `fingerprints` (the connected ids), `delays_s`, `get_outcome` and `alter_sums`."""
 
-    def __init__(self, receiver_count=40):
+    def __init__(self, receiver_count=40, timing=TIMING):
         self.fingerprints, self.delays_s = {}, {}
         self.get_outcome = lambda number, frame: Outcome.STORED
         self.alter_sums = lambda sums: [sums]
@@ -136,7 +136,7 @@ class ScriptedCluster:
         configuration = replace(
             create_configuration(1, 1),
             band=BAND,
-            timing=TIMING,
+            timing=timing,
             first_frame=get_first_frame(BAND, START_TIME + 0.5),
             receivers=tuple(ReceiverSite("127.0.0.1", 1000 + n) for n in range(receiver_count)),
         )

@@ -306,3 +306,29 @@ def test_changes_that_are_repeated_during_an_outage_are_saved_once(cluster, chan
 def test_unsafe_roster_change_is_refused(cluster, action, numbers, cause):
     assert cause in cluster.change_roster(action, *numbers).error
     check_maps(cluster.run_for(0.5), ((0, 39),))
+
+
+def test_receivers_that_pause_one_tick_apart_share_one_straggler_timeout():
+    timeout_s = 0.5
+    cluster = ScriptedCluster(timing=replace(TIMING, straggler_timeout_ms=round(1000 * timeout_s)))
+    tick_numbers = []
+
+    def pause_one_more_after_a_tick(sums):
+        tick_numbers.append(sums.number)
+        if sums.number > tick_numbers[0]:
+            cluster.delays_s[0] = math.inf
+        return [sums]
+
+    cluster.delays_s = dict.fromkeys(range(31, 40), math.inf)
+    cluster.alter_sums = pause_one_more_after_a_tick
+    records = cluster.run_for(2)
+    check_maps(records[1:], ((1, 30),), late=((0, 0), (31, 39)))
+    assert 0.5 * timeout_s < max(map(cluster.get_latency_s, records)) < 1.5 * timeout_s
+
+
+def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
+    for _ in range(2):
+        cluster.observer.send(COORDINATOR, Change(1, b"licences"))
+        cluster.run_for(0.5)
+    saved = [item for record in cluster.observer.records for item in record.attachments]
+    assert saved == [b"licences"]

@@ -38,10 +38,10 @@ class Driver:
         self.restart()
         self.deliver(RADIO, Matrix(generate_matrix().tobytes()))
 
-    def restart(self):
+    def restart(self, peers=(RADIO, AGGREGATOR)):
         wall_clock = BAND.get_start_time(self.configuration.first_frame + CLOCK_FRAME)
         self.machine = Receiver(self.configuration, 0, dict(self.files), lambda: wall_clock)
-        for peer in (RADIO, AGGREGATOR):
+        for peer in peers:
             self.machine.handle_connect(peer, self.now)
         self.machine.advance(self.now)
         return self.take_messages(RADIO)

@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.ingest import Skip
-from tests.peers import AGGREGATOR, RADIO
+from spectrum_watch.protocol.ingest import Setup, Skip
+from spectrum_watch.receiver.machine import SETUP_DELAY_S
+from tests.peers import AGGREGATOR, BAND, RADIO
 from tests.receiver.driver import (
     CLOCK_FRAME,
     Driver,
@@ -36,14 +37,39 @@ def test_request_that_precedes_its_measurement_is_answered_once_when_it_arrives(
     assert driver.take_answers() == []
 
 
-@pytest.mark.parametrize("is_connected", [False, True])
-def test_measurement_of_an_absent_or_silent_radio_is_not_delayed(is_connected):
+@pytest.mark.parametrize("radio_state", ["silent", "disconnected", "not yet connected"])
+def test_measurement_is_delayed_until_the_radio_is_absent_for_the_link_timeout(radio_state):
     driver = Driver()
-    if is_connected:
-        driver.now += driver.configuration.timing.link_timeout_ms / 1000
-    else:
+    if radio_state == "disconnected":
         driver.machine.handle_disconnect(RADIO, driver.now)
-    assert driver.deliver(AGGREGATOR, create_request([5]))[0].outcomes == {Outcome.WAITING: 1}
+    elif radio_state == "not yet connected":
+        driver.commit()
+        driver.restart(peers=[AGGREGATOR])
+    (answer,) = driver.deliver(AGGREGATOR, create_request([5]))
+    assert answer.outcomes == {Outcome.WAITING: 1, Outcome.DELAYED: 1}
+    driver.now += driver.configuration.timing.link_timeout_ms / 1000
+    assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {Outcome.WAITING: 1}
+
+
+def test_setup_after_a_pause_waits_for_a_current_request():
+    driver = Driver()
+    driver.report_saved(900)
+    driver.now += 5
+    driver.machine.handle_connect(RADIO, driver.now)
+    driver.report_saved(990)
+    assert driver.take_messages(RADIO) == []
+    clock_frame = CLOCK_FRAME + BAND.get_frame(5)
+    driver.deliver(AGGREGATOR, create_request([], clock_frame - 2, clock_frame=clock_frame))
+    assert [item.saved_end_frame for item in driver.take_messages(RADIO)] == [clock_frame - 2]
+
+
+def test_setup_is_sent_once_at_its_deadline_if_no_request_arrives():
+    driver = Driver()
+    driver.commit()
+    assert driver.restart() == []
+    assert driver.machine.advance(driver.now) <= driver.now + SETUP_DELAY_S
+    driver.now += SETUP_DELAY_S
+    assert [type(item) for item in driver.deliver(RADIO) + driver.deliver(RADIO)] == [Setup]
 
 
 def test_held_request_is_dropped_with_its_link():

@@ -45,7 +45,9 @@ def test_restart_keeps_the_matrix_and_acknowledged_measurements():
     driver.send_frames(5)
     driver.commit()
     driver.send_frames(6)
-    (setup,) = driver.restart()
+    driver.restart()
+    driver.report_saved(0)
+    (setup,) = driver.take_messages(RADIO)
     assert setup.matrix_digest == hashlib.sha256(generate_matrix().tobytes()).digest()
     assert driver.get_payload(5) == compute_payload(5)
     assert driver.get_outcome(6) is Outcome.WAITING

@@ -31,7 +31,7 @@ from spectrum_watch.protocol.records import Status, decode_record, extend_hash
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import Query
 from tests.live_cluster import run_command
-from tests.peers import AGGREGATOR, RADIO, RECEIVER
+from tests.peers import AGGREGATOR, RECEIVER
 from tests.receiver.driver import create_request
 
 SAMPLES = sorted(Path(__file__).parent.glob("version-*"))
@@ -94,8 +94,7 @@ def test_receiver_matrix_and_measurement_log(cluster, expected):
         path.name: path.read_bytes() for path in cluster.get_data_directory(RECEIVER).iterdir()
     }
     receiver = Receiver(cluster.configuration, 0, files, float)
-    receiver.handle_connect(RADIO, 0)
-    assert receiver.outbox.pop()[1].matrix_digest.hex() == expected["matrix_sha256"]
+    assert receiver.ingest.describe_setup().matrix_digest.hex() == expected["matrix_sha256"]
     frame = expected["to_frame"] - 1
     receiver.handle_message(AGGREGATOR, create_request([frame], query=Query((5, 6))), 0)
     receiver.advance(0)

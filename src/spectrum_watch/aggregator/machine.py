@@ -43,6 +43,8 @@ class _OpenTick:
     tick: Tick
     answered: dict[int, int]
     """For each receiver that owes an answer, the spans that it has answered so far."""
+    lagging: set[int]
+    """Those of `answered` that the coordinator does not wait for. They never postpone a flush."""
     flush_delay_s: float
     first_answer_at: float | None = None
     answers: list[tuple[int, int, bytes]] = field(default_factory=list)
@@ -115,7 +117,8 @@ class Aggregator(StateMachine):
         self.outbox += [(node, request) for node in targets]
         owing = dict.fromkeys([node.number for node in targets], 0)
         flush_delay_s = max(FLUSH_DELAY_S, FLUSH_DELAY_PER_FRAME_S * len(work.frames))
-        self._ticks[self._sequence] = _OpenTick(coordinator, tick, owing, flush_delay_s)
+        lagging = owing.keys() & iterate_bits(decode_bitmap(tick.lagging))
+        self._ticks[self._sequence] = _OpenTick(coordinator, tick, owing, lagging, flush_delay_s)
         self._ticks.pop(self._sequence - MAX_OPEN_TICK_COUNT, None)
         self._flush_times.pop(self._sequence - MAX_OPEN_TICK_COUNT, None)
 
@@ -129,11 +132,20 @@ class Aggregator(StateMachine):
             entry.first_answer_at = now
         if answer.answered:
             entry.answers.append((receiver_id, answer.answered, answer.payload))
+        is_lagging = receiver_id in entry.lagging
         if answer.outcomes and self._collect_outcomes(entry, receiver_id, answer.outcomes):
             entry.answered[receiver_id] = previous | answer.answered
         else:
             del entry.answered[receiver_id]
-        self._flush_times[answer.sequence] = now + entry.flush_delay_s if entry.answered else now
+            entry.lagging.discard(receiver_id)
+        if not entry.answered:
+            self._flush_times[answer.sequence] = now
+        elif is_lagging:
+            self._flush_times.setdefault(answer.sequence, now + entry.flush_delay_s)
+        else:
+            is_complete = len(entry.answered) == len(entry.lagging)
+            delay_s = FLUSH_DELAY_S if is_complete else entry.flush_delay_s
+            self._flush_times[answer.sequence] = now + delay_s
 
     def _collect_outcomes(
         self, entry: _OpenTick, receiver_id: int, outcomes: dict[Outcome, int]

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Self
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from spectrum_watch.configuration import Band, Cluster, NodeId, Role
@@ -18,6 +19,7 @@ from spectrum_watch.protocol.ingest import (
     Matrix,
     Measurement,
     Refusal,
+    RefusalReason,
     Setup,
     Skip,
 )
@@ -93,13 +95,23 @@ class _RadioMachine(StateMachine):
         return now + BURST_PERIOD_S if self.unsent else math.inf
 
     def _follow_setup(self, setup: Setup) -> None:
-        if setup == self._setup:
+        if replace(setup, saved_end_frame=0) == self._setup:
             self.is_ready = True
+            self._discard_closed_frames(setup.saved_end_frame)
             self.unsent.extend(self.unacknowledged.values())
         elif setup.matrix_digest != self._setup.matrix_digest:
             self.send(self._receiver, Matrix(self._matrix.tobytes()))
         else:
             raise ProtocolError(f"the receiver has another band: {setup}")
+
+    def _discard_closed_frames(self, end_frame: int) -> None:
+        """Give the receiver's answer in its place: resending would delay the live frames."""
+        frames = [frame for frame in self.unacknowledged if frame < end_frame]
+        for frame in frames:
+            del self.unacknowledged[frame]
+            self.counters[RefusalReason.FRAME_CLOSED] += 1
+            if self._on_result:
+                self._on_result(Refusal(frame, RefusalReason.FRAME_CLOSED))
 
 
 class Radio:

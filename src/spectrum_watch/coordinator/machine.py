@@ -4,6 +4,7 @@ Every coordinator tracks the fleet and takes part in elections. The elected one 
 from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
 """
 
+from collections import deque
 from random import Random
 
 from msgspec.structs import replace
@@ -38,7 +39,8 @@ class Coordinator(StateMachine):
         self._pipeline: Pipeline | None = None
         self._tick_number = 0
         self._tick_time = self._poll_time = self._status_time = 0.0
-        self._gateways: dict[NodeId, None] = {}
+        self._gateways: dict[NodeId, deque[int]] = {}
+        """The request ids of the latest changes that were confirmed on each gateway's link."""
         self._unappended_changes: list[tuple[NodeId, Change]] = []
         self._unsaved_changes: list[tuple[NodeId, Change, int]] = []
 
@@ -48,7 +50,7 @@ class Coordinator(StateMachine):
         elif peer.role is Role.AGGREGATOR:
             self._fleet.add_aggregator(peer)
         else:
-            self._gateways[peer] = None
+            self._gateways[peer] = deque(maxlen=MAX_ATTACHMENT_COUNT)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
@@ -138,6 +140,8 @@ class Coordinator(StateMachine):
         ):
             gateway, change, frame = self._unsaved_changes.pop(0)
             self.send(gateway, ChangeResult(change.request_id, frame))
+            if gateway in self._gateways:
+                self._gateways[gateway].append(change.request_id)
 
     def _send_tick(self, pipeline: Pipeline, now: float) -> None:
         """Ticks are aligned to frame ends, `ingest_delay_ms` later, by the cluster's clock."""
@@ -157,7 +161,9 @@ class Coordinator(StateMachine):
             self._tick_number = number
             for aggregator, assigned in self._fleet.assignments.items():
                 if assigned:
-                    self.send(aggregator, Tick(self._epoch, number, encode_bitmap(assigned), work))
+                    lagging = encode_bitmap(assigned & pipeline.stragglers.lagging)
+                    tick = Tick(self._epoch, number, encode_bitmap(assigned), work, lagging)
+                    self.send(aggregator, tick)
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)
@@ -165,6 +171,8 @@ class Coordinator(StateMachine):
         is_full = len(pending) >= MAX_ATTACHMENT_COUNT
         if self._pipeline is None or is_full or (gateway, change) in pending:
             return  # The gateway repeats a change until it has an answer.
+        if change.request_id in self._gateways[gateway]:
+            return  # This repetition crossed its answer.
         band = self._configuration.band
         try:
             if change.action is not None:

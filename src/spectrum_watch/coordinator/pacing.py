@@ -15,6 +15,10 @@ TAIL_SHARE = 0.98
 """...and this share to the one before. So no core idles while the slowest finishes a tick, and the
 slowest cannot fall further behind."""
 
+STALL_SHARE = 0.5
+"""Once this share has replied, a silence longer than the replies took means that the others are
+paused, not busy. The next tick then follows, so that its straggler timeout overlaps this one's."""
+
 SAMPLE_COUNT = 256
 
 
@@ -23,6 +27,7 @@ class _TickInFlight:
     sent_at: float
     silent: int
     expected_count: int
+    stall_time: float = math.inf
 
     def lacks(self, share: float) -> bool:
         return self.silent.bit_count() > (1 - share) * self.expected_count
@@ -39,11 +44,13 @@ class TickWindow:
         if expected:
             self._ticks[number] = _TickInFlight(now, expected, expected.bit_count())
 
-    def add_replies(self, number: int, receivers: int, round_trip_s: float) -> None:
+    def add_replies(self, number: int, receivers: int, round_trip_s: float, now: float) -> None:
         """`round_trip_s` runs from the tick to the first reply among `receivers`."""
         self._round_trips_s.append(round_trip_s)
         if tick := self._ticks.get(number):
             tick.silent &= ~receivers
+            if not tick.lacks(STALL_SHARE):
+                tick.stall_time = now + max(now - tick.sent_at, self._tick_period_s)
 
     def forget_receivers(self, receivers: int) -> None:
         """Let no tick wait for `receivers`."""
@@ -62,7 +69,7 @@ class TickWindow:
         self._ticks = {
             number: tick
             for number, tick in self._ticks.items()
-            if tick.lacks(TAIL_SHARE) and now < tick.sent_at + self._timeout_s
+            if tick.lacks(TAIL_SHARE) and now < min(tick.stall_time, tick.sent_at + self._timeout_s)
         }
         if not self._ticks:
             return True

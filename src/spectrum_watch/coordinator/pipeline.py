@@ -125,14 +125,16 @@ class Pipeline:
                 part = decode_sum(self._shape, job.fusion.query, contributors, data)
                 attempt.total = attempt.total.merge(part) if attempt.total else part
                 attempt.settled |= contributors
+        self.stragglers.cancel_deadlines(replied)
         for index, outcome, bitmap in message.outcomes:
             attempt = entries[index][1]
             receivers = decode_bitmap(bitmap) & self._roster.enabled
             attempt.outcomes[outcome] |= receivers
             if outcome not in (Outcome.WAITING, Outcome.DELAYED):
                 attempt.settled |= receivers
+                self.stragglers.cancel_deadlines(receivers)
             replied |= receivers
-        self.window.add_replies(message.number, replied, max(round_trip_s - message.held_s, 0))
+        self.window.add_replies(message.number, replied, max(round_trip_s - message.held_s, 0), now)
 
     def forget_routes(self, rerouted: int, now: float) -> None:
         """Stop waiting for receivers whose requests may have been lost."""
@@ -144,6 +146,7 @@ class Pipeline:
 
     def settle_jobs(self, now: float, *, is_tick: bool = False) -> None:
         """End every iteration that has enough answers, or has waited long enough."""
+        self._time_out(self.stragglers.take_overdue_receivers(now))
         for job in self._list_unfinished_jobs():
             if (attempt := job.attempt) is None:
                 continue
@@ -175,6 +178,11 @@ class Pipeline:
             records.append(held)
             self._open_range = None
         return records
+
+    def _time_out(self, stragglers: int) -> None:
+        if stragglers:
+            self._counters["straggler_timeouts"] += 1
+            self._stop_waiting(stragglers)
 
     def _stop_waiting(self, receivers: int) -> None:
         self.stragglers.lagging |= receivers
@@ -221,9 +229,9 @@ class Pipeline:
             is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
             if attempt.looks_final or job.fusion.is_stepwise or not (is_tick and is_enough):
                 return
-        elif stragglers:
-            self._counters["straggler_timeouts"] += 1
-            self._stop_waiting(stragglers)
+            self.stragglers.set_deadline(stragglers, attempt.quorum_at + timeout)
+        else:
+            self._time_out(stragglers)
         result = job.fusion.evaluate(attempt.total)
         if not isinstance(result, Occupancy):
             job.fusion, job.attempt, job.retry_count = result, None, 0

@@ -12,6 +12,26 @@ class Stragglers:
         self.lagging = 0
         self._probations: deque[tuple[float, int]] = deque()
         """(end time, receivers), oldest first."""
+        self._deadlines: list[tuple[float, int]] = []
+
+    def set_deadline(self, receivers: int, deadline: float) -> None:
+        """Keep the timeout of `receivers` running although an iteration went on without them."""
+        self._deadlines.append((deadline, receivers))
+
+    def cancel_deadlines(self, receivers: int) -> None:
+        self._deadlines = [
+            (deadline, rest)
+            for deadline, silent in self._deadlines
+            if (rest := silent & ~receivers)
+        ]
+
+    def take_overdue_receivers(self, now: float) -> int:
+        overdue = 0
+        for deadline, silent in self._deadlines:
+            if deadline <= now:
+                overdue |= silent
+        self.cancel_deadlines(overdue)
+        return overdue & ~self.lagging
 
     def start_probation(self, receivers: int, now: float) -> None:
         self._end_probations(now)

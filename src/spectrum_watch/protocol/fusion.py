@@ -61,6 +61,8 @@ class Tick(Message, frozen=True, tag=20):
     assigned: bytes
     """The receivers to ask. Assignments of different aggregators are disjoint."""
     work: Work
+    lagging: bytes = b""
+    """The receivers that the coordinator does not wait for."""
 
 
 class Request(Message, frozen=True, tag=21):

@@ -13,6 +13,8 @@ class Setup(Message, frozen=True, tag=10):
     channel_count: int
     frame_period_ms: int
     matrix_digest: bytes | None
+    saved_end_frame: Frame = 0
+    """Every earlier frame has a saved map, so its measurement need not be resent."""
 
 
 class Matrix(Message, frozen=True, tag=11):

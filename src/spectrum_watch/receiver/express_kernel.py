@@ -35,6 +35,8 @@ STOP, NEEDS_REQUEST, NEEDS_MEASUREMENT, HAS_ANSWER = range(4)
 
 MAX_FRAME_COUNT = 15
 """The longest MessagePack array with a one-byte header."""
+MAX_BACKLOG_FACTOR = 16
+"""After a pause, about this many requests wait. The general path skips the superseded ones."""
 ANSWER_HEADER_BYTES = 17
 
 _FIXED_ARRAY, _BIN_8, _BIN_16, _UINT_8, _UINT_16, _UINT_32 = 0x90, 0xC4, 0xC5, 0xCC, 0xCD, 0xCE
@@ -100,6 +102,8 @@ def advance(
     size = HEADER_BYTES + _read_big_endian(pending, 0, HEADER_BYTES)
     if len(pending) < size:
         return NEEDS_REQUEST
+    if len(pending) > MAX_BACKLOG_FACTOR * size:
+        return STOP
     frames = np.empty(MAX_FRAME_COUNT, np.int64)
     sequence, saved_end_frame, count, queries = _parse_request(pending[HEADER_BYTES:size], frames)
     if count <= 0:

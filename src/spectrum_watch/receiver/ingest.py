@@ -78,7 +78,11 @@ class Ingest:
     def describe_setup(self) -> Setup:
         band = self._band
         return Setup(
-            band.projection_count, band.channel_count, band.frame_period_ms, self._matrix_digest
+            band.projection_count,
+            band.channel_count,
+            band.frame_period_ms,
+            self._matrix_digest,
+            self.saved_end_frame,
         )
 
     def accept_matrix(self, values: bytes) -> None:

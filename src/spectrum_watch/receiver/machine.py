@@ -25,6 +25,10 @@ MAX_HELD_COUNT = 256
 COMMIT_SLACK_S = 0.025
 """A group commit may wait this long for a request to wake the process."""
 
+SETUP_DELAY_S = 0.2
+"""How long `Setup` waits for a request that is at most this old. The request tells which frames are
+saved, which spares a returning radio nearly all of its resends."""
+
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 
@@ -72,21 +76,19 @@ class Receiver(StateMachine):
         self._held: deque[_OpenRequest] = deque(maxlen=MAX_HELD_COUNT)
         self._has_new_measurement = False
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
-        self._radio_active_at = -math.inf
+        self._radio_active_at: float | None = None
         self._is_radio_active = False
+        self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer == self.radio:
-            self._radio_active_at = now
-            self.send(peer, self.ingest.describe_setup())
+            self._radio_active_at, self._setup_deadline = now, now + SETUP_DELAY_S
         else:
             self._aggregators[peer] = None
             self._report_health()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
-        if peer == self.radio:
-            self._radio_active_at = -math.inf
         self._aggregators.pop(peer, None)
         for item in (*self._requests, *self._held):
             if item.aggregator == peer:  # Sequence numbers do not carry over to another link.
@@ -112,7 +114,7 @@ class Receiver(StateMachine):
             self._has_new_measurement = True
         elif type(message) is Matrix:
             self.ingest.accept_matrix(message.values)
-            self.send(peer, self.ingest.describe_setup())
+            self._send_setup()
             self._report_health()
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -125,6 +127,8 @@ class Receiver(StateMachine):
 
     def advance(self, now: float) -> float:
         requests = self._requests
+        if self._radio_active_at is None:  # The radio of a restarted receiver has yet to redial.
+            self._radio_active_at = now
         self._is_radio_active = now < self._radio_active_at + self._link_timeout_s
         if self._held and self._has_new_measurement:
             requests[:0] = self._held
@@ -134,28 +138,50 @@ class Receiver(StateMachine):
             self._close_superseded_spans()
         while requests:
             self._answer(requests.pop(0))
-        self.is_waiting_for_radio = bool(self._held) or self.ingest.pursuit is None
+        if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
+            self._send_setup()
+        self.is_waiting_for_radio = (
+            bool(self._held) or self.ingest.pursuit is None or self._setup_deadline is not None
+        )
         if now >= self.commit_time and not self._is_committing:
             period = self._commit_period_s
             self.commit_time = now + period - (now - self._commit_phase_s) % period
             self._report_health()
             self.writes = self.ingest.start_commit()
             self._is_committing = bool(self.writes)
-        return (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
+        deadline = (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
+        return min(deadline, self._setup_deadline or math.inf)
+
+    def _is_setup_due(self, deadline: float, now: float) -> bool:
+        request_age_s = (self._estimate_clock_frame(now) - self._clock_frame) / self._frame_rate
+        return now >= deadline or request_age_s <= SETUP_DELAY_S or self.ingest.pursuit is None
+
+    def _send_setup(self) -> None:
+        self._setup_deadline = None
+        self.send(self.radio, self.ingest.describe_setup())
+
+    def _estimate_clock_frame(self, now: float) -> float:
+        """The local clock counts only before any request."""
+        clock_frame = self._clock_offset_frames + now * self._frame_rate
+        return clock_frame if clock_frame >= 0 else self._read_wall_clock() * self._frame_rate
 
     def _get_latest_frame(self, now: float) -> float:
-        """Return the highest plausible frame. The local clock counts only before any request."""
-        clock_frame = self._clock_offset_frames + now * self._frame_rate
-        if clock_frame < 0:
-            clock_frame = self._read_wall_clock() * self._frame_rate
-        return clock_frame + self._tolerance_frames
+        """Return the highest plausible frame."""
+        return self._estimate_clock_frame(now) + self._tolerance_frames
 
     def _close_superseded_spans(self) -> None:
         """Keep only the newest query of each frame that has no saved map."""
+        requests, saved_end_frame = self._requests, self.ingest.saved_end_frame
+        # A shortcut for the hundreds of requests that queue during a pause.
+        requests[:] = [
+            item
+            for item in requests
+            if (work := item.request.work).probes or max(work.frames, default=0) >= saved_end_frame
+        ]
         claimed_frames = set()
-        for item in reversed(self._requests):
+        for item in reversed(requests):
             for index, (start, end) in enumerate(item.request.work.spans):
-                if start in claimed_frames or end <= self.ingest.saved_end_frame:
+                if start in claimed_frames or end <= saved_end_frame:
                     item.open_spans &= ~(1 << index)
                 claimed_frames.add(start)
 
