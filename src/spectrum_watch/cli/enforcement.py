@@ -1,6 +1,5 @@
 """Licences, and alerts for the emissions that they do not cover."""
 
-import sys
 from collections.abc import Iterator
 from itertools import islice
 from pathlib import Path
@@ -108,13 +107,9 @@ def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> 
                 "the gateway reaches no holder, so give --from or --after"
             )
         from_frame = (status.last_saved_frame or 0) + 1
-    while True:
-        try:
-            for alert in subscriber.stream_alerts(from_frame, after_id=after_id):
-                after_id = alert.id
-                yield alert
-        except GatewayUnavailableError as error:
-            print(f"retrying: {error}", file=sys.stderr)
+    return queries.follow_stream(
+        lambda last: subscriber.stream_alerts(from_frame, after_id=last.id if last else after_id)
+    )
 
 
 def _format_alert(alert: Alert) -> str:

@@ -1,6 +1,5 @@
 """Commands that show a running cluster: `watch` and `status`."""
 
-import sys
 from collections.abc import Iterator
 from itertools import islice
 from typing import Annotated
@@ -9,9 +8,9 @@ import typer
 
 from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
-from spectrum_watch.cli.queries import inject_subscriber
+from spectrum_watch.cli.queries import follow_stream, inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
-from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.client.subscriber import Subscriber
 
 
 @inject_subscriber()
@@ -46,13 +45,9 @@ def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[Occ
     last_saved_frame = subscriber.get_status().last_saved_frame
     if from_frame is None and last_saved_frame is not None:
         from_frame = last_saved_frame + 1
-    while True:
-        try:
-            for item in subscriber.stream_maps(from_frame):
-                from_frame = item.frame + 1
-                yield item
-        except GatewayUnavailableError as error:
-            print(f"retrying: {error}", file=sys.stderr)
+    return follow_stream(
+        lambda last: subscriber.stream_maps(last.frame + 1 if last else from_frame)
+    )
 
 
 def _describe_status(report: ClusterStatus) -> dict[str, str]:

@@ -20,7 +20,7 @@ from spectrum_watch.cli.options import (
     UrlOption,
     connect,
 )
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import UNIX_EPOCH
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.cells import UNIT_HZ
@@ -45,6 +45,7 @@ LimitOption = Annotated[
 
 Command = Callable[..., None]
 Page = TypeVar("Page", AlertPage, EmissionPage)
+Item = TypeVar("Item")
 
 
 def inject_subscriber(
@@ -163,3 +164,15 @@ def resolve_limit(limit: int | None) -> int | None:
 
 def parse_edges(low: str | None, high: str | None) -> dict[str, Any]:
     return {"low_hz": parse_frequency(low), "high_hz": parse_frequency(high)}
+
+
+def follow_stream(open_stream: Callable[[Item | None], Iterator[Item]]) -> Iterator[Item]:
+    """Report and wait out outages. `open_stream` resumes after the last item, if there is one."""
+    last_item = None
+    while True:
+        try:
+            for item in open_stream(last_item):
+                last_item = item
+                yield item
+        except GatewayUnavailableError as error:
+            print(f"retrying: {error}", file=sys.stderr)
