@@ -40,7 +40,7 @@ def take_messages(follower, now):
 @pytest.mark.parametrize("seed", range(20))
 def test_tail_equals_the_log_despite_duplicates_gaps_and_lost_reads(seed):
     generator, log = random.Random(seed), create_log(200)
-    follower = Follower(log.configuration, 0)
+    follower = Follower(log.configuration, 0, random.Random(0))
     positions = [0, 0, 0]
     for step in range(1500):
         now, holder = step / 100, generator.choice(HOLDERS)
@@ -59,7 +59,7 @@ def test_tail_equals_the_log_despite_duplicates_gaps_and_lost_reads(seed):
 
 def test_record_that_breaks_the_hash_chain_is_refused():
     log = create_log(3)
-    follower = Follower(log.configuration, 0)
+    follower = Follower(log.configuration, 0, random.Random(0))
     follower.handle_message(HOLDERS[0], log.get_segment(0, 1), 0)
     with pytest.raises(ProtocolError, match="hash chain"):
         follower.handle_message(HOLDERS[1], Segment(0, bytes(32), log.encoded[1:]), 0)
@@ -68,7 +68,7 @@ def test_record_that_breaks_the_hash_chain_is_refused():
 
 def test_tail_is_bounded_and_skips_a_long_gap():
     log = create_log(3 * TAIL_RECORD_COUNT)
-    follower = Follower(log.configuration, 0)
+    follower = Follower(log.configuration, 0, random.Random(0))
     follower.handle_message(HOLDERS[0], log.get_segment(0, 1), 0)
     follower.handle_message(HOLDERS[1], log.get_segment(TAIL_RECORD_COUNT + 9, None), 0)
     assert follower.tail.end_frame == log.end_frame
@@ -77,7 +77,7 @@ def test_tail_is_bounded_and_skips_a_long_gap():
 
 def test_read_rotates_over_serving_holders_and_then_fails():
     log = create_log(5)
-    follower = Follower(log.configuration, 0)
+    follower = Follower(log.configuration, 0, random.Random(0))
     follower.handle_message(HOLDERS[0], log.get_segment(0, 5), 0)
     report_status(follower, log, 0, recovering=[1])
     request_id = follower.request_read(FIRST_FRAME, 0)
@@ -95,7 +95,7 @@ def test_read_rotates_over_serving_holders_and_then_fails():
 
 
 def test_change_follows_the_active_coordinator():
-    follower = Follower(create_configuration(), 0)
+    follower = Follower(create_configuration(), 0, random.Random(0))
     first, second = (NodeId(Role.COORDINATOR, number) for number in (0, 1))
     active = CoordinatorStatus(True, [], (), (), {}, {})
     request_id = follower.request_change(b"x", None, (), 0)
@@ -106,3 +106,11 @@ def test_change_follows_the_active_coordinator():
     for coordinator in (second, first):
         follower.handle_message(coordinator, ChangeResult(request_id, 7), 1.3)
     assert follower.results == [(request_id, ChangeResult(request_id, 7))]
+
+
+def test_result_for_the_previous_process_does_not_confirm_a_new_change():
+    previous, follower = (Follower(create_configuration(), 0, random.Random(n)) for n in (1, 2))
+    stale_result = ChangeResult(previous.request_change(b"previous", None, (), 0), FIRST_FRAME)
+    follower.request_change(b"new", None, (), 0)
+    follower.handle_message(NodeId(Role.COORDINATOR, 0), stale_result, 0)
+    assert follower.results == []

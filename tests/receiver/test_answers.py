@@ -45,9 +45,10 @@ def test_measurement_is_delayed_until_the_radio_is_absent_for_the_link_timeout(r
     elif radio_state == "not yet connected":
         driver.commit()
         driver.restart(peers=[AGGREGATOR])
+    driver.now += driver.configuration.timing.link_timeout_ms / 1000 - 0.01
     (answer,) = driver.deliver(AGGREGATOR, create_request([5]))
     assert answer.outcomes == {Outcome.WAITING: 1, Outcome.DELAYED: 1}
-    driver.now += driver.configuration.timing.link_timeout_ms / 1000
+    driver.now += 0.011
     assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {Outcome.WAITING: 1}
 
 

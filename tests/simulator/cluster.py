@@ -124,4 +124,4 @@ class SimulatedCluster:
             ReceiverProcess(world, node, create_receiver, aggregators)
             Process(world, NodeId(Role.RADIO, node.number), create_radio, [node])
         peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
-        Process(world, GATEWAY, lambda _: Follower(configuration, GATEWAY.number), peers)
+        Process(world, GATEWAY, lambda _: Follower(configuration, GATEWAY.number, Random(0)), peers)

@@ -8,6 +8,7 @@ the next holder when it is slow. Every request ends in `results` before its dead
 import itertools
 from collections import deque
 from dataclasses import dataclass, field
+from random import Random
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
@@ -57,7 +58,7 @@ class _Request:
 
 
 class Follower(StateMachine):
-    def __init__(self, configuration: Configuration, gateway_number: int) -> None:
+    def __init__(self, configuration: Configuration, gateway_number: int, random: Random) -> None:
         super().__init__()
         self.tail = Tail(configuration)
         self.saved_end_frame = configuration.first_frame
@@ -67,7 +68,8 @@ class Follower(StateMachine):
         """(request id, outcome) of finished requests. The driver clears it."""
         self._coordinators: dict[int, tuple[float, CoordinatorStatus]] = {}
         self._requests: dict[int, _Request] = {}
-        self._request_ids = itertools.count(1)
+        # A late answer to this gateway's previous process must not match a new request.
+        self._request_ids = itertools.count(1 + random.getrandbits(62))
         self._gap_request_id = 0
         self._preferred_holder = ~gateway_number % len(self.holders)
 

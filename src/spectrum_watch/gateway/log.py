@@ -5,6 +5,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from random import Random
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -36,7 +37,7 @@ class Signal:
 class MapLog:
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
         self.configuration = configuration = cluster.configuration
-        self.follower = Follower(configuration, node.number)
+        self.follower = Follower(configuration, node.number, Random())
         self.tail = self.follower.tail
         self.changed = Signal()
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
