@@ -250,6 +250,23 @@ def test_coordinator_that_reaches_no_aggregator_loses_no_frame(cluster, is_silen
     assert {record.status for record in cluster.observer.records} == {Status.OK}
 
 
+@pytest.mark.parametrize("phase_s", [0, 0.016, 0.032])
+def test_old_frames_in_flight_survive_a_fleet_that_returns_in_parts(cluster, phase_s):
+    cluster.delays_s = dict.fromkeys(range(40), 0.03)
+    cluster.run_for(1 + phase_s)
+    aggregators = [p for node, p in cluster.world.processes.items() if node.role is Role.AGGREGATOR]
+    for process in aggregators:
+        process.stop()
+    cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)
+    cluster.set_connected(range(16))
+    for process in aggregators:
+        process.start()
+    cluster.run_for(0.3)
+    cluster.set_connected(range(40))
+    assert cluster.run_for(4)
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
 def test_receiver_with_a_lower_ids_matrix_is_excluded(cluster):
     cluster.fingerprints[39] = cluster.fingerprints[2]
     check_maps(cluster.run_for(1), ((0, 38),), invalid=((39, 39),))

@@ -281,11 +281,13 @@ class Pipeline:
         timeout = self._insufficient_timeout_s
         if now - self._outage_since >= timeout:
             return True
-        # Other frames keep resetting the outage timer, so this frame's own age decides.
+        # Other frames keep resetting the outage timer, so this frame's own age decides. Not during
+        # an outage, though: a short one would then close every frame of an old backlog.
         age_s = self._band.get_start_time(self._clock_frame - job.end_frame)
         return (
             min(age_s, now - self._started_at) >= timeout
             and self._quorum_seen_at >= attempt.sent_at
+            and self._is_quorum(self._fleet.usable)
         )
 
     def _finish(self, job: Job, attempt: Attempt, occupancy: Occupancy | None) -> None:
