@@ -33,11 +33,56 @@ receivers' for 2 s of stale requests; neither has been profiled. With two iterat
 (`stopping-rule.md`) the row passed four times in four: p99 171, 87, 102 and 153 ms.
 
 That was luck. Alternating runs later gave 424, 1,264 and 227 ms at 2f9e9a8, and 1,730, 379 and 224 ms
-at 1d8bf0b, with 0.2 to 1.2 cores of steal; a full pass at 1d8bf0b gave 886 ms with 0.1. **The miss is
-real, and is not fixed.** In that pass the slow maps were those of the 1.4 s after the receivers
-resumed, with nine cores idle, and the share of unpunctual measurements rose from 25% to 62%. So the
-next suspect is the simulated radios, whose processes also handle 100,000 resends and refusals. Four other runs at 800, with 8 to 14 cores of steal, built a backlog before or
-at their first fault. A full pass at 200 receivers missed only the frozen aggregator (257 ms).
+at 1d8bf0b, with 0.2 to 1.2 cores of steal; a full pass at 1d8bf0b gave 886 ms with 0.1. Four other runs
+at 800, with 8 to 14 cores of steal, built a backlog before or at their first fault. A full pass at 200
+receivers missed only the frozen aggregator (257 ms).
+
+A trace of ticks, radios and receivers then showed **two faults behind one figure**.
+
+- **At the pause**, the latest map took either about 145 or about 250 ms. The 200 signals straddle a
+  tick, so a few receivers answer it and miss the next. That next tick waited 80 ms for the window. Then,
+  the few being under 5%, their iteration went on as a hint, which restarted their timeout.
+- **At the return**, each receiver spent about 20 ms of CPU on 200 stale requests and 500 resends, all
+  for saved frames. Radio processes then used 4 ms per frame but waited 10 to 20 ms for a core, behind
+  receivers that their own sends had woken, and fell up to a second behind.
+
+Each row adds to the kept rows above it. Figures are the range of the latest map, in ms, over 4 to 8
+pauses in one run, with up to a core of steal unless stated. The runs did not alternate.
+
+| Change | At the pause | At the return |
+|---|---|---|
+| None | 141–261 | 181–341; 668–1,638 with 0.6 to 2.3 cores of steal |
+| Receivers at niceness 19 (not kept) | 155–258 | 202–407, with punctual radios |
+| Each radio process in its own scheduler group (not kept) | 155–254 | 239–396, with punctual radios |
+| A stalled tick opens the window, and lagging receivers never postpone a flush. Late radios also sent eight frames per call (not kept) | 132–233 | 149–322 |
+| A hint no longer restarts a timeout, and the express path leaves a long backlog; niceness 15 | 135–164 | 163–236; 146–281 with the eight frames per call |
+| Diagnosis only: radios drop their backlog; niceness 15 | 136–177 | 86–161 |
+| `Setup` names the saved frames, and saved requests are dropped unread; niceness 15 | 142–188 | 112–180 |
+| The same at niceness 5 (kept), without steal | 113–141 | 53–62 |
+
+In virtual time, with a 500 ms timeout, removing either the stall rule or the continued timeout takes
+the latest map from 454 to 930 ms. Under imitated steal (45% of every core for one second in five),
+`mixed` had a p99 of 105 and 89 ms at niceness 5, 121 and 291 at 15, and 100 and 148 with scheduler
+groups, so priorities stayed as they were.
+
+`Setup` waits up to 200 ms for a current request, because a receiver that has just resumed knows only
+old saved frames. Putting the saved end in each `Refusal` was the alternative. It was not built: by
+the time that is current, the radio would have resent about half of its backlog.
+
+Alternating runs of the unchanged `chaos --fault receivers,receivers` on an idle machine gave a p99 of
+271, 160, 240, 151, 275 and 265 ms before (466c806), and 99, 91, 127, 105, 102 and 85 ms after
+(de1618a). Without faults, p99 was the same within noise:
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| `mixed`, 60 s | 36, 35, 36 | 35, 40, 36 |
+| `limit-20`, 30 s | 885, 65, 68 | 55, 60, 70 |
+| `hopping`, 30 s | 421, 53, 47 | 36, 46, 55 |
+| `surge`, 30 s | 509, 117, 90 | 79, 101, 85 |
+| TLS, 30 s | 139, 83, 88 | 79, 82, 84 |
+| 16 cores, 30 s | 173, 107, 125 | 121, 117, 136 |
+
+The first 30 s runs of the old code had up to 3.9 cores of steal, and say nothing about the change.
 
 Every other miss, below and in `docs/guarantees.md`, coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.
