@@ -138,7 +138,7 @@ machine and a receivers' machine. It had 8 power losses on all machines and 26 o
 disks, 17 two-way and 17 one-way cuts, 7 periods of packet loss, 8 clock steps, 4 frozen machines,
 2 capped disks, over 6,300 killed processes and 57 elections.
 
-**The fix holds.** The first two cuts put all coordinators and most holders on one side, and every
+**The fix held in this run.** The first two cuts put all coordinators and most holders on one side, and every
 aggregator and receiver on the other:
 
 | Cut | `insufficient` | Fewest contributors | Latest map |
@@ -159,6 +159,64 @@ No other check failed. All 137,002 common frames were equal in the four recorder
 each holder, all 960 sampled maps equalled SOMP, and the largest error of a sum was 0.37 terms. One cut
 of 400 receivers, for 7 s, made 726 frames `insufficient`. Latency was 156 ms at the median, 20.6 s at
 p99 and 25.9 s at most, when a total power loss followed an 8 s one-way cut of half the receivers.
+
+### Thirty-one minutes at de1618a, and nine after its fix
+
+The same roles on 22 machines, each run with a fresh seed and not repeated. The draw now also cuts 200
+radios off from their receivers, freezes a quarter of the receivers for 5 s, and cuts all coordinators
+and most holders off from every aggregator for 8 to 10 s.
+
+| | At de1618a | At 334483f |
+|---|---|---|
+| Seconds of drawn faults; frames common to the recorders | 1,868; 215,991 | 520; 56,051 |
+| Pauses of the draw | 34 s and 36 s, to replace a holder's machine and a receivers' machine | None |
+| Power loss on all machines; on one | 12; 36 | 4; 8 |
+| Emptied holder disks | 8 | 2 |
+| Cuts of nodes, two-way; one-way | 26; 28 | 17; 4 |
+| Of those, coordinators and most holders from every aggregator | 4 | 8 |
+| Cuts of 200 radios | 8 | 1 |
+| Packet loss; clock steps; frozen machines; capped disks | 12; 12; 12; 4 | 2; 2; 3; 1 |
+| Processes killed; paused | Over 10,200; over 20,400 | 2,821; 5,642 |
+| Elections | 91 | 32 |
+| Measurements sent | 173 million | 45 million |
+| Violations in the four recorders | 0 | 0 |
+| Sampled maps equal to SOMP, for each recorder | 380 of 380 | 300 of 300 |
+| Largest error of a sum, in terms (limit 1) | 0.39 | 0.30 |
+| Frames that ended while three or more holders were cut off; seen before the cut healed | 9,643; 0 | 8,159; 0 |
+| `insufficient`, with over 40% of the receivers out of reach for 5 s or more | 4,207, in six cuts | 1,839, in two cuts |
+| `insufficient` otherwise | **6** | 0 |
+| Latency: p50, p99, maximum | 152 ms, 22.3 s, 34.6 s | 0.6 s, 15.0 s, 18.3 s |
+
+In both, every map was equal in all 24 readers and in a backup of each holder, and no node exited by
+itself. The first recording includes 220 s without faults; in its last 170 s, every map had all 800
+receivers, at 66 ms (p50) and 100 ms (p99).
+
+**The failed exclusion check did not recur.** Driving a receiver's state machine confirmed the inferred
+cause: 1.27 s after its start, with no radio connected yet, it reported `no_measurement`. Since 8e572e7
+it reports `late` for 2 s. The checker is unchanged.
+
+**The fix of 1d8bf0b was incomplete: one cut lost six maps, and again no check fails on that.** Frames
+179942505935 and 179942505937 to 179942505941 had 316 answers when the coordinators lost every
+aggregator. They waited through the 8 s, and were saved as `insufficient` as the cut healed, although
+478 of their 484 `offline` receivers had promptly acknowledged the measurement. The earlier fix reset
+only the outage timer. A frame also closed on its own age if another frame had reached a quorum since
+its query was sent, and that held from just before the cut. So it closed when the first aggregators
+returned with under 60% of the receivers. It needs overlapping ticks at the instant of the cut, which
+is why five other such cuts had lost nothing. A scripted fleet reproduced it in 20 of 20 phases.
+
+| Option | Frames lost by the scripted fleet |
+|---|---|
+| Also restart the frames' age while no aggregator is in reach | 0 in 20 phases; covers only the loss of every aggregator |
+| Let a frame's age decide only while 60% of the receivers are in reach (334483f) | 0 in 5 phases |
+
+The eight cuts at 334483f lost no map. Since only one in six had before, the scripted test is the
+stronger evidence.
+
+The 34.6 s began with one holder emptied, a second without power and two more killed, which is past the
+limit of two; a total power loss followed 23 s later. Maps that close while a fleet reconnects can
+omit many acknowledged measurements, as `late` or `offline`: one had 488 contributors, and after one
+total power loss the unsaved frames had a median of 695. With a quarter of the receivers frozen, the
+latest map of each of four freezes at de1618a took 667, 411, 308 and 759 ms, the other faults included.
 
 ## Latency
 
