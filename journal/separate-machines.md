@@ -210,7 +210,9 @@ is why five other such cuts had lost nothing. A scripted fleet reproduced it in 
 | Let a frame's age decide only while 60% of the receivers are in reach (334483f) | 0 in 5 phases |
 
 The eight cuts at 334483f lost no map. Since only one in six had before, the scripted test is the
-stronger evidence.
+stronger evidence. On one machine, `chaos --fault random --duration 1500` at 334483f also passed: 153
+rounds over 150,969 frames of 800 receivers, none `insufficient`, and 6,500 of 6,500 sampled maps equal
+to SOMP. That run has no real power loss.
 
 The 34.6 s began with one holder emptied, a second without power and two more killed, which is past the
 limit of two; a total power loss followed 23 s later. Maps that close while a fleet reconnects can
