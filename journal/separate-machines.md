@@ -343,3 +343,21 @@ Five earlier runs shared a machine with 38 to 51% steal: p99 217 to 355 ms, and 
 Not built: skipping the polls of an aggregator that has just sent sums, which are about a third of
 the coordinator's messages at 4,000; and one byte per vote, which would halve its 85 MB/s but changes the
 wire format.
+
+### The third round, at 8e572e7
+
+One cluster of each kind, neither repeated. At 4,000 the straggler timeout was 150 ms, in the hope of
+keeping a stalling machine in the maps.
+
+| Setting | Seconds | Steal | p50 | p99 | Max | Complete | Exact match |
+|---|---|---|---|---|---|---|---|
+| 4,000, a probe for slow machines | 8 | 37% | 134 | 284 | 313 | 1% | |
+| That machine replaced by the one spare | 60 | 20% | 89 | 240 | 369 | 96.2% | 100 of 100 |
+| The new worst machine destroyed after 3 s | 30 | 8% of the others | 79 | 146 | 242 | 100% of the others | 100 of 100 |
+| 800 with the round trip; aggregators on 2 cores | 60 | 26%, at an aggregator | 169 | 379 | 446 | 77% | 100 of 100 |
+
+**Both 60 s runs miss.** In each, one aggregator's mean round trip stood out: 40 ms against 13 to 22 at
+4,000, and 120 ms against 40 to 47 with the delay. Each was on the machine with the most steal. At
+4,000, all incomplete maps were within four seconds. With the delay, the other seven aggregators took
+as long as in the first round, which suggests no regression, but no run with eight quiet ones shows it.
+The probe had named both slow machines, so two spares would have been the better plan.
