@@ -36,7 +36,7 @@ The gateway serves HTTP, and uses uvloop.
 |---|---|---|
 | One link, and a redial to the backup (not built) | 2 s, the link timeout, if the aggregator is frozen; then 100 handshakes at once | None while healthy |
 | Two links, both answering (not built) | No time | Twice the uplink, and sums that overlap |
-| Two links, of which the coordinator assigns one (kept) | Measured: 3% of the maps around a 4 s outage if the aggregator is killed, and 5% if frozen | Heartbeats on the idle link |
+| Two links, of which the coordinator assigns one (kept) | Measured: 3 to 5% of the maps around a 4 s outage if the aggregator is killed, and 5 to 7% if frozen | Heartbeats on the idle link |
 
 Assignments are disjoint, so no receiver can be counted twice during a failover.
 

@@ -83,8 +83,9 @@ Alternating runs of the unchanged `chaos --fault receivers,receivers` on an idle
 | 16 cores, 30 s | 173, 107, 125 | 121, 117, 136 |
 
 The first 30 s runs of the old code had up to 3.9 cores of steal, and say nothing about the change.
+Two full passes of `chaos` then met every limit, with 128 and 115 ms for this fault.
 
-Every other miss, below and in `docs/guarantees.md`, coincided with at least one core of steal. That is a
+Every other miss below coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.
 
 ## Wrong guesses
