@@ -84,6 +84,8 @@ Alternating runs of the unchanged `chaos --fault receivers,receivers` on an idle
 
 The first 30 s runs of the old code had up to 3.9 cores of steal, and say nothing about the change.
 Two full passes of `chaos` then met every limit, with 128 and 115 ms for this fault.
+With TLS it still fails: 1,010 ms in one run with 0.1 cores of steal. The 600 handshakes are the suspect;
+that run had no trace, and session resumption was not tried.
 
 Every other miss below coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.
