@@ -18,6 +18,7 @@ import uvloop
 
 from spectrum_watch.cluster.nodes import raise_descriptor_limit
 from spectrum_watch.cluster.processes import fork_child, stop_children
+from spectrum_watch.simulation.usage import read_cpu_seconds
 
 TICK_COUNT = 300
 TICK_PERIOD_S = 0.01
@@ -48,7 +49,7 @@ def serve_with_loop(
 
 
 def read_cpu_time_s(pids: list[int]) -> float:
-    return sum(int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in pids) / 1e9
+    return sum(read_cpu_seconds(Path(f"/proc/{pid}")) for pid in pids)
 
 
 def run_ticks(links: list[socket.socket], tick_count: int) -> None:

@@ -10,13 +10,17 @@ import msgspec
 from spectrum_watch.configuration import Cluster
 
 
+def read_cpu_seconds(process: Path) -> float:
+    """`process` is a directory in /proc. The scheduler's count is exact, unlike timer samples."""
+    return sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
+
+
 def measure_cpu_seconds(cluster: Cluster) -> dict[str, float]:
-    """Return each role's CPU time so far. The scheduler's count is exact, unlike timer samples."""
+    """Return each role's CPU time so far."""
     seconds: dict[str, float] = {}
     for role, process in _list_processes(cluster):
         with suppress(OSError):
-            counts = [int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")]
-            seconds[role] = seconds.get(role, 0) + sum(counts) / 1e9
+            seconds[role] = seconds.get(role, 0) + read_cpu_seconds(process)
     return seconds
 
 
