@@ -12,8 +12,9 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import zstandard
+from msgspec import Raw
 
-from spectrum_watch.protocol.records import decode_record, encode_record, extend_hash
+from spectrum_watch.protocol.records import encode_record, extend_hash
 from spectrum_watch.protocol.replication import Position
 
 BLOCK_RECORD_COUNT = 512
@@ -37,7 +38,10 @@ _DECODING_ERRORS = (
 _compress = zstandard.ZstdCompressor(level=3).compress
 _decompressor = zstandard.ZstdDecompressor()
 _decode_parts = msgspec.msgpack.Decoder(list[bytes]).decode
-_decode_rows = msgspec.msgpack.Decoder(list[list[Any]]).decode
+_Row = tuple[int, int, int, Raw, Raw, Any, Any, Any, int, int, Raw]
+"""A record's fields. Receiver ranges stay encoded: in a damaged fleet, each record has hundreds."""
+_decode_row = msgspec.msgpack.Decoder(_Row).decode
+_decode_rows = msgspec.msgpack.Decoder(list[_Row]).decode
 
 
 class Block(NamedTuple):
@@ -62,9 +66,9 @@ def count_block_records(records: list[bytes]) -> int:
 
 
 def encode_block(start: Position, end: Position, records: list[bytes]) -> Block:
-    # A record with an integer past 32 bits or a non-minimal encoding needs the row layout.
+    # A record with an integer past 32 bits or an unusual encoding needs the row layout.
     parts = [encode_record(records)]
-    with suppress(OverflowError, IndexError):
+    with suppress(OverflowError, msgspec.ValidationError):
         columns = _split_columns(records)
         if _join_columns(columns, start.frame) == records:
             parts = columns
@@ -93,7 +97,7 @@ def decode_block(block: Block) -> list[bytes]:
 
 
 def _split_columns(records: list[bytes]) -> list[bytes]:
-    rows = [list(msgspec.structs.astuple(decode_record(record))) for record in records]
+    rows: list[list[Any]] = [list(_decode_row(record)) for record in records]
     planes: list[bytes] = []
     for field in _COLUMN_FIELDS:
         values = np.array(list(chain.from_iterable(row[field] for row in rows)), "<i4")
@@ -108,7 +112,7 @@ def _split_columns(records: list[bytes]) -> list[bytes]:
 
 
 def _join_columns(parts: list[bytes], frame: int) -> list[bytes]:
-    rows = _decode_rows(parts[0])
+    rows: list[list[Any]] = [list(row) for row in _decode_rows(parts[0])]
     for index, field in enumerate(_COLUMN_FIELDS):
         planes = parts[1 + index * _PLANE_COUNT : 1 + (index + 1) * _PLANE_COUNT]
         column = np.stack([np.frombuffer(plane, "u1") for plane in planes], axis=1).view("<i4")
