@@ -2,12 +2,14 @@
 
 import fcntl
 import math
+import select
 import socket
 import ssl
 import sys
 import termios
 import threading
-from contextlib import ExitStack, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 from random import Random
 
 import pytest
@@ -276,3 +278,38 @@ def test_garbage_closes_only_its_own_link(tmp_path, start_server, tls):
         wait_until(lambda: (COORDINATOR, Poll()) in server.machine.events)
     check_still_serving(cluster, server)
     assert server.machine.counters["refused_connections"] > 30
+
+
+def test_open_link_is_served_between_queued_handshakes(tls_cluster):
+    """Without certificates the handshakes never finish, but each gets the server's answer."""
+    context = ssl.create_default_context()
+    server = Server(tls_cluster, AGGREGATOR, Recorder(), listen=True)
+    with ExitStack() as stack, closing(server), ThreadPoolExecutor(1) as executor:
+        opening = executor.submit(lambda: connect_peer(tls_cluster).open_session(RECEIVER))
+        while not opening.done():
+            server.step(0.005)
+        peer = stack.enter_context(opening.result())
+        address = get_address(tls_cluster, AGGREGATOR)
+        clients = [stack.enter_context(socket.create_connection(address)) for _ in range(10)]
+        for client in clients:
+            output = ssl.MemoryBIO()
+            with suppress(ssl.SSLWantReadError):
+                context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="x").do_handshake()
+            client.sendall(output.read())
+        answered_counts = [0]
+        while answered_counts[-1] < len(clients):
+            peer.send(HEALTH)
+            select.select([server.peers[RECEIVER].socket], [], [])
+            server.step()
+            assert server.machine.events.pop() == (RECEIVER, HEALTH)
+            answered_counts.append(len(select.select(clients, [], [], 0.02)[0]))
+    assert sorted(set(answered_counts)) == list(range(len(clients) + 1))
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_dialer_waits_for_a_paused_listener_beyond_the_link_timeout(tmp_path, start_server, tls):
+    cluster = create_tiny_cluster(tmp_path, tls=tls, link_timeout_ms=200)
+    with socket.create_server(get_address(cluster, AGGREGATOR)) as listener:
+        start_server(cluster, RECEIVER, [AGGREGATOR])
+        with listener.accept()[0]:
+            assert select.select([listener], [], [], 1)[0] == []

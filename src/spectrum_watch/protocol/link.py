@@ -1,5 +1,6 @@
 """One non-blocking TCP connection, with optional TLS, that carries messages."""
 
+import select
 import socket
 import ssl
 from typing import Self
@@ -53,6 +54,12 @@ class Link:
             connection.close()
             raise
         return cls(connection, now, peer)
+
+    def is_closed_by_peer(self) -> bool:
+        """Return whether the peer has closed the connection, even if data is still unread."""
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def queue(self, data: bytes) -> None:
         """Add a message to the next `send`."""

@@ -104,15 +104,20 @@ class Server:
     def step(self, timeout_s: float = 0) -> float:
         """Handle one batch of events, and return the latest time for the next step."""
         events = self._epoll.poll(timeout_s, MAX_EVENT_COUNT)
-        now = time.monotonic()
-        self._serve_events(events, now)
+        now = self.finish_wait()
         if events and self._configuration.tls:
-            self._serve_remaining_records(events, now)
+            self._serve_tls_events(events, now)
+        else:
+            self._serve_events(events, now)
         # Running a little early lets maintenance share a wake-up with a timer of equal period.
         if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
             self._maintain_links(now)
         deadline = self.advance(now)
         return deadline if deadline < self.maintenance_time else self.maintenance_time
+
+    def finish_wait(self) -> float:
+        """Return the time. It is called after each wait for data, before any is handled."""
+        return time.monotonic()
 
     def advance(self, now: float) -> float:
         deadline = self.machine.advance(now)
@@ -184,14 +189,21 @@ class Server:
             elif self._listener is not None and descriptor == self._listener.fileno():
                 self._accept(self._listener, now)
 
-    def _serve_remaining_records(self, events: Iterable[Event], now: float) -> None:
-        """A TLS read returns one record, so a backlog would otherwise never become a batch."""
-        ready = set(events)
-        for _ in range(MAX_DRAIN_READ_COUNT):
-            ready.intersection_update(self._epoll.poll(0, MAX_EVENT_COUNT))
+    def _serve_tls_events(self, events: Iterable[Event], now: float) -> None:
+        """Serve one handshake, which takes milliseconds, and the whole backlog of open links."""
+        ready, opening = set(), []
+        for event in events:
+            if (link := self._links.get(event[0])) is not None and link.peer is not None:
+                ready.add(event)
+            else:
+                opening.append(event)
+        if opening:  # At random, so that no stranger or flood of connections starves the rest.
+            self._serve_events([secrets.choice(opening)], now)
+        for _ in range(MAX_DRAIN_READ_COUNT):  # A TLS read returns one record.
             if not ready:
                 break
             self._serve_events(ready, now)
+            ready.intersection_update(self._epoll.poll(0, MAX_EVENT_COUNT))
 
     def _send(self, link: Link, data: bytes, now: float) -> None:
         try:
@@ -305,7 +317,8 @@ class Server:
         self._maintained_at, self.maintenance_time = now, now + 1.2 * interval
         for link in list(self._links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
-            is_handshaking = link.peer is None and (link.dialed is None or not link.unsent)
+            is_connecting = link.dialed is not None and link.unsent and link.waits_for_write
+            is_handshaking = link.peer is None and not is_connecting
             timeout = HANDSHAKE_TIMEOUT_S if is_handshaking else self._link_timeout_s
             if now - link.received_at > timeout and not was_paused:
                 self.machine.counters["link_timeouts"] += 1

@@ -67,8 +67,8 @@ class Receiver(StateMachine):
         self.last_requester: NodeId | None = None
         self._clock_offset_frames = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
-        # Receivers that share a disk must not all call fdatasync at the same instant.
-        self._commit_phase_s = receiver_id * _GOLDEN_RATIO % 1 * self._commit_period_s
+        self.phase = receiver_id * _GOLDEN_RATIO % 1
+        """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
         """When the next group commit is due."""
         self._is_committing = False
@@ -145,7 +145,7 @@ class Receiver(StateMachine):
         )
         if now >= self.commit_time and not self._is_committing:
             period = self._commit_period_s
-            self.commit_time = now + period - (now - self._commit_phase_s) % period
+            self.commit_time = now + period - (now - self.phase * period) % period
             self._report_health()
             self.writes = self.ingest.start_commit()
             self._is_committing = bool(self.writes)

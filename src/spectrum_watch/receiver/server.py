@@ -20,6 +20,8 @@ from spectrum_watch.receiver.storage import MATRIX_FILE, SEGMENT_FILES, Write
 PREALLOCATED_BYTES = 1 << 15
 MIN_EXPRESS_FRAME_COUNT = 4
 RECENT_FRAME_COUNT = 16
+RECONNECTION_INTERVAL_S = 2.0
+"""Receivers that resume together spread their TLS handshakes over this. See journal/overload.md."""
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +91,7 @@ class _ReceiverServer(Server):
         self._express = ExpressPath(configuration.band.projection_count)
         self._frame_rate = 1000 / configuration.band.frame_period_ms
         self._disk.files.clear()
+        self._woken_at = time.monotonic()
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
@@ -99,6 +102,19 @@ class _ReceiverServer(Server):
         if aggregator and radio and self._run_express_path(aggregator, radio):
             timeout_s = 0
         return super().step(timeout_s)
+
+    def finish_wait(self) -> float:
+        """After a pause that cost TLS links, wait for this receiver's turn to reconnect."""
+        now = time.monotonic()
+        if (
+            now - self._woken_at > self._link_timeout_s
+            and self._configuration.tls
+            and any(link.is_closed_by_peer() for link in self.peers.values())
+        ):
+            time.sleep(self._receiver.phase * RECONNECTION_INTERVAL_S)
+            now = time.monotonic()
+        self._woken_at = now
+        return now
 
     def _run_express_path(self, aggregator: Link, radio: Link) -> bool:
         """Return whether it ran. It needs two idle links, and nothing else to do for a while.
@@ -122,7 +138,7 @@ class _ReceiverServer(Server):
         )
         if not rest.request_bytes:
             os.sched_yield()  # Receivers that share this core have yet to answer the same tick.
-        now = time.monotonic()
+        now = self.finish_wait()
         if rest.answer_count:
             aggregator.received_at = aggregator.sent_at = now
             aggregator.sent_messages += rest.answer_count
