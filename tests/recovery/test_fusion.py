@@ -132,6 +132,24 @@ def test_result_equals_the_reference_over_the_last_contributors(band):
     assert sum(map(tuple.__ne__, actual, expected)) <= 1
 
 
+def test_emitter_that_only_late_contributors_hear_is_found(large_band):
+    late_count, local_channel, checked_count = 12, 1000, 0
+    for seed in range(20):
+        frame, _ = large_band.create_frame(seed, 6, (0, 20))
+        frame[:late_count] += 1e3 * large_band.matrices[:late_count, :, local_channel]
+        measurements = encode_measurements(frame)
+        punctual = dict(list(measurements.items())[late_count:])
+        outcome = start_fusion(large_band.shape, ())
+        while isinstance(outcome, Fusion) and outcome.width:
+            outcome = outcome.evaluate(large_band.fleet.collect(outcome.query, punctual)[0])
+        if isinstance(outcome, Fusion):  # They first answer an iteration that asks for no votes.
+            while isinstance(outcome, Fusion):
+                outcome = outcome.evaluate(large_band.fleet.collect(outcome.query, measurements)[0])
+            assert local_channel in outcome.channels
+            checked_count += 1
+    assert checked_count >= 3
+
+
 def test_evaluating_a_partial_sum_has_no_effect(band):
     frame, _ = band.create_frame(0, 8, (0, 30))
     measurements = encode_measurements(frame)

@@ -1,9 +1,9 @@
 """The frames in flight under one epoch and roster: when to ask, wait, retry and close. No I/O.
 
-Frames finish in any order and leave in frame order. An iteration that is not final goes on without
-stragglers, since it is only a hint. A final one waits for every receiver that is expected to
-answer, because its responders become the map's contributors. `insufficient` is permanent, so it
-needs either proof that the measurements do not exist or an expired outage timer.
+Frames finish in any order and leave in frame order. An iteration before the last scan goes on without
+stragglers, since it is only a hint. The others wait for every receiver that is expected to answer,
+because the map's contributors must all vote and verify. `insufficient` is permanent, so it needs
+either proof that the measurements do not exist or an expired outage timer.
 """
 
 import math
@@ -33,7 +33,8 @@ MAX_JOB_COUNT = 2000
 MAX_TICK_COUNT = 1024
 HINT_FRAME_COUNT = 4
 HINT_SHARE = BULK_SHARE
-"""The share of expected answers with which an iteration may end as a hint."""
+"""The share of expected answers with which an iteration may end as a hint. A quorum suffices once
+the rest is as late again as the quorum was."""
 PROBE_PART_COUNT = 8
 RANGE_DELAY_S = 0.1
 """How long an `insufficient` record waits for equal successors to join it."""
@@ -222,21 +223,25 @@ class Pipeline:
             attempt.quorum_at = self._quorum_seen_at = now
             self._outage_since = math.inf
         # A large batch is slow for every receiver, so the wait grows with the quorum's own time.
-        timeout = max(self._straggler_timeout_s, 2 * (attempt.quorum_at - attempt.sent_at))
+        quorum_delay_s = attempt.quorum_at - attempt.sent_at
+        timeout = max(self._straggler_timeout_s, 2 * quorum_delay_s)
         stragglers = attempt.pending & ~self.stragglers.lagging
         is_waiting = stragglers and now < attempt.quorum_at + timeout
         if is_waiting:
-            is_enough = stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
+            is_enough = (
+                stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
+                or now >= attempt.quorum_at + quorum_delay_s
+            )
             if attempt.looks_final or job.fusion.is_stepwise or not (is_tick and is_enough):
                 return
             self.stragglers.set_deadline(stragglers, attempt.quorum_at + timeout)
         else:
             self._time_out(stragglers)
         result = job.fusion.evaluate(attempt.total)
-        if not isinstance(result, Occupancy):
+        if is_waiting and (isinstance(result, Occupancy) or result.width is None):
+            attempt.looks_final = True  # Its votes are the last, and every contributor must vote.
+        elif not isinstance(result, Occupancy):
             job.fusion, job.attempt, job.retry_count = result, None, 0
-        elif is_waiting:
-            attempt.looks_final = True
         else:
             self._recent.append(result)
             self._finish(job, attempt, self._crowding.classify_frame(result))

@@ -107,6 +107,8 @@ class Fusion:
     """In a stepwise iteration, the contributors for which SOMP selects the whole base."""
     result: Occupancy | None = None
     """If set, the frame is decided, and `query` fits its channels only to give them scores."""
+    always_scans: bool = False
+    """Set once a receiver has contributed without voting, which may well happen again."""
 
     @property
     def is_stepwise(self) -> bool:
@@ -152,6 +154,7 @@ class _Evaluation:
         self.estimates = {channel: term for channel, term in scores.terms.items() if term >= limit}
         self.cleared = cleared.union(scores.terms.keys() - self.estimates.keys())
         self.needs_widest = False
+        self.always_scans = fusion.always_scans or self.votes.lack_contributors(scores)
 
     def decide(self) -> Fusion | Occupancy:
         fusion = self.fusion
@@ -330,6 +333,17 @@ class _Evaluation:
     def _plan_proposals(
         self, level: float, support: list[int], estimates: dict[int, float]
     ) -> tuple[list[int], ProposalWidth | None]:
+        """Return further channels to shortlist, and the width of new proposals if any are due."""
+        if self.votes.lack_contributors(self.scores):
+            return list(self.scores.terms), self.votes.width
+        candidates, width = self._plan_search(level, support, estimates)
+        if self.always_scans:  # The new votes will name the measured channels again.
+            return [*candidates, *self.scores.terms], width or self.votes.width
+        return candidates, width
+
+    def _plan_search(
+        self, level: float, support: list[int], estimates: dict[int, float]
+    ) -> tuple[list[int], ProposalWidth | None]:
         """Return the unmeasured channels to shortlist, or else the width of new proposals."""
         scores, votes = self.scores, self.votes
         widest = get_widest_width(self.shape)
@@ -428,7 +442,8 @@ class _Evaluation:
 
     def _build_next(self, query: Query, width: ProposalWidth | None, pinned: int) -> Fusion:
         iteration = self.fusion.iteration + 1
-        return Fusion(self.shape, query, iteration, width, self.votes, self.cleared, pinned)
+        evidence = self.votes, self.cleared, pinned
+        return Fusion(self.shape, query, iteration, width, *evidence, None, self.always_scans)
 
 
 def _build_query(

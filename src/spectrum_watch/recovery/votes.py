@@ -178,6 +178,10 @@ class Votes:
         ranking, negated_counts = (keys & 0x7FFF).tolist(), (keys >> 15).tolist()
         return cls(width, scores.fitted, scores.contributors, counts, ranking, negated_counts)
 
+    def lack_contributors(self, scores: Scores) -> bool:
+        """Return whether some contributor has not voted. It may hear what no voter does."""
+        return bool(scores.contributors & ~self.contributors)
+
     def find_candidates(
         self,
         scores: Scores,
@@ -194,7 +198,7 @@ class Votes:
         voter_count = self.contributors.bit_count()
         # Half the planned density is accepted, because the contributors change.
         min_share = min(_MIN_PROPOSALS_PER_CHANNEL / 2 / voter_count, _SHARES[-1])
-        if gain > MAX_GAIN or self.width.share < min_share:
+        if gain > MAX_GAIN or self.width.share < min_share or self.lack_contributors(scores):
             return None
         changed_share = (self.contributors ^ scores.contributors).bit_count() / voter_count
         changed_count = len(self.fitted.symmetric_difference(support))
