@@ -22,6 +22,8 @@ class Link:
         self.socket = connection
         self.descriptor = connection.fileno()
         self.dialed = dialed
+        self.is_connecting = dialed is not None
+        """Until the first `flush`, which must wait for an event on the socket."""
         self.peer: NodeId | None = None
         """Set once the peer's `Hello` is accepted."""
         self.peer_instance = 0
@@ -81,6 +83,9 @@ class Link:
             self.flush()
 
     def flush(self) -> None:
+        if self.is_connecting:
+            self.socket.getpeername()  # Fails before OpenSSL spends a millisecond on a key.
+            self.is_connecting = False
         try:
             while self.unsent:
                 del self.unsent[: self.socket.send(self.unsent)]

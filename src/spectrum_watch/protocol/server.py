@@ -245,7 +245,8 @@ class Server:
             self._schedule_dial(peer, now)
         else:
             self._register(link)
-            self._send(link, encode_message(self._hello), now)
+            link.queue(encode_message(self._hello))
+            self.update_interest(link)
 
     def _schedule_dial(self, peer: NodeId, now: float) -> None:
         delay = self._redial_delays[peer]
@@ -317,8 +318,7 @@ class Server:
         self._maintained_at, self.maintenance_time = now, now + 1.2 * interval
         for link in list(self._links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
-            is_connecting = link.dialed is not None and link.unsent and link.waits_for_write
-            is_handshaking = link.peer is None and not is_connecting
+            is_handshaking = link.peer is None and not link.is_connecting
             timeout = HANDSHAKE_TIMEOUT_S if is_handshaking else self._link_timeout_s
             if now - link.received_at > timeout and not was_paused:
                 self.machine.counters["link_timeouts"] += 1
