@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Health, Poll, Request, Work
+from spectrum_watch.protocol.link import Link
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.server import Server
 from spectrum_watch.protocol.session import PROTOCOL_VERSION, Hello
@@ -313,3 +314,20 @@ def test_dialer_waits_for_a_paused_listener_beyond_the_link_timeout(tmp_path, st
         start_server(cluster, RECEIVER, [AGGREGATOR])
         with listener.accept()[0]:
             assert select.select([listener], [], [], 1)[0] == []
+
+
+def test_handshake_finishes_if_the_answer_arrives_just_after_a_write(
+    tls_cluster, start_server, monkeypatch
+):
+    flush = Link.flush
+
+    def flush_until_answered(link):
+        flush(link)
+        if link.dialed:
+            select.select([link.socket], [], [], 5)
+
+    monkeypatch.setattr(Link, "flush", flush_until_answered)
+    start_server(tls_cluster)
+    dialer = start_server(tls_cluster, RECEIVER, [AGGREGATOR]).machine
+    wait_until(lambda: (AGGREGATOR, "connect") in dialer.events or dialer.counters)
+    assert not dialer.counters["link_timeouts"]

@@ -133,6 +133,8 @@ class Server:
             if link.unsent:
                 link.flush()
                 self.update_interest(link)
+                if link.unsent and not link.waits_for_write:
+                    return False  # If a read finished the handshake, no event would send `Hello`.
             if not (data := data or link.socket.recv(READ_BYTES)):  # With TLS, one record.
                 raise ConnectionResetError("closed by the peer")
             link.received_at = now
