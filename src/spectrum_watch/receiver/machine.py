@@ -25,9 +25,11 @@ MAX_HELD_COUNT = 256
 COMMIT_SLACK_S = 0.025
 """A group commit may wait this long for a request to wake the process."""
 
-SETUP_DELAY_S = 0.2
-"""How long `Setup` waits for a request that is at most this old. The request tells which frames are
-saved, which spares a returning radio nearly all of its resends."""
+SETUP_DELAY_S = 1.5
+"""How long `Setup` waits for a current request. The request tells which frames are saved, which
+spares a returning radio nearly all of its resends. TLS handshakes can queue for about this long."""
+
+MAX_REQUEST_AGE_S = 0.2
 
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
@@ -114,7 +116,7 @@ class Receiver(StateMachine):
             self._has_new_measurement = True
         elif type(message) is Matrix:
             self.ingest.accept_matrix(message.values)
-            self._send_setup()
+            self._send_setup(now)
             self._report_health()
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -139,7 +141,7 @@ class Receiver(StateMachine):
         while requests:
             self._answer(requests.pop(0))
         if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
-            self._send_setup()
+            self._send_setup(now)
         self.is_waiting_for_radio = (
             bool(self._held) or self.ingest.pursuit is None or self._setup_deadline is not None
         )
@@ -154,10 +156,10 @@ class Receiver(StateMachine):
 
     def _is_setup_due(self, deadline: float, now: float) -> bool:
         request_age_s = (self._estimate_clock_frame(now) - self._clock_frame) / self._frame_rate
-        return now >= deadline or request_age_s <= SETUP_DELAY_S or self.ingest.pursuit is None
+        return now >= deadline or request_age_s <= MAX_REQUEST_AGE_S or self.ingest.pursuit is None
 
-    def _send_setup(self) -> None:
-        self._setup_deadline = None
+    def _send_setup(self, now: float) -> None:
+        self._setup_deadline, self._radio_active_at = None, now
         self.send(self.radio, self.ingest.describe_setup())
 
     def _estimate_clock_frame(self, now: float) -> float:
