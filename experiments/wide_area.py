@@ -2,8 +2,8 @@
 
     python -m experiments.wide_area --tls --duration 60
 
-Each aggregator holds back every request and answer, so a round trip takes 20 to 25 ms more. There is
-no packet loss, and all nodes still share one machine. See journal/separate-machines.md.
+Each aggregator holds back every request and answer, so a round trip takes 20 to 25 ms more. There
+is no packet loss, and all nodes still share one machine. See journal/separate-machines.md.
 """
 
 import heapq

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
@@ -230,6 +231,26 @@ def test_insufficient_map_does_not_wait_for_its_successor(cluster):
 def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
     cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].stop()
     check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_receivers_return_to_their_primary_once_it_has_stopped_gaining_links(cluster):
+    primary, assignments = NodeId(Role.AGGREGATOR, 1), []
+
+    def record_assignment(sender, recipient, tick):
+        if recipient == primary:
+            assignments.append(decode_bitmap(tick.assigned))
+
+    cluster.set_connected(range(30))
+    cluster.world.processes[primary].stop()
+    cluster.run_for(1)
+    cluster.world.send_observers[Tick].append(record_assignment)
+    cluster.world.processes[primary].start()
+    for count in range(31, 36, 2):  # Each new receiver is even, so it has the other primary.
+        cluster.set_connected([*range(30), *range(30, count, 2)])
+        cluster.run_for(GATHERING_TIMEOUT_S / 2)
+    assert assignments == []
+    cluster.run_for(GATHERING_TIMEOUT_S)
+    assert set(assignments) == {sum(1 << number for number in range(1, 30, 2))}
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

@@ -27,6 +27,9 @@ class _AggregatorView:
     """The receivers that prefer this aggregator."""
     unanswered_since: float = math.inf
     is_responsive: bool = True
+    has_settled: bool = False
+    """False from its return until receivers stop connecting, since their handshakes slow it."""
+    settling_deadline: float | None = None
 
 
 class Fleet:
@@ -60,7 +63,11 @@ class Fleet:
         """Return the aggregators to poll, and give up on those that ignored earlier polls."""
         for view in self._views.values():
             if view.is_responsive and now - view.unanswered_since > self._timeout_s:
-                view.is_responsive, self._is_stale = False, True
+                view.is_responsive, view.has_settled, self._is_stale = False, False, True
+            if view.settling_deadline is None or not view.is_responsive:
+                view.settling_deadline = now + GATHERING_TIMEOUT_S
+            elif not view.has_settled and now >= view.settling_deadline:
+                view.has_settled = self._is_stale = True
             view.unanswered_since = min(view.unanswered_since, now)
         return list(self._views)
 
@@ -86,6 +93,7 @@ class Fleet:
             if not view.members & bit or self._fingerprints[receiver_id] != health.fingerprint:
                 self._fingerprints[receiver_id] = health.fingerprint
                 view.members |= bit
+                view.settling_deadline = None
                 self._is_stale = True
                 if self._configuration.get_aggregators(receiver_id)[0] == aggregator:
                     view.primaries |= bit
@@ -102,6 +110,14 @@ class Fleet:
         self.duplicates = self._find_duplicates(self.connected & roster.enabled)
         unassigned = self.usable = self.connected & roster.enabled & ~self.duplicates
         previous, self.assignments = self.assignments, dict.fromkeys(views, 0)
+        unsettled = 0
+        for view in views.values():
+            unsettled |= 0 if view.has_settled else view.primaries
+        for node, view in views.items():
+            if view.has_settled:  # A backup keeps its receivers until their primary has settled.
+                kept = unassigned & view.members & previous.get(node, 0) & unsettled
+                self.assignments[node] = kept
+                unassigned &= ~kept
         for is_primary in (True, False):
             for node, view in views.items():
                 taken = unassigned & view.members & (view.primaries if is_primary else -1)

@@ -1,9 +1,9 @@
 """The frames in flight under one epoch and roster: when to ask, wait, retry and close. No I/O.
 
-Frames finish in any order and leave in frame order. An iteration before the last scan goes on without
-stragglers, since it is only a hint. The others wait for every receiver that is expected to answer,
-because the map's contributors must all vote and verify. `insufficient` is permanent, so it needs
-either proof that the measurements do not exist or an expired outage timer.
+Frames finish in any order and leave in frame order. An iteration before the last scan goes on
+without stragglers, since it is only a hint. The others wait for every receiver that is expected to
+answer, because the map's contributors must all vote and verify. `insufficient` is permanent, so it
+needs either proof that the measurements do not exist or an expired outage timer.
 """
 
 import math
