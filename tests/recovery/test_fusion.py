@@ -150,6 +150,30 @@ def test_emitter_that_only_late_contributors_hear_is_found(large_band):
     assert checked_count >= 3
 
 
+@pytest.mark.parametrize("missed_iterations", [(2,), (3,), (1, 3), (2, 4)], ids=str)
+def test_local_emitter_survives_iterations_that_its_receivers_miss(large_band, missed_iterations):
+    group_size, local_channel = 12, 1000
+    for seed in range(15):
+        frame, _ = large_band.create_frame(seed, 6, (0, 20))
+        frame[:group_size] += 1e3 * large_band.matrices[:group_size, :, local_channel]
+        measurements = list(encode_measurements(frame).items())
+        outcome = start_fusion(large_band.shape, ())
+        while isinstance(outcome, Fusion):
+            first = group_size if outcome.iteration in missed_iterations else 0
+            total, _ = large_band.fleet.collect(outcome.query, dict(measurements[first:]))
+            outcome = outcome.evaluate(total)
+        assert (local_channel in outcome.channels) == (first == 0)
+
+
+@pytest.mark.parametrize(("group_size", "amplitude_step"), [(12, 3), (20, 2), (20, 1.5)])
+def test_local_emitters_do_not_hide_each_other(large_band, group_size, amplitude_step):
+    frames = [large_band.create_frame(seed, 4, (10, 20))[0] for seed in range(20)]
+    amplitudes = 20 * amplitude_step ** np.arange(6)
+    for frame in frames:
+        frame[:group_size] += large_band.matrices[:group_size, :, 1000:1006] @ amplitudes
+    assert solve_frames(large_band, frames)[1] == []
+
+
 def test_evaluating_a_partial_sum_has_no_effect(band):
     frame, _ = band.create_frame(0, 8, (0, 30))
     measurements = encode_measurements(frame)

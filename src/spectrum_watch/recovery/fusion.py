@@ -102,7 +102,7 @@ class Fusion:
     """The width of the proposals that `query` requests."""
     votes: Votes | None = None
     cleared: frozenset[int] = frozenset()
-    """Channels measured far below the threshold since `votes` were cast."""
+    """Channels measured far below the threshold since `votes` were cast, by every voter."""
     pinned_contributors: int = 0
     """In a stepwise iteration, the contributors for which SOMP selects the whole base."""
     result: Occupancy | None = None
@@ -152,7 +152,10 @@ class _Evaluation:
         limit = 1 + _CLEARED_SHARE * (scores.threshold - 1)
         limit = min(limit, scores.threshold - _CLEARED_MARGIN * drift)
         self.estimates = {channel: term for channel, term in scores.terms.items() if term >= limit}
-        self.cleared = cleared.union(scores.terms.keys() - self.estimates.keys())
+        self.cleared = cleared
+        lacks_voters = self.votes.contributors & ~scores.contributors
+        if not (lacks_voters or scores.can_hide_others(self.estimates.keys() - scores.fitted)):
+            self.cleared = cleared.union(scores.terms.keys() - self.estimates.keys())
         self.needs_widest = False
         self.always_scans = fusion.always_scans or self.votes.lack_contributors(scores)
 
@@ -287,7 +290,7 @@ class _Evaluation:
         base = [channel for channel in members if channel not in contenders]
         is_late = self.fusion.iteration >= _SPECULATION_ITERATION_LIMIT
         if is_late or len(contenders) > _MAX_CONTENDER_COUNT:
-            base = [channel for channel in base if channel in scores.terms]
+            base = [channel for channel in base if scores.terms.get(channel, 0) >= level]
             if is_late or contenders <= scores.terms.keys():
                 return self._plan_stepwise(base, estimates)
             if len(estimates) > limit:  # Probably saturated, which measuring alone can show.

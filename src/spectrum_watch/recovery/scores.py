@@ -6,7 +6,7 @@ Scores are held as mean terms (score / L), so an idle channel is near 1 for any 
 from __future__ import annotations
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -21,6 +21,8 @@ from spectrum_watch.recovery.statistics import Shape, compute_threshold
 
 if TYPE_CHECKING:
     from spectrum_watch.recovery.sums import ScoreSum
+
+_HIDING_SHARE = 0.5  # Of the threshold's excess over an idle channel.
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,6 +94,13 @@ class Scores:
         """
         concentration = self.mean_squares.get(channel, 0) - 3 * self.terms.get(channel, 0) ** 2
         return max(concentration, 0) / (self.shape.projection_count - len(self.fitted))
+
+    def can_hide_others(self, channels: Iterable[int]) -> bool:
+        """Return whether `channels`, while unfitted, can make an occupied channel look idle.
+
+        A strong local emitter hides others at its few receivers, which no mean term shows.
+        """
+        return sum(map(self.get_masking, channels)) > _HIDING_SHARE * (self.threshold - 1)
 
     def replay_somp(self) -> Replay:
         """Follow SOMP's choices among the draft, starting from the base."""

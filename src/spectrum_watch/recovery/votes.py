@@ -200,6 +200,8 @@ class Votes:
         min_share = min(_MIN_PROPOSALS_PER_CHANNEL / 2 / voter_count, _SHARES[-1])
         if gain > MAX_GAIN or self.width.share < min_share or self.lack_contributors(scores):
             return None
+        if scores.can_hide_others(channel for channel in support if channel not in self.fitted):
+            return None
         changed_share = (self.contributors ^ scores.contributors).bit_count() / voter_count
         changed_count = len(self.fitted.symmetric_difference(support))
         term = 1 + (level - 1) / gain
@@ -214,7 +216,9 @@ class Votes:
         idle_ceiling = self.width.compute_idle_ceiling(_FREE_FLOOR_SIGMA, voter_count)
         floor = min(mean - margin, max(mean - 2 * margin, idle_ceiling))
         count = bisect_right(self.negated_counts, -max(floor, MIN_WEIGHT))
-        return self.ranking[:count] if count <= MAX_CANDIDATE_COUNT else None
+        if count > MAX_CANDIDATE_COUNT:
+            return None
+        return self.ranking[:count] + sorted(self.fitted.difference(support))  # These had no votes.
 
     def estimate_terms(self, significance: float) -> dict[int, float]:
         """Return the mean terms of channels whose vote is `significance` sigma above idle."""
