@@ -51,6 +51,25 @@ def test_outage_shorter_than_the_timeout_loses_no_frame(cluster):
     assert cluster.get_latency_s(latest) < 0.2
 
 
+def test_fleet_that_starts_to_reconnect_before_the_timeout_loses_no_frame(cluster):
+    cluster.set_connected([])
+    cluster.run_for(INSUFFICIENT_TIMEOUT_S - 0.5)
+    for count in range(2, 41, 2):
+        cluster.set_connected(range(count))
+        cluster.run_for(0.1)
+    assert cluster.run_for(1)
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
+def test_receiver_that_keeps_reconnecting_at_most_doubles_the_outage_timeout(cluster):
+    for step in range(round(10 * (2 * INSUFFICIENT_TIMEOUT_S + 1))):
+        cluster.set_connected(range(10 + step % 2))
+        cluster.run_for(0.1)
+    latest = cluster.observer.records[-1]
+    assert latest.status is Status.INSUFFICIENT
+    assert cluster.current_frame - latest.end_frame < BAND.get_frame(1)
+
+
 def test_long_outage_keeps_pace_and_recovers_unaided(cluster):
     cluster.set_connected(range(20))
     records = cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)

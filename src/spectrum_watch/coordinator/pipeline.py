@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration
-from spectrum_watch.coordinator.fleet import Fleet
+from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S, Fleet
 from spectrum_watch.coordinator.job import Attempt, Job
 from spectrum_watch.coordinator.pacing import BULK_SHARE, TickWindow
 from spectrum_watch.coordinator.roster import Roster
@@ -68,6 +68,7 @@ class Pipeline:
         self._crowding = CrowdingMonitor()
         self._quorum_seen_at = -math.inf
         self._outage_since = math.inf
+        self._reconnected_at = -math.inf
         self._follows_insufficient = False
         self._open_range: MapRecord | None = None
         self._range_deadline = now
@@ -141,6 +142,8 @@ class Pipeline:
         """Stop waiting for receivers whose requests may have been lost."""
         self._stop_waiting(rerouted)
         self.stragglers.start_probation(rerouted, now)
+        if rerouted & self._fleet.usable:
+            self._reconnected_at = now
         for job in self._list_unfinished_jobs():
             if job.attempt:
                 job.attempt.asked &= ~rerouted
@@ -284,6 +287,8 @@ class Pipeline:
 
     def _is_overdue(self, job: Job, attempt: Attempt, now: float) -> bool:
         timeout = self._insufficient_timeout_s
+        if now < self._reconnected_at + GATHERING_TIMEOUT_S:
+            timeout *= 2  # The outage may be over: a fleet takes seconds to reconnect.
         if now - self._outage_since >= timeout:
             return True
         # Other frames keep resetting the outage timer, so this frame's own age decides. Not during
