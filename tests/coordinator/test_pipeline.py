@@ -61,8 +61,8 @@ def test_fleet_that_starts_to_reconnect_before_the_timeout_loses_no_frame(cluste
     assert {record.status for record in cluster.observer.records} == {Status.OK}
 
 
-def test_receiver_that_keeps_reconnecting_at_most_doubles_the_outage_timeout(cluster):
-    for step in range(round(10 * (2 * INSUFFICIENT_TIMEOUT_S + 1))):
+def test_receiver_that_keeps_reconnecting_does_not_extend_the_outage_timeout(cluster):
+    for step in range(round(10 * (INSUFFICIENT_TIMEOUT_S + 1))):
         cluster.set_connected(range(10 + step % 2))
         cluster.run_for(0.1)
     latest = cluster.observer.records[-1]
@@ -268,7 +268,9 @@ def test_receivers_return_to_their_primary_once_it_has_stopped_gaining_links(clu
         cluster.set_connected([*range(30), *range(30, count, 2)])
         cluster.run_for(GATHERING_TIMEOUT_S / 2)
     assert assignments == []
-    cluster.run_for(GATHERING_TIMEOUT_S)
+    for step in range(6):  # One receiver that keeps reconnecting does not postpone the return.
+        cluster.set_connected(range(30 + step % 2))
+        cluster.run_for(GATHERING_TIMEOUT_S / 4)
     assert set(assignments) == {sum(1 << number for number in range(1, 30, 2))}
 
 

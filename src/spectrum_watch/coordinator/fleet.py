@@ -30,6 +30,8 @@ class _AggregatorView:
     has_settled: bool = False
     """False from its return until receivers stop connecting, since their handshakes slow it."""
     settling_deadline: float | None = None
+    arrivals: int = 0
+    """The receivers that have connected since its return. Each postpones settling only once."""
 
 
 class Fleet:
@@ -63,7 +65,8 @@ class Fleet:
         """Return the aggregators to poll, and give up on those that ignored earlier polls."""
         for view in self._views.values():
             if view.is_responsive and now - view.unanswered_since > self._timeout_s:
-                view.is_responsive, view.has_settled, self._is_stale = False, False, True
+                view.is_responsive, self._is_stale = False, True
+                view.has_settled, view.arrivals = False, 0
             if view.settling_deadline is None or not view.is_responsive:
                 view.settling_deadline = now + GATHERING_TIMEOUT_S
             elif not view.has_settled and now >= view.settling_deadline:
@@ -93,7 +96,8 @@ class Fleet:
             if not view.members & bit or self._fingerprints[receiver_id] != health.fingerprint:
                 self._fingerprints[receiver_id] = health.fingerprint
                 view.members |= bit
-                view.settling_deadline = None
+                if not view.arrivals & bit:
+                    view.arrivals, view.settling_deadline = view.arrivals | bit, None
                 self._is_stale = True
                 if self._configuration.get_aggregators(receiver_id)[0] == aggregator:
                     view.primaries |= bit

@@ -68,6 +68,8 @@ class Pipeline:
         self._crowding = CrowdingMonitor()
         self._quorum_seen_at = -math.inf
         self._outage_since = math.inf
+        self._reconnected = 0
+        """The receivers that have connected since the last quorum."""
         self._reconnected_at = -math.inf
         self._follows_insufficient = False
         self._open_range: MapRecord | None = None
@@ -142,8 +144,8 @@ class Pipeline:
         """Stop waiting for receivers whose requests may have been lost."""
         self._stop_waiting(rerouted)
         self.stragglers.start_probation(rerouted, now)
-        if rerouted & self._fleet.usable:
-            self._reconnected_at = now
+        if returned := rerouted & self._fleet.usable & ~self._reconnected:
+            self._reconnected, self._reconnected_at = self._reconnected | returned, now
         for job in self._list_unfinished_jobs():
             if job.attempt:
                 job.attempt.asked &= ~rerouted
@@ -224,7 +226,7 @@ class Pipeline:
         assert job.fusion is not None and attempt.total is not None
         if attempt.quorum_at is None:
             attempt.quorum_at = self._quorum_seen_at = now
-            self._outage_since = math.inf
+            self._outage_since, self._reconnected = math.inf, 0
         # A large batch is slow for every receiver, so the wait grows with the quorum's own time.
         quorum_delay_s = attempt.quorum_at - attempt.sent_at
         timeout = max(self._straggler_timeout_s, 2 * quorum_delay_s)

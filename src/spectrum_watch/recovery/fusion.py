@@ -15,7 +15,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING
 
 from spectrum_watch.recovery.crowding import compute_evidence
@@ -48,6 +48,7 @@ REVISION_ITERATION_LIMIT = 40
 under channels at the threshold get this far."""
 
 _SPECULATION_ITERATION_LIMIT = 8
+_UNTESTED = -1  # As `pinned_contributors`, it equals no fleet, so the base gets tested.
 
 # Margins, as multiples of the scale that `Scores` gives for each effect.
 _ORDER_MARGIN = 3.0
@@ -292,7 +293,7 @@ class _Evaluation:
         if is_late or len(contenders) > _MAX_CONTENDER_COUNT:
             base = [channel for channel in base if scores.terms.get(channel, 0) >= level]
             if is_late or contenders <= scores.terms.keys():
-                return self._plan_stepwise(base, estimates)
+                return replace(self._plan_stepwise(base, estimates), pinned_contributors=_UNTESTED)
             if len(estimates) > limit:  # Probably saturated, which measuring alone can show.
                 return self._build_next(_build_query(base, [], 0, (), ranking, None), None, 0)
             base, contenders = members, set()

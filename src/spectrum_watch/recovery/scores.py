@@ -22,7 +22,7 @@ from spectrum_watch.recovery.statistics import Shape, compute_threshold
 if TYPE_CHECKING:
     from spectrum_watch.recovery.sums import ScoreSum
 
-_HIDING_SHARE = 0.5  # Of the threshold's excess over an idle channel.
+_HIDING_SHARE = 0.15  # Of the threshold's excess over an idle channel.
 
 
 @dataclass(frozen=True, slots=True)
