@@ -65,7 +65,7 @@ the latest map from 454 to 930 ms. Under imitated steal (45% of every core for o
 `mixed` had a p99 of 105 and 89 ms at niceness 5, 121 and 291 at 15, and 100 and 148 with scheduler
 groups, so priorities stayed as they were.
 
-`Setup` waits up to 200 ms for a current request, because a receiver that has just resumed knows only
+`Setup` waits for a current request, because a receiver that has just resumed knows only
 old saved frames. Putting the saved end in each `Refusal` was the alternative. It was not built: by
 the time that is current, the radio would have resent about half of its backlog.
 
@@ -84,8 +84,8 @@ Alternating runs of the unchanged `chaos --fault receivers,receivers` on an idle
 
 The first 30 s runs of the old code had up to 3.9 cores of steal, and say nothing about the change.
 Two full passes of `chaos` then met every limit, with 128 and 115 ms for this fault.
-With TLS it still fails: 1,010 ms in one run with 0.1 cores of steal. The 600 handshakes are the suspect;
-that run had no trace, and session resumption was not tried.
+With TLS it still failed, with 1,010 ms; `tls-reconnection.md` continues from there.
+`experiments/process_priorities.py` runs the other niceness values and the scheduler groups.
 
 Every other miss below coincided with at least one core of steal. That is a
 correlation: a burst of steal still takes the cluster seconds to work off, with ten cores idle.

@@ -55,6 +55,16 @@ With two holders frozen, one commit took 51 ms. The first guess was a checkpoint
 codec alone showed the same 53 to 66 ms outliers, and none with the garbage collector off: they were
 full collections of the imported modules. Nodes already call `gc.freeze()`; the benchmark did not.
 
+With a scattered quarter of the receivers missing, a trace showed holders stalled for 50 to 156 ms every
+five seconds. Each record then has hundreds of receiver ranges, and the block codec decoded them twice.
+It now copies them as raw MessagePack, and writes the same bytes:
+
+| Encode; decode, ms a block | Before | After |
+|---|---|---|
+| 800 receivers, none missing | 7; 3 | 9; 4 |
+| 200 of 800 missing | 129; 76 | 21; 12 |
+| 1,000 of 4,000 missing | 820; 541 | 61; 37 |
+
 ## Left open
 
 A refill from peers decodes and re-encodes every block, which would take hours for 30 days.

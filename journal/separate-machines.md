@@ -361,3 +361,17 @@ keeping a stalling machine in the maps.
 4,000, all incomplete maps were within four seconds. With the delay, the other seven aggregators took
 as long as in the first round, which suggests no regression, but no run with eight quiet ones shows it.
 The probe had named both slow machines, so two spares would have been the better plan.
+
+### The round trip on one machine
+
+`experiments/wide_area.py` adds the same delay inside each aggregator, so that versions can alternate on
+one idle machine. It compared the version that gave 171 ms above with 9e91d26. Figures are p50/p99 in ms;
+every map was complete, and every sampled map equalled SOMP.
+
+| | 38da9fd | 9e91d26 |
+|---|---|---|
+| 60 s | 103/164, 86/140, 94/147 | 97/157, 99/149, 95/149 |
+| With TLS, 20 s | 169/280, 155/269, 164/272 | 172/294, 176/283, 168/274 |
+
+The code is within about 5% of that version, so a regression does not explain the 379 ms. With TLS this
+setting is slower than separate machines were: 800 receivers and the delaying aggregators share 32 cores.

@@ -42,7 +42,8 @@ cluster's median on `mixed` from 33 to 22 ms, and `surge` from 3.5 iterations to
 ## Changing contributors
 
 Each iteration drew a new random subset of receivers (seed 1, mispredicted fits accepted from
-iteration 4); the match is with the reference over the last subset.
+iteration 4); the match is with the reference over the last subset. Every receiver heard every channel,
+which hid the faults in `local-emitters.md`.
 
 | Band | Subset | Frames | Match | Mean iterations | Max |
 |---|---|---|---|---|---|

@@ -21,7 +21,7 @@ PREALLOCATED_BYTES = 1 << 15
 MIN_EXPRESS_FRAME_COUNT = 4
 RECENT_FRAME_COUNT = 16
 RECONNECTION_INTERVAL_S = 2.0
-"""Receivers that resume together spread their TLS handshakes over this. See journal/overload.md."""
+"""Receivers that resume together spread their handshakes. See journal/tls-reconnection.md."""
 
 logger = logging.getLogger(__name__)
 

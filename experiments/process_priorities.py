@@ -1,0 +1,38 @@
+"""Run a `spectrum-watch` command with other scheduling priorities. See journal/overload.md.
+
+python -m experiments.process_priorities [--niceness N] [--radio-groups] bench [OPTION ...]
+"""
+
+import argparse
+import os
+import sys
+from collections.abc import Callable
+from unittest.mock import patch
+
+from spectrum_watch.cli.main import main
+from spectrum_watch.cluster import nodes
+from spectrum_watch.cluster.processes import fork_child
+from spectrum_watch.simulation import radios
+
+
+def fork_session_leader(run: Callable[[], None]) -> int:
+    """With autogrouping, the kernel shares the cores equally among sessions."""
+
+    def run_in_new_session() -> None:
+        os.setsid()
+        run()
+
+    return fork_child(run_in_new_session)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--niceness", type=int, default=nodes.RECEIVER_NICENESS)
+    parser.add_argument("--radio-groups", action="store_true")
+    options, sys.argv[1:] = parser.parse_known_args()
+    fork_radios = fork_session_leader if options.radio_groups else fork_child
+    with (
+        patch.object(nodes, "RECEIVER_NICENESS", options.niceness),
+        patch.object(radios, "fork_child", fork_radios),
+    ):
+        main()
