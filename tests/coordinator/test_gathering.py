@@ -43,3 +43,13 @@ def test_quorum_is_waited_for_while_it_grows():
     assert not connect_receivers(fleet, [ROSTER.quorum], 60 + step_s)
     assert not connect_receivers(fleet, [], 60 + 2 * step_s)
     assert connect_receivers(fleet, [], 60 + 3 * step_s)
+
+
+def test_fleet_on_its_backups_is_waited_for_until_every_aggregator_has_settled():
+    fleet = create_fleet()
+    assert not connect_receivers(fleet, range(RECEIVER_COUNT), 0, BACKUP)
+    for now in (1, 1 + 2 * GATHERING_TIMEOUT_S):
+        assert not connect_receivers(fleet, [], now)
+        for aggregator in fleet.start_poll(now):
+            fleet.note_answer(aggregator)
+    assert connect_receivers(fleet, [], now)

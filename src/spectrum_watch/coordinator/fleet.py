@@ -137,9 +137,12 @@ class Fleet:
         count = self.usable.bit_count()
         if count > self._peak_count:
             self._peak_count, self._gathering_deadline = count, now + GATHERING_TIMEOUT_S
-        is_complete = self.usable == roster.enabled and not any(
+        uses_backups = any(
             assigned & ~self._views[node].primaries for node, assigned in self.assignments.items()
         )
+        if uses_backups and not all(self._views[node].has_settled for node in self.assignments):
+            return  # Receivers are about to move, and would miss the backlog's first frames.
+        is_complete = self.usable == roster.enabled and not uses_backups
         if is_complete or (count >= roster.quorum and now >= self._gathering_deadline):
             self.has_gathered = True
 
