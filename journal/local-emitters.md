@@ -22,6 +22,10 @@ figures are offline, with 800 receivers of which 20 hear the emitters.
 last figure, but fresh seeds still gave 18 wrong maps of 570, some through SOMP's order. 0.15 removed the 7
 that were traced to clearing, for at most 0.13 more iterations.
 
+**Not fixed.** With 0.15, and 8 or 10 emitters 3.5 dB apart at 10 of 200 receivers, 5 and 19 of 120 maps still
+differ on two seeds; 4 and 12 of them lack a channel that SOMP lists. None was cleared wrongly. Some list
+emitters that pass only when fitted together, which SOMP stops short of. The omissions were not traced.
+
 On a running cluster, 40 receivers alone heard an emitter and were paused or had late radios:
 
 | Wrong maps of 3,000 | 7e313f0 | The first fix | 2c2ff3d |
@@ -58,4 +62,5 @@ against 86 and 82 on a quiet host, and 173 and 151 against 3,313 and 126 under s
 | TLS, 15 s | 83, 87, 88 | 80, 78, 84 |
 
 `surge` may be slower: its median rose from 44–46 to 54–63 ms in these runs, but was 44 and 46 in the two
-quiet 30 s runs above.
+quiet 30 s runs above. Alternating with 4a84c75 for longer, `mixed` (60 s) gave 62, 35, 36 before and 56, 36, 35
+after, and `surge` (30 s) 146, 79, 76 before and 153, 81, 86 after. So `surge` costs about 5 ms more.

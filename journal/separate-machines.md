@@ -263,7 +263,7 @@ Removing the worst two only exposed a third. The destruction itself is not visib
 
 ### What was tried
 
-Figures are p50/p99 in ms. C is now in the product. `git apply experiments/separate_machines.patch`
+Figures are p50/p99 in ms. C is now in the product. At 2e5f8bd, `git apply experiments/separate_machines.patch`
 applies A, a window one tick larger in place of B, and R from the second round.
 
 - **A.** An aggregator waits 12 ms instead of 2 ms for a missing answer, unless that receiver is a

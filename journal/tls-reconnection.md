@@ -40,3 +40,8 @@ Alternating runs of `chaos --tls`, two pauses each, gave a p99 of 1,132, 1,318, 
 
 At first any reconnection postponed those last two timers, so one flapping receiver kept a primary idle
 for good, and delayed the report of a real outage to 10 s. Each receiver now counts once.
+
+The last full pass with TLS, on a host that took up to 1.2 cores, gave 206 ms for the 25% pause: the margin
+is thin. After its power loss, 36 maps listed 17 receivers as `offline`. The suspected cause is the new
+settling rule, which could move receivers just after the backlog opened; the run had no trace. Gathering
+now waits for it. Five power losses then used every measurement, but so had two before the change.
