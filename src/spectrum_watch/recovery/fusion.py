@@ -445,9 +445,16 @@ class _Evaluation:
         return self._build_next(query, width, scores.contributors)
 
     def _build_next(self, query: Query, width: ProposalWidth | None, pinned: int) -> Fusion:
-        iteration = self.fusion.iteration + 1
-        evidence = self.votes, self.cleared, pinned
-        return Fusion(self.shape, query, iteration, width, *evidence, None, self.always_scans)
+        return Fusion(
+            self.shape,
+            query,
+            self.fusion.iteration + 1,
+            width,
+            self.votes,
+            self.cleared,
+            pinned,
+            always_scans=self.always_scans,
+        )
 
 
 def _build_query(
