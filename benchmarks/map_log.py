@@ -32,13 +32,13 @@ from spectrum_watch.configuration import (
     ReceiverSite,
     Role,
 )
-from spectrum_watch.coordinator.proposer import Proposer
 from spectrum_watch.holder.server import run_holder
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
 from spectrum_watch.protocol.records import decode_record
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.replication.proposer import Proposer
+from spectrum_watch.transport.server import Server
 from tests.holder.logs import generate_records
 
 HISTORY_COUNT = 200_000

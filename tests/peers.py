@@ -12,9 +12,9 @@ import numpy as np
 
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Band, NodeId, Role, Timing
-from spectrum_watch.protocol import tls
 from spectrum_watch.protocol.framing import encode_message
 from spectrum_watch.protocol.session import PROTOCOL_VERSION, Goodbye, Hello
+from spectrum_watch.transport import tls
 from tests.live_cluster import start_command, stop_command, wait_until
 from tests.ports import reserve_ports
 

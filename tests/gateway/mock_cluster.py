@@ -30,7 +30,7 @@ from spectrum_watch.protocol.records import (
     encode_record,
     extend_hash,
 )
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 FIRST_FRAME = 179_938_080_017
 RECEIVER_COUNT = 40

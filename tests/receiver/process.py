@@ -3,9 +3,9 @@
 import socket
 from contextlib import contextmanager
 
-from spectrum_watch.protocol import tls
 from spectrum_watch.protocol.ingest import Matrix, Setup
 from spectrum_watch.protocol.session import Hello
+from spectrum_watch.transport import tls
 from tests.peers import AGGREGATOR, RADIO, RECEIVER, TIMEOUT_S, Peer, get_address, run_node
 
 

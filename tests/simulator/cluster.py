@@ -15,11 +15,11 @@ from spectrum_watch.configuration import (
     Timing,
 )
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.coordinator.proposer import Proposer
 from spectrum_watch.gateway.follower import Follower
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import get_genesis
 from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.replication.proposer import Proposer
 from tests.simulator import clients
 from tests.simulator.disks import HolderProcess, ReceiverProcess
 from tests.simulator.world import START_TIME, Process, World

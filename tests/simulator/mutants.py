@@ -9,13 +9,13 @@ import msgspec
 
 from spectrum_watch.coordinator import job
 from spectrum_watch.coordinator.pipeline import Pipeline
-from spectrum_watch.coordinator.proposer import Proposer
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
 from spectrum_watch.protocol.replication import NO_EPOCH, Synchronize
 from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.replication.proposer import Proposer
 
 
 def load_without_recovering(holder, original):

@@ -4,8 +4,8 @@ from contextlib import ExitStack
 from random import Random
 from unittest.mock import patch
 
-from spectrum_watch.coordinator import proposer
 from spectrum_watch.holder import machine as holder
+from spectrum_watch.replication import proposer
 from tests.simulator.checkers import liveness
 from tests.simulator.checkers.accuracy import AccuracyChecker
 from tests.simulator.checkers.contributors import check_contributors

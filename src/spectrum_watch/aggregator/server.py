@@ -4,7 +4,7 @@ import time
 
 from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 SLEEP_PER_ANSWER_S = 40e-6
 MAX_SLEEP_S = 0.001

@@ -25,7 +25,7 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 MAX_UNACKNOWLEDGED_COUNT = 60_000
 """Beyond this the oldest measurement is dropped, and counted as `dropped`."""

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.fleet import Fleet
 from spectrum_watch.coordinator.pipeline import Pipeline
-from spectrum_watch.coordinator.proposer import Proposer
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, convert_to_ranges, encode_bitmap
@@ -21,6 +20,7 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.records import MAX_ATTACHMENT_COUNT
+from spectrum_watch.replication.proposer import Proposer
 
 POLL_PERIOD_S = 0.04
 WINDOW_RETRY_S = 0.005

@@ -4,7 +4,7 @@ import random
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:

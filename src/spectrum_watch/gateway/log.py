@@ -13,7 +13,7 @@ from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.follower import Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
 LAG_TIMEOUT_S = 2.0

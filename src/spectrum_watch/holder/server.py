@@ -9,7 +9,7 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, StoreError, get_genesis
-from spectrum_watch.protocol.server import Server
+from spectrum_watch.transport.server import Server
 
 
 def run_holder(cluster: Cluster, node: NodeId) -> None:

@@ -17,9 +17,13 @@ from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import ReceiverId
 
 MAX_ATTACHMENT_COUNT = 8
+MAX_RECOVERED_COUNT = 64
+MAX_UNRECOVERED_RANGE_COUNT = 256
 FRAME_LIMIT = 2**48
 
 Frame = Annotated[int, Meta(ge=0, lt=FRAME_LIMIT)]
+FrameRanges = tuple[tuple[Frame, Frame], ...]
+"""Ascending, disjoint, half-open ranges."""
 _Ranges = Annotated[tuple[tuple[ReceiverId, ReceiverId], ...], Meta(max_length=MAX_RECEIVER_COUNT)]
 _PerChannel = Annotated[tuple[int, ...], Meta(max_length=32_768)]
 
@@ -55,6 +59,10 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     iterations: int = 0
     attachments: Annotated[tuple[bytes, ...], Meta(max_length=MAX_ATTACHMENT_COUNT)] = ()
     """Administrative changes that take effect at `frame`. Only gateways interpret them."""
+    unrecovered: Annotated[FrameRanges, Meta(max_length=MAX_UNRECOVERED_RANGE_COUNT)] = ()
+    """The `insufficient` frames, up to this record's end, that may still get a recovered map."""
+    recovered: Annotated[tuple["MapRecord", ...], Meta(max_length=MAX_RECOVERED_COUNT)] = ()
+    """Maps of earlier `insufficient` frames. Each frame has at most one in the whole log."""
 
     @property
     def end_frame(self) -> int:

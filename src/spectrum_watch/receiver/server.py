@@ -11,11 +11,11 @@ from queue import SimpleQueue
 
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.durability import sync_path
-from spectrum_watch.protocol.link import Link
-from spectrum_watch.protocol.server import Server
 from spectrum_watch.receiver.express import ExpressPath, warm_up_express_path
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.receiver.storage import MATRIX_FILE, SEGMENT_FILES, Write
+from spectrum_watch.transport.link import Link
+from spectrum_watch.transport.server import Server
 
 PREALLOCATED_BYTES = 1 << 15
 MIN_EXPRESS_FRAME_COUNT = 4

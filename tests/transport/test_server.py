@@ -18,10 +18,10 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Health, Poll, Request, Work
-from spectrum_watch.protocol.link import Link
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.server import Server
 from spectrum_watch.protocol.session import PROTOCOL_VERSION, Hello
+from spectrum_watch.transport.link import Link
+from spectrum_watch.transport.server import Server
 from tests.live_cluster import wait_until
 from tests.peers import (
     AGGREGATOR,

@@ -3,8 +3,8 @@
 import pytest
 
 from spectrum_watch.configuration import Role
-from spectrum_watch.coordinator.proposer import MAX_UNSAVED_COUNT
 from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.replication.proposer import MAX_UNSAVED_COUNT
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.world import UNIX_OFFSET_S

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from random import Random
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
-from spectrum_watch.coordinator.cluster_clock import ClusterClock
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.log_window import LogWindow
@@ -32,6 +31,7 @@ from spectrum_watch.protocol.replication import (
     Refused,
     Synchronize,
 )
+from spectrum_watch.replication.cluster_clock import ClusterClock
 
 HEARTBEATS_PER_TIMEOUT = 6
 RESIGNATION_TIMEOUTS = 4

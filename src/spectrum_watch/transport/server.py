@@ -17,11 +17,12 @@ from contextlib import suppress
 
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.protocol import session, tls
+from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, Message, encode_message
-from spectrum_watch.protocol.link import WOULD_BLOCK, Link
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
+from spectrum_watch.transport import tls
+from spectrum_watch.transport.link import WOULD_BLOCK, Link
 
 MIN_REDIAL_DELAY_S = 0.02
 MAX_REDIAL_DELAY_S = 0.15
