@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from spectrum_watch.protocol.framing import HEADER_BYTES
 from spectrum_watch.protocol.fusion import Answer, Request
 from spectrum_watch.recovery.kernel_cache import compile_cached
+from spectrum_watch.recovery.kernels.answers import answer_queries
 from spectrum_watch.recovery.pursuit import KernelArguments
-from spectrum_watch.recovery.pursuit_kernel import answer_queries
 
 Bytes = NDArray[np.uint8]
 State = NDArray[np.int64]

@@ -3,6 +3,7 @@
 import numpy as np
 
 from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.sums import sum_answers
 
 
@@ -12,4 +13,5 @@ def compile_kernels() -> None:
     Each kernel has one signature, so calling it on any input compiles all that it needs.
     """
     pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
+    pursuit.answer_query(Query().encoded, np.ones(8, "<f4").tobytes())
     sum_answers(pursuit.shape, b"", [(0, 0, pursuit.answer(b"", 0, b""))])

@@ -9,9 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.kernels.answers import (
+    answer_encoded_query,
+    answer_queries,
+    compute_max_answer_size,
+)
+from spectrum_watch.recovery.kernels.proposals import pack_columns
 from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.proposal_kernel import pack_columns
-from spectrum_watch.recovery.pursuit_kernel import answer_queries, compute_max_answer_size
 from spectrum_watch.recovery.query import MAX_QUERY_COUNT
 
 LOCAL_STEP_COUNT = 3
@@ -59,6 +63,16 @@ class LocalPursuit:
         )
         self.output = output
         """Scratch space with room for any answer."""
+
+    def answer_query(self, query: bytes, measurement: bytes) -> bytes:
+        """Answer one encoded query from M little-endian float32 values."""
+        size = answer_encoded_query(query, measurement, *self.kernel_arguments, self.output)
+        if size < 0:
+            raise ProtocolError(
+                f"the query ({len(query)} bytes) is malformed, or the measurement "
+                f"({len(measurement)} bytes) is invalid"
+            )
+        return self.output[:size].tobytes()
 
     def answer(self, queries: bytes, selection: int, measurements: bytes) -> bytes:
         """Answer query i if bit i of `selection` is set, from the next of `measurements`."""

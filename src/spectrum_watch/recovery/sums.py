@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.kernels.sums import add_answers
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
     MAX_PRECISE_CODE,
@@ -20,7 +21,6 @@ from spectrum_watch.recovery.query import (
     decode_queries,
 )
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.recovery.sums_kernel import add_answers
 
 _MOMENT_TYPE = np.dtype("<u8")
 _NARROW_VOTE_TYPE = np.dtype("<u2")
@@ -73,6 +73,18 @@ def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> Sc
     ):
         raise ProtocolError(f"a sum exceeds the maximum for {contributor_count} contributors")
     return ScoreSum(contributors, moments, votes.astype(np.uint32))
+
+
+def sum_payloads(
+    shape: Shape, query: bytes, answers: dict[int, bytes]
+) -> tuple[ScoreSum | None, list[int]]:
+    """Sum the answers to one encoded query, given by receiver id.
+
+    Returns the sum of the well-formed answers, if any, and the receiver ids of the others.
+    """
+    rows = [(receiver, 1, payload) for receiver, payload in answers.items()]
+    sums, rejected = sum_answers(shape, query, rows)
+    return sums.get(0), [rows[index][0] for index in rejected]
 
 
 def sum_answers(

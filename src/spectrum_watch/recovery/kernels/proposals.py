@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.recovery.algebra_kernel import (
+from spectrum_watch.recovery.kernels.algebra import (
     Bytes,
     Columns,
     Floats,

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from spectrum_watch.recovery.algebra_kernel import (
+from spectrum_watch.recovery.kernels.algebra import (
     Bytes,
     Columns,
     Floats,
@@ -22,7 +22,7 @@ from spectrum_watch.recovery.algebra_kernel import (
     invert_norm,
     sweep_pivots,
 )
-from spectrum_watch.recovery.proposal_kernel import (
+from spectrum_watch.recovery.kernels.proposals import (
     get_residual_norm,
     pursue_residual,
     write_proposals,
@@ -84,6 +84,29 @@ def answer_queries(
         words = words[word_count:]
         selection >>= 1
     return -1 if selection or len(words) or len(values) else size
+
+
+@compile_entry_point
+def answer_encoded_query(
+    query: bytes,
+    measurement: bytes,
+    columns: Columns,
+    packed: Words,
+    packed_norm: float,
+    whitening: Floats,
+    step_count: int,
+    output: Bytes,
+) -> int:
+    """Write one query's answer to `output`. Return its size, or -1 if an argument is malformed."""
+    if len(query) % 2 or len(measurement) % 4:
+        return -1
+    # Writable copies have the array types of other callers, so one compilation serves.
+    words = np.frombuffer(query, np.uint16).copy()
+    values = np.frombuffer(measurement, np.float32).copy()
+    size: int = answer_queries(
+        words, np.int64(1), values, columns, packed, packed_norm, whitening, step_count, output
+    )
+    return size
 
 
 @compile_subroutine

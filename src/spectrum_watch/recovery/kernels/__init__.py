@@ -1,0 +1,1 @@
+"""Numba kernels. They check no bounds, so each validates its input first."""
