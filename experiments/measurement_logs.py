@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from spectrum_watch.receiver.server import PREALLOCATED_BYTES
+from spectrum_watch.receiver.disk import PREALLOCATED_BYTES
 
 COMMIT_PERIOD_S = 0.5
 SLOTS = [bytes(range(256)) + bytes(12)] * 50

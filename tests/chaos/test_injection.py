@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from spectrum_watch.chaos.injection import _corrupt_answers
-from spectrum_watch.receiver import server
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import Query, encode_queries
 from spectrum_watch.recovery.sums import sum_answers
@@ -21,7 +20,6 @@ def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, p
         return sum_answers(pursuit.shape, queries, [(0, 1, payload)])[1]
 
     assert list_rejected_answers() == []
-    for owner, name in ((server, "MIN_EXPRESS_FRAME_COUNT"), (LocalPursuit, "answer")):
-        monkeypatch.setattr(owner, name, getattr(owner, name))  # Restores it after the test.
+    monkeypatch.setattr(LocalPursuit, "answer", LocalPursuit.answer)  # Restores it after the test.
     _corrupt_answers()
     assert list_rejected_answers() == [0]

@@ -4,26 +4,19 @@ The kernels have no bounds checks. After changing one, also run this file with N
 and an empty NUMBA_CACHE_DIR, which turns a stray index into an `IndexError`.
 """
 
-import struct
 from collections import Counter
 from random import Random
 
-import msgspec
 import numpy as np
 import pytest
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.framing import HEADER_BYTES, encode_message
-from spectrum_watch.protocol.fusion import Answer, Request, Work
-from spectrum_watch.protocol.ingest import Measurement
-from spectrum_watch.receiver import express_kernel as kernel
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import HEADER_FIELD_COUNT, Query, encode_queries
 from spectrum_watch.recovery.sums import sum_answers
 from tests.protocol.fuzzing import mutate_bytes
 
 CASE_COUNT = 600
-FRAME = 2**40
 SHAPES = [(8, 9), (9, 17), (33, 1001), (63, 64), (64, 4096), (256, 300), (8, 32_768)]
 
 
@@ -69,7 +62,7 @@ def generate_values(random, matrix):
     return random.randbytes(4 * count) if random.random() < 0.1 else values
 
 
-def check_general_path(random, pursuit, queries, values):
+def check_answer(random, pursuit, queries, values):
     """An aggregator accepts whatever a receiver answers, and survives a damaged copy."""
     selection = (1 << len(values)) - 1
     try:
@@ -81,42 +74,6 @@ def check_general_path(random, pursuit, queries, values):
     assert 0 not in rejected
     assert len(sums) == len(values)
     return "answered"
-
-
-def check_express_path(random, pursuit, queries, values):
-    """Whatever it answers equals the general path's answer to the same bytes."""
-    frames = range(FRAME, FRAME + len(values))
-    work = Work(frames.stop, FRAME, list(frames), queries, [])
-    body = encode_message(Request(random.choice([0, 200, 2**32 - 1, 2**32]), work))[HEADER_BYTES:]
-    messages = [encode_message(Measurement(*item)) for item in zip(frames, values, strict=True)]
-    radio_bytes, stride = b"".join(messages), len(messages[0])
-    match random.randrange(6):
-        case 0:
-            body = mutate_bytes(random, body[:60]) + body[60:]
-        case 1:
-            body = body[: random.randrange(len(body))]
-        case 2:
-            radio_bytes = mutate_bytes(random, radio_bytes)
-    request_bytes = struct.pack(">I", len(body)) + body
-    state = np.zeros(kernel.STATE_SIZE, np.int64)
-    state[[kernel.REQUESTS_END, kernel.RADIO_END]] = len(request_bytes), len(radio_bytes)
-    state[[kernel.FIRST_FRAME, kernel.END_FRAME]] = FRAME
-    buffers = (np.array(bytearray(data)) for data in (request_bytes, radio_bytes, messages[0]))
-    result = kernel.advance(state, *buffers, pursuit.output, pursuit.kernel_arguments)
-    if result != kernel.HAS_ANSWER:
-        return "deferred"
-    decode = msgspec.msgpack.decode
-    answer = decode(pursuit.output[HEADER_BYTES : state[kernel.ANSWER_END]].data, type=Answer)
-    request = decode(body, type=Request)
-    offsets = [(frame - FRAME) * stride for frame in request.work.frames]
-    received = b"".join(
-        decode(radio_bytes[offset + HEADER_BYTES : offset + stride], type=Measurement).values
-        for offset in offsets
-    )
-    selection = (1 << len(offsets)) - 1
-    payload = pursuit.answer(request.work.queries, selection, received)
-    assert answer == Answer(request.sequence, selection, payload)
-    return "expressed"
 
 
 @pytest.mark.parametrize("shape", SHAPES, ids=str)
@@ -131,6 +88,5 @@ def test_kernels_answer_or_refuse(shape):
         if random.random() < 0.5:
             queries = damage_queries(random, queries)
         values = [generate_values(random, matrix) for _ in range(count)]
-        for check in (check_general_path, check_express_path):
-            results[check(random, pursuit, queries, values)] += 1
-    assert results.keys() == {"answered", "refused", "expressed", "deferred"}
+        results[check_answer(random, pursuit, queries, values)] += 1
+    assert results.keys() == {"answered", "refused"}

@@ -10,7 +10,6 @@ import shutil
 import signal
 import socket
 import ssl
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -205,10 +204,8 @@ def _intercept_sockets(control: Any) -> None:
 
 
 def _corrupt_answers() -> None:
-    from spectrum_watch.receiver import server
     from spectrum_watch.recovery.pursuit import LocalPursuit
 
-    server.MIN_EXPRESS_FRAME_COUNT = sys.maxsize  # The express path does not call `answer`.
     answer = LocalPursuit.answer
     # Every term code is in range, so without proposals only the extra byte makes it malformed.
     LocalPursuit.answer = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]

@@ -23,8 +23,6 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     """
     if role in (Role.RECEIVER, Role.AGGREGATOR):
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
-    if role is Role.RECEIVER:
-        import_module("spectrum_watch.receiver.express").warm_up_express_path()
     run: Callable[[Cluster, NodeId], None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )

@@ -5,9 +5,8 @@ until its frame's map is saved.
 """
 
 import hashlib
-import itertools
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 import numpy as np
 
@@ -17,13 +16,16 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.ingest import (
     Acknowledgement,
+    Matrix,
     Measurement,
     Refusal,
     RefusalReason,
     Setup,
+    Skip,
 )
 from spectrum_watch.receiver import storage
-from spectrum_watch.receiver.storage import MeasurementLog, Write
+from spectrum_watch.receiver.clock import ReceiverClock
+from spectrum_watch.receiver.storage import Files, MeasurementLog, Write
 from spectrum_watch.recovery.matrix import compute_fingerprint
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
@@ -40,22 +42,25 @@ class Ingest:
         self,
         configuration: Configuration,
         receiver_id: int,
-        files: Mapping[str, bytes],
+        files: Files,
         reply: Callable[[Message], None],
         counters: Counter[str],
+        read_wall_clock: Callable[[], float],
     ) -> None:
+        self.clock = ReceiverClock(read_wall_clock)
+        self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
         self._band = configuration.band
         self._capacity = configuration.measurement_log_frames
         self._measurement_bytes = 4 * self._band.projection_count
         self._owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
         self._reply = reply
         self._counters = counters
-        self.saved_end_frame = configuration.first_frame
+        self.closed_end_frame = self.saved_end_frame = configuration.first_frame
         self.pursuit: LocalPursuit | None = None
         self.fingerprint: bytes | None = None
         self._matrix_digest: bytes | None = None
         self._matrix_write: Write | None = None
-        if matrix := storage.decode_matrix(self._owner, files.get(storage.MATRIX_FILE, b"")):
+        if matrix := storage.decode_matrix(self._owner, files.get(storage.MATRIX_FILE, b"")[:]):
             self._load_matrix(matrix)
         self._log = MeasurementLog(self._measurement_bytes)
         self.valid: dict[int, bytes] = {}
@@ -85,7 +90,31 @@ class Ingest:
             self.saved_end_frame,
         )
 
-    def accept_matrix(self, values: bytes) -> None:
+    def handle_message(self, message: Message, now: float) -> None:
+        """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
+        if type(message) is Measurement:
+            self._accept_measurement(message, self._get_latest_frame(now))
+        elif type(message) is Skip:
+            self._skipped_end_frame = min(message.frame, self._get_latest_frame(now))
+        elif type(message) is Matrix:
+            self._accept_matrix(message.values)
+
+    def observe_cluster(
+        self, clock_time_ms: int, closed_end_frame: int, saved_end_frame: int, now: float
+    ) -> None:
+        """Process a request's header. Requests may be delayed or reordered."""
+        self.clock.observe_request(clock_time_ms / 1000, now)
+        self.closed_end_frame = max(self.closed_end_frame, closed_end_frame)
+        self.saved_end_frame = max(self.saved_end_frame, saved_end_frame)
+
+    def get_measurement(self, frame: int) -> bytes | None:
+        """Return the frame's measurement if it is stored and valid."""
+        return self.valid.get(frame)
+
+    def _get_latest_frame(self, now: float) -> int:
+        return self._band.get_frame(self.clock.estimate_time(now) + self._tolerance_s) + 1
+
+    def _accept_matrix(self, values: bytes) -> None:
         if hashlib.sha256(values).digest() == self._matrix_digest:
             return
         if self.pursuit and max(self.valid, default=-1) >= self.saved_end_frame:
@@ -99,7 +128,7 @@ class Ingest:
             raise ProtocolError(str(error)) from None
         self._matrix_write = storage.encode_matrix(self._owner, values)
 
-    def accept_measurement(self, measurement: Measurement, latest_frame: float) -> None:
+    def _accept_measurement(self, measurement: Measurement, latest_frame: float) -> None:
         frame, values = measurement.frame, measurement.values
         if len(values) != self._measurement_bytes:
             raise ProtocolError(
@@ -127,17 +156,6 @@ class Ingest:
             self._unwritten[frame] = values
             self._last_refusal = None
 
-    def skip_frames(self, end_frame: int) -> None:
-        self._skipped_end_frame = end_frame
-
-    def list_recent_measurements(self, limit: int) -> list[Measurement]:
-        """Return the run of valid measurements that ends with the highest frame stored."""
-        if self.newest_frame < self._last_recovered_frame:
-            return []
-        frames = range(self.newest_frame, self.newest_frame - limit, -1)
-        run = itertools.takewhile(self.valid.__contains__, frames)
-        return [Measurement(frame, self.valid[frame]) for frame in run][::-1]
-
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
         valid_count = _count_frames(self.valid, range(start, end))
@@ -149,7 +167,7 @@ class Ingest:
             return Outcome.STORED
         return Outcome.INVALID if invalid_count == end - start else Outcome.MIXED
 
-    def start_commit(self) -> list[Write]:
+    def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
         self._discard_saved_frames()
         writes = [self._matrix_write] if self._matrix_write else []

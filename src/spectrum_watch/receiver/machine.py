@@ -5,7 +5,7 @@ Aggregators get only `Answer` (score terms and proposals) and `Health` (a finger
 
 import math
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -14,10 +14,10 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request
-from spectrum_watch.protocol.ingest import Matrix, Measurement, Skip
+from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.ingest import Ingest
-from spectrum_watch.receiver.storage import Write
+from spectrum_watch.receiver.storage import Files, Write
 
 MAX_HELD_COUNT = 256
 """The oldest held requests beyond this are dropped; the coordinator reissues what it needs."""
@@ -49,7 +49,7 @@ class Receiver(StateMachine):
         self,
         configuration: Configuration,
         receiver_id: int,
-        files: Mapping[str, bytes],
+        files: Files,
         read_wall_clock: Callable[[], float],
     ) -> None:
         super().__init__()
@@ -58,16 +58,15 @@ class Receiver(StateMachine):
         self.is_waiting_for_radio = True
         """Whether data from the radio is urgent. Otherwise it can wait for the next request."""
         self.ingest = Ingest(
-            configuration, receiver_id, files, partial(self.send, self.radio), self.counters
+            configuration,
+            receiver_id,
+            files,
+            partial(self.send, self.radio),
+            self.counters,
+            read_wall_clock,
         )
-        self._read_wall_clock = read_wall_clock
-        self._frame_rate = 1000 / configuration.band.frame_period_ms
-        self._tolerance_frames = (
-            1 + configuration.timing.clock_tolerance_ms / 1000 * self._frame_rate
-        )
+        self._frame_period_ms = configuration.band.frame_period_ms
         self._clock_frame = 0
-        self.last_requester: NodeId | None = None
-        self._clock_offset_frames = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
@@ -99,23 +98,17 @@ class Receiver(StateMachine):
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Request:
             work = message.work
-            if work.saved_end_frame > self.ingest.saved_end_frame:
-                self.ingest.saved_end_frame = work.saved_end_frame
-            # Delay only makes the cluster's clock look slow, so the largest offset is the best.
-            offset = work.clock_frame - now * self._frame_rate
-            if offset > self._clock_offset_frames:
-                self._clock_offset_frames = offset
-            self._clock_frame, self.last_requester = work.clock_frame, peer
+            self._clock_frame, end_frame = work.clock_frame, work.saved_end_frame
+            clock_time_ms = work.clock_frame * self._frame_period_ms
+            self.ingest.observe_cluster(clock_time_ms, end_frame, end_frame, now)
             spans = (1 << len(work.frames) + len(work.probes)) - 1
             self._requests.append(_OpenRequest(peer, message, spans))
-        elif type(message) is Measurement:
-            self.ingest.accept_measurement(message, self._get_latest_frame(now))
-            self._has_new_measurement, self._radio_active_at = True, now
-        elif type(message) is Skip:
-            self.ingest.skip_frames(min(message.frame, int(self._get_latest_frame(now))))
-            self._has_new_measurement = True
+            return
+        self.ingest.handle_message(message, now)
+        self._has_new_measurement = True
+        if type(message) is Measurement:
+            self._radio_active_at = now
         elif type(message) is Matrix:
-            self.ingest.accept_matrix(message.values)
             self._send_setup(now)
             self._report_health()
 
@@ -149,27 +142,18 @@ class Receiver(StateMachine):
             period = self._commit_period_s
             self.commit_time = now + period - (now - self.phase * period) % period
             self._report_health()
-            self.writes = self.ingest.start_commit()
+            self.writes = self.ingest.start_commit(now)
             self._is_committing = bool(self.writes)
         deadline = (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
 
     def _is_setup_due(self, deadline: float, now: float) -> bool:
-        request_age_s = (self._estimate_clock_frame(now) - self._clock_frame) / self._frame_rate
+        request_age_s = self.ingest.clock.get_request_age(now)
         return now >= deadline or request_age_s <= MAX_REQUEST_AGE_S or self.ingest.pursuit is None
 
     def _send_setup(self, now: float) -> None:
         self._setup_deadline, self._radio_active_at = None, now
         self.send(self.radio, self.ingest.describe_setup())
-
-    def _estimate_clock_frame(self, now: float) -> float:
-        """The local clock counts only before any request."""
-        clock_frame = self._clock_offset_frames + now * self._frame_rate
-        return clock_frame if clock_frame >= 0 else self._read_wall_clock() * self._frame_rate
-
-    def _get_latest_frame(self, now: float) -> float:
-        """Return the highest plausible frame."""
-        return self._estimate_clock_frame(now) + self._tolerance_frames
 
     def _close_superseded_spans(self) -> None:
         """Keep only the newest query of each frame that has no saved map."""
@@ -190,7 +174,7 @@ class Receiver(StateMachine):
     def _answer(self, item: _OpenRequest) -> None:
         """Answer what is possible, and hold the request if some span waits for the radio."""
         work, pursuit = item.request.work, self.ingest.pursuit
-        measurements = [*map(self.ingest.valid.get, work.frames)]
+        measurements = [*map(self.ingest.get_measurement, work.frames)]
         answered = (1 << len(measurements)) - 1
         outcomes = None
         if item.open_spans != answered or None in measurements:

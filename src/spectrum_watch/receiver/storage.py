@@ -13,7 +13,7 @@ import hashlib
 import struct
 import zlib
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -25,6 +25,18 @@ SEGMENT_FILES = ("measurements-0", "measurements-1")
 
 _CHECKSUM = struct.Struct("<I")
 _FRAME = struct.Struct("<Q")
+
+
+class File(Protocol):
+    """A file's content, read on demand. `bytes` satisfies this."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, byte_range: slice, /) -> bytes: ...
+
+
+Files = Mapping[str, File]
+"""The data directory by file name. It reflects every completed `Write`."""
 
 
 class Write(NamedTuple):
@@ -72,11 +84,11 @@ class MeasurementLog:
         self._offsets = [0, 0]
         self._last_frames = [-1, -1]
 
-    def recover(self, files: Mapping[str, bytes]) -> dict[int, bytes]:
+    def recover(self, files: Files) -> dict[int, bytes]:
         """Return the measurements in the segment files, by frame."""
         measurements = {}
         for segment, name in enumerate(SEGMENT_FILES):
-            data = files.get(name, b"")
+            data = files.get(name, b"")[:]
             for offset in range(0, len(data) - self._slot_bytes + 1, self._slot_bytes):
                 body = data[offset + _CHECKSUM.size : offset + self._slot_bytes]
                 if _CHECKSUM.unpack_from(data, offset)[0] == zlib.crc32(body):

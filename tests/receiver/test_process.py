@@ -1,10 +1,9 @@
-"""A receiver process, which answers regular ticks on its express path, against the state machine.
+"""A receiver process against the state machine.
 
 Both get one seeded history: mostly regular ticks, with gaps, resends, conflicts, invalid values,
 heartbeats and messages split at any byte. Their answers and replies must be equal.
 """
 
-import socket
 import time
 from random import Random
 
@@ -15,8 +14,6 @@ from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
-from spectrum_watch.receiver.express import ExpressPath
-from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.sums import sum_answers
 from tests.peers import AGGREGATOR, RADIO, create_tiny_cluster, generate_matrix
@@ -119,15 +116,3 @@ def test_process_equals_the_state_machine(tmp_path, tls):
         radio.send(measurement)
         driver.deliver(RADIO, measurement)
         check_answers(aggregator, create_request(unsaved, clock_frame=work.clock_frame))
-
-
-@pytest.mark.parametrize(("request_count", "answer_count"), [(5, 5), (50, 0)])
-def test_long_backlog_is_left_to_the_state_machine(request_count, answer_count):
-    request, frame = encode_message(create_request([2**40])), 2**40
-    pursuit, path = LocalPursuit(generate_matrix()), ExpressPath(SHAPE.projection_count)
-    own, peer = socket.socketpair()
-    with own, peer:
-        peer.sendall(request * request_count)
-        rest = path.run(own, own, pursuit, [create_measurement(frame)], 10)
-    assert rest.answer_count == answer_count
-    assert rest.request_bytes == request * (request_count - answer_count)
