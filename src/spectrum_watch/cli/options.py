@@ -53,7 +53,9 @@ ScenarioOption = Annotated[
     ),
 ]
 SeedOption = Annotated[int, typer.Option(min=0, help="Determines matrices, traffic and noise.")]
-MatrixKindOption = Annotated[str, typer.Option(help="gaussian, or bernoulli for entries of ±1.")]
+MatrixKindOption = Annotated[
+    str, typer.Option(help="gaussian, bernoulli (±1), circulant, cosine or demodulator.")
+]
 ScaleOption = Annotated[float, typer.Option(help="A factor applied to every measurement.")]
 ReceiverCountOption = Annotated[
     int, typer.Option("--receivers", min=1, max=MAX_RECEIVER_COUNT, help="The roster's size.")

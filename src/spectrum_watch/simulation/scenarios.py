@@ -7,7 +7,6 @@ id, frame), however the radios are divided among processes.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import StrEnum
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,25 +15,24 @@ from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.simulation.geography import Terrain
+from spectrum_watch.simulation.geography import compute_positions as compute_positions
+from spectrum_watch.simulation.matrices import STRUCTURED_KINDS, MatrixKind, generate_columns
 from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
 
-PATH_LOSS_EXPONENT = 3.5
-SHADOWING_DB = 8.0
 SPUR_RECEIVER_COUNT = 4
-
-
-class MatrixKind(StrEnum):
-    GAUSSIAN = "gaussian"
-    BERNOULLI = "bernoulli"
 
 
 @dataclass(frozen=True)
 class Conditions:
     description: str
     groups: tuple[EmitterGroup, ...]
-    path_loss: bool = False
+    path_loss_exponent: float | None = None
+    """None means that every receiver has the same mean power."""
     channel_noise: bool = False
     faulty_receivers: bool = False
+    converter_bits: int | None = None
+    structured_matrices: bool = False
 
 
 # With 800 receivers and 20 active channels, the detection limit is near -2.4 dB.
@@ -43,6 +41,13 @@ _MIXED = (
     EmitterGroup(10, _SPREAD_20_DB, (3_000, 30_000), zipf=True),
     EmitterGroup(18, _SPREAD_20_DB, (2, 40), duty_cycle=0.55, zipf=True),
     EmitterGroup(3, _SPREAD_20_DB),
+)
+# With path loss, 800 receivers detect one channel from about -16 dB, and ten adjacent from -9 dB.
+_WIDE_AREA = EmitterGroup(5, (5, 15), (3_000, 30_000))
+_CO_SITED = (
+    EmitterGroup(2, (-12, 6), (20, 200), width=10, mast_spread=0.9),
+    EmitterGroup(6, (-20, -4), (5, 100), duty_cycle=0.8, mast_spread=0.9),
+    _WIDE_AREA,
 )
 SCENARIOS = {
     "mixed": Conditions("Zipf-busy carriers, bursts and hoppers; 20 dB spread", _MIXED),
@@ -57,7 +62,7 @@ SCENARIOS = {
         "30 dB spread across the detection limit, all hopping", (EmitterGroup(20, (-6.6, 23.4)),)
     ),
     "path-loss": Conditions(
-        "Path loss and shadowing, all hopping", (EmitterGroup(20, (-10, 10)),), path_loss=True
+        "Path loss and shadowing, all hopping", (EmitterGroup(20, (-10, 10)),), 3.5
     ),
     "channel-noise": Conditions("Mixed, with noise in every channel", _MIXED, channel_noise=True),
     "faulty": Conditions("Mixed, with 5% faulty receivers", _MIXED, faulty_receivers=True),
@@ -69,7 +74,38 @@ SCENARIOS = {
     "crowded": Conditions("150 hopping channels of equal power", (EmitterGroup(150, (15, 15)),)),
     "jammed": Conditions(
         "Mixed, under a 400-channel jammer",
-        (EmitterGroup(400, (20, 20), (500, 500), contiguous=True), *_MIXED),
+        (EmitterGroup(1, (20, 20), (500, 500), width=400), *_MIXED),
+    ),
+    "over-full": Conditions(
+        "120 carriers, 29 dB spread", (EmitterGroup(120, (11, 40), (3_000, 30_000)),)
+    ),
+    "weak-hopping": Conditions("30 hopping channels at 6 to 8 dB", (EmitterGroup(30, (6, 8)),)),
+    "co-sited": Conditions("Masts with 10-channel carriers and narrow emitters", _CO_SITED, 3.5),
+    "overlapping": Conditions(
+        "Carriers from nearby masts, heard by the same receivers",
+        (
+            EmitterGroup(3, (-10, 8), (20, 200), width=8, mast_spread=0.25),
+            EmitterGroup(4, (-18, -2), (5, 100), duty_cycle=0.8, mast_spread=0.25),
+            _WIDE_AREA,
+        ),
+        3.5,
+    ),
+    "leakage": Conditions(
+        "Emitters that leak at -25 dB into both adjacent channels",
+        (EmitterGroup(10, (-5, 25), (20, 200), leakage_db=-25, mast_spread=0.9),),
+        3.5,
+    ),
+    "near-far": Conditions(
+        "20 emitters, 60 dB spread", (EmitterGroup(20, (-20, 40), (20, 200)),), 3.5
+    ),
+    "quantized": Conditions("Co-sited, with 8-bit measurements", _CO_SITED, 3.5, converter_bits=8),
+    "structured": Conditions(
+        "Co-sited, with structured matrices", _CO_SITED, 3.5, structured_matrices=True
+    ),
+    "bursts": Conditions(
+        "1 s bursts from random positions",
+        (EmitterGroup(24, (-10, 10), (100, 100), duty_cycle=0.7),),
+        3.5,
     ),
 }
 
@@ -89,7 +125,9 @@ class Scenario:
         if self.name not in SCENARIOS:
             raise InputError(f"unknown scenario {self.name!r}; choose from {', '.join(SCENARIOS)}")
         if self.matrix_kind not in set(MatrixKind):
-            raise InputError(f"matrix_kind is {self.matrix_kind!r}, not gaussian or bernoulli")
+            raise InputError(
+                f"unknown matrix_kind {self.matrix_kind!r}; choose from {', '.join(MatrixKind)}"
+            )
         Shape(self.projection_count, self.channel_count)
         if self.seed < 0:
             raise InputError(f"seed must not be negative, got {self.seed}")
@@ -102,17 +140,10 @@ class Scenario:
     def generate_columns(self, receiver_id: int) -> NDArray[np.float32]:
         """Return one radio's transposed matrix, shape [N, M], with columns of norm about 1."""
         generator = np.random.default_rng([self.seed, 1, receiver_id])
-        shape = (self.channel_count, self.projection_count)
-        entries = generator.standard_normal(shape, np.float32)
-        if self.matrix_kind == MatrixKind.BERNOULLI:
-            entries = np.copysign(np.float32(1), entries)
-        entries *= np.float32(self.projection_count**-0.5)
-        return entries
-
-
-def compute_positions(receiver_ids: Sequence[int]) -> NDArray[np.float64]:
-    """Spread receivers evenly over the unit square with the R2 low-discrepancy sequence."""
-    return (0.5 + np.outer(receiver_ids, (0.7548776662466927, 0.5698402909980532))) % 1
+        kind = MatrixKind(self.matrix_kind)
+        if SCENARIOS[self.name].structured_matrices:
+            kind = STRUCTURED_KINDS[receiver_id % len(STRUCTURED_KINDS)]
+        return generate_columns(kind, generator, self.projection_count, self.channel_count)
 
 
 class RadioArray:
@@ -125,7 +156,8 @@ class RadioArray:
         self._scenario = scenario
         self._conditions = SCENARIOS[scenario.name]
         self._receiver_ids = np.array(receiver_ids, np.int64)
-        self._positions = compute_positions(receiver_ids)
+        exponent = self._conditions.path_loss_exponent
+        self._terrain = None if exponent is None else Terrain(scenario.seed, receiver_ids, exponent)
         shape = (len(receiver_ids), scenario.channel_count, scenario.projection_count)
         require_memory(4 * math.prod(shape), f"{len(receiver_ids)} matrices")
         self._columns = np.empty(shape, np.float32)
@@ -147,27 +179,29 @@ class RadioArray:
         """Return shape [radios, M]. Each amplitude fades independently per radio and frame."""
         emitters = self.traffic.get_emitters(frame)
         count = len(emitters.channels)
-        fading, shadowing, noise = np.split(
+        fading, noise = np.split(
             _draw_normals(
                 self._scenario.seed % 2**63,
                 frame,
                 self._receiver_ids,
-                2 * count + self._scenario.projection_count,
+                count + self._scenario.projection_count,
             ),
-            (count, 2 * count),
+            [count],
             axis=1,
         )
         snr_db = emitters.snr_db
-        if self._conditions.path_loss:
-            distances = np.linalg.norm(self._positions[:, None] - emitters.positions, axis=-1)
-            loss_db = 10 * PATH_LOSS_EXPONENT * np.log10(np.maximum(distances, 0.01) / 0.5)
-            snr_db = snr_db - loss_db + SHADOWING_DB * shadowing
+        if self._terrain is not None:
+            snr_db = snr_db + self._terrain.compute_gains_db(emitters.positions)
         if self._noise_factors is not None:
             noise = (self._noise_factors @ noise[..., None])[..., 0]
         measurements = noise.copy()
         _add_signals(measurements, self._columns, emitters.channels, fading * 10 ** (snr_db / 20))
         if self._conditions.faulty_receivers:
             self._apply_faults(measurements, noise)
+        if (bit_count := self._conditions.converter_bits) is not None:
+            # Automatic gain control puts each measurement's peak at full scale.
+            steps = np.abs(measurements).max(axis=1, keepdims=True) / (2 ** (bit_count - 1) - 1)
+            measurements = np.round(measurements / steps) * steps
         return np.asarray(measurements * self._scenario.scale, np.float32)
 
     def _apply_faults(self, measurements: NDArray[np.float64], noise: NDArray[np.float64]) -> None:

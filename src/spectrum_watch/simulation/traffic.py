@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 ZIPF_EXPONENT = 1.1
+MAST_COUNT = 6
 
 
 class Emitters(NamedTuple):
@@ -39,8 +40,12 @@ class EmitterGroup:
     duty_cycle: float = 1.0
     zipf: bool = False
     """Draw channels by Zipf popularity instead of uniformly."""
-    contiguous: bool = False
-    """Occupy `count` adjacent channels, as a wideband jammer does."""
+    width: int = 1
+    """The number of adjacent channels that each emitter occupies."""
+    leakage_db: float | None = None
+    """The relative power in the channel on either side of each emitter."""
+    mast_spread: float | None = None
+    """Transmit from MAST_COUNT fixed masts, in a central square with this side."""
     period_frames: int = 1
     """Transmit only during the second half of every period; 1 means always."""
 
@@ -60,6 +65,7 @@ class RandomTraffic:
             for group in groups
         ]
         self._keys = [generator.integers(2**62, size=(group.count, 5)) for group in groups]
+        self._mast_offsets = generator.uniform(-0.5, 0.5, (MAST_COUNT, 2))
 
     def get_emitters(self, frame: int) -> Emitters:
         rows = [np.empty((0, 4))]
@@ -72,8 +78,12 @@ class RandomTraffic:
             draws = (mix_bits(counters.view(np.uint64)) >> np.uint64(11)) / 2.0**53
             channels = self._choose_channels(group, draws[:, 0])
             snr_db = np.interp(draws[:, 1], (0, 1), group.snr_db)
-            table = np.column_stack([channels, snr_db, draws[:, 2:4]])
-            rows.append(table[draws[:, 4] < group.duty_cycle])
+            positions = draws[:, 2:4]
+            if group.mast_spread is not None:
+                masts = (draws[:, 2] * MAST_COUNT).astype(np.int64)
+                positions = 0.5 + group.mast_spread * self._mast_offsets[masts]
+            table = np.column_stack([channels, snr_db, positions])
+            rows.append(self._expand_channels(group, table[draws[:, 4] < group.duty_cycle]))
         table = np.concatenate(rows)
         channels, indices = np.unique(table[:, 0].astype(np.int64), return_index=True)
         return Emitters(channels, table[indices, 1], table[indices, 2:])
@@ -83,10 +93,19 @@ class RandomTraffic:
     ) -> NDArray[np.int64]:
         if group.zipf:
             return self._popularity_order[np.searchsorted(self._popularity_cdf[:-1], draws)]
-        channels = (draws * self._channel_count).astype(np.int64)
-        if group.contiguous:
-            return np.asarray((channels[0] + np.arange(group.count)) % self._channel_count)
-        return channels
+        return (draws * self._channel_count).astype(np.int64)
+
+    def _expand_channels(
+        self, group: EmitterGroup, table: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """Turn one row per emitter into one row per channel that it occupies."""
+        gains_db = [0.0] * group.width
+        if group.leakage_db is not None:
+            gains_db = [group.leakage_db, *gains_db, group.leakage_db]
+        expanded = np.repeat(table[:, None], len(gains_db), axis=1)
+        expanded[..., 0] = (expanded[..., 0] + np.arange(len(gains_db))) % self._channel_count
+        expanded[..., 1] += gains_db
+        return expanded.reshape(-1, 4)
 
 
 @numba.vectorize(["uint64(uint64)"], cache=True)
