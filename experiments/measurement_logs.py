@@ -17,8 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from spectrum_watch.receiver.disk import PREALLOCATED_BYTES
-
+PREALLOCATED_BYTES = 1 << 15
 COMMIT_PERIOD_S = 0.5
 SLOTS = [bytes(range(256)) + bytes(12)] * 50
 BATCH = b"".join(SLOTS)

@@ -2,6 +2,7 @@
 
 import ipaddress
 import math
+import os
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
@@ -113,7 +114,7 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     cluster_id: Annotated[str, Meta(min_length=1, max_length=64)]
     first_frame: Annotated[int, Meta(ge=0, lt=2**48)]
     tls: bool = False
-    measurement_log_frames: Annotated[int, Meta(ge=1)] = 60_000
+    measurement_log_frames: Annotated[int, Meta(ge=1)] = 400_000
     band: Band = Band()
     timing: Timing = Timing()
     coordinators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
@@ -175,7 +176,8 @@ class Cluster:
     configuration: Configuration
 
     @classmethod
-    def load(cls, directory: Path) -> Self:
+    def load(cls, directory: str | os.PathLike[str]) -> Self:
+        directory = Path(directory)
         path = directory / "cluster.toml"
         try:
             text = path.read_text(encoding="utf-8-sig")

@@ -16,7 +16,7 @@ from tests.peers import (
     generate_values,
     run_node,
 )
-from tests.receiver.driver import Driver, create_measurement
+from tests.receiver.ingest_driver import IngestDriver, create_measurement
 
 
 @pytest.mark.parametrize("tls", [False, True])
@@ -53,15 +53,15 @@ def test_backlog_of_many_bursts_is_resent_in_order(tmp_path):
     assert [frame for item in results for frame in item.frames] == list(frames)
 
 
-def test_backlog_of_saved_frames_is_refused_without_being_resent():
+def test_backlog_of_closed_frames_is_refused_without_being_resent():
     results = []
     machine = _RadioMachine(BAND, RECEIVER, generate_matrix(), results.append)
     backlog = [create_measurement(frame) for frame in range(3)]
     for measurement in backlog:
         machine.submit(measurement)
-    driver = Driver()
-    driver.report_saved(2)
-    machine.handle_message(RECEIVER, driver.machine.ingest.describe_setup(), 0)
+    driver = IngestDriver()
+    driver.observe_cluster(closed_end_frame=2, saved_end_frame=3)
+    machine.handle_message(RECEIVER, driver.ingest.describe_setup(), 0)
     machine.advance(0)
     assert machine.outbox == [(RECEIVER, backlog[2])]
     assert results == [Refusal(item.frame, RefusalReason.FRAME_CLOSED) for item in backlog[:2]]

@@ -105,7 +105,7 @@ class _RadioMachine(StateMachine):
             raise ProtocolError(f"the receiver has another band: {setup}")
 
     def _discard_closed_frames(self, end_frame: int) -> None:
-        """Give the receiver's answer in its place: resending would delay the live frames."""
+        """Report frames before `end_frame` as `frame_closed` locally, instead of resending them."""
         frames = [frame for frame in self.unacknowledged if frame < end_frame]
         for frame in frames:
             del self.unacknowledged[frame]

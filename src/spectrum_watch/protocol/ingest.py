@@ -14,7 +14,7 @@ class Setup(Message, frozen=True, tag=10):
     frame_period_ms: int
     matrix_digest: bytes | None
     saved_end_frame: Frame = 0
-    """Every earlier frame has a saved map, so its measurement need not be resent."""
+    """Every earlier frame has a map or can have none, so its measurement need not be resent."""
 
 
 class Matrix(Message, frozen=True, tag=11):

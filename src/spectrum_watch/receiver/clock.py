@@ -1,24 +1,77 @@
-"""A receiver's estimate of the cluster's time, from the timestamps of requests. No I/O."""
+"""A receiver's estimates of the cluster's time and of its radio's clock offset. No I/O.
+
+An "offset" here is Unix time minus the local monotonic time `now`.
+"""
 
 import math
+from collections import deque
 from collections.abc import Callable
+
+MAX_ASSUMED_DELAY_S = 0.2
+"""The longest delay of the fastest request that is assumed without a measured round trip."""
+
+MAX_DRIFT = 5e-5
+"""Seconds per second between the local clock and the cluster's while no request arrives."""
+
+WINDOW_UPDATE_COUNT = 20
+REPORT_RESOLUTION_MS = 10
 
 
 class ReceiverClock:
+    """A request's timestamp is a lower bound of the cluster's time, so the largest offset is best.
+
+    The local wall clock may be wrong. After the first request it can only widen what is accepted.
+    """
+
     def __init__(self, read_wall_clock: Callable[[], float]) -> None:
+        self.round_trip_s: float | None = None
+        """The round trip to the aggregators, if the driver knows it."""
+        self.radio_offset_ms: int | None = None
+        """How long before its frame's end a measurement arrives, at best. Negative if after it."""
         self._read_wall_clock = read_wall_clock
-        self._offset_s = -math.inf
-        self._request_time = 0.0
+        self._offset_s = self._window_offset_s = -math.inf
+        self._request_time = self._updated_request_time = 0.0
+        self._update_count = 0
+        self._radio_leads_s: deque[float] = deque(maxlen=WINDOW_UPDATE_COUNT)
 
     def observe_request(self, unix_time: float, now: float) -> None:
-        """Delay only makes the cluster's clock look slow, so the largest offset is the best."""
+        if unix_time - now > self._window_offset_s:
+            self._window_offset_s = unix_time - now
+            self._offset_s = max(self._offset_s, self._window_offset_s)
         self._request_time = unix_time
-        self._offset_s = max(self._offset_s, unix_time - now)
-
-    def estimate_time(self, now: float) -> float:
-        """Return the cluster's Unix time. The local wall clock counts only before any request."""
-        return now + self._offset_s if self._offset_s > -math.inf else self._read_wall_clock()
 
     def get_request_age(self, now: float) -> float:
         """Return the seconds since the last observed request was sent."""
-        return self.estimate_time(now) - self._request_time
+        return now + self._get_offset(now) - self._request_time
+
+    def get_max_offset(self, now: float) -> float:
+        """Return an upper bound of the cluster clock's offset."""
+        wall_offset_s = self._read_wall_clock() - now
+        if self._offset_s == -math.inf:
+            return wall_offset_s + MAX_ASSUMED_DELAY_S
+        # A proxy or a distant coordinator adds delay that the link's round trip does not show.
+        delay_s = max(
+            MAX_ASSUMED_DELAY_S if self.round_trip_s is None else self.round_trip_s,
+            min(wall_offset_s - self._offset_s, MAX_ASSUMED_DELAY_S),
+        )
+        return self._offset_s + delay_s + MAX_DRIFT * self.get_request_age(now)
+
+    def update_estimates(self, radio_offset_s: float, now: float) -> None:
+        """Call periodically. `radio_offset_s` is the largest frame end minus arrival since then."""
+        self._update_count += self._request_time != self._updated_request_time
+        self._updated_request_time = self._request_time
+        if self._update_count >= WINDOW_UPDATE_COUNT:
+            # Queueing also lowers a window's offset, so the wall clock must confirm a decrease.
+            confirmed_offset_s = min(self._offset_s, self._read_wall_clock() - now)
+            self._offset_s = max(self._window_offset_s, confirmed_offset_s)
+            self._window_offset_s, self._update_count = -math.inf, 0
+        cluster_offset_s = self._get_offset(now) + (self.round_trip_s or 0) / 2
+        self._radio_leads_s.append(radio_offset_s - cluster_offset_s)
+        lead_ms, reported_ms = 1000 * max(self._radio_leads_s), self.radio_offset_ms
+        if lead_ms == -math.inf:
+            self.radio_offset_ms = None
+        elif reported_ms is None or abs(lead_ms - reported_ms) >= REPORT_RESOLUTION_MS:
+            self.radio_offset_ms = round(lead_ms)
+
+    def _get_offset(self, now: float) -> float:
+        return self._offset_s if self._offset_s > -math.inf else self._read_wall_clock() - now

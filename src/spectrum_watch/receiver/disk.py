@@ -1,65 +1,71 @@
-"""A receiver's data directory: synchronous writes on a second thread."""
+"""A receiver's data directory: reads on demand, and synchronous writes on a second thread."""
 
 import logging
 import os
 import threading
-from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
-from spectrum_watch.receiver.storage import MATRIX_FILE, SEGMENT_FILES, Write
-
-PREALLOCATED_BYTES = 1 << 15
+from spectrum_watch.receiver.storage import LOG_FILE, MATRIX_FILE, VERSION_1_LOG_FILES, Write
 
 logger = logging.getLogger(__name__)
 
 
+class _DiskFile:
+    """A file that is created by its first write, so that a receiver starts on a full disk.
+
+    A read error ends the process: treating it as damage would discard data that may be intact.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._descriptor: int | None = None
+        if path.exists():
+            os.fdatasync(self._open())  # A killed predecessor may have been in a write.
+
+    def __len__(self) -> int:
+        return 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+
+    def __getitem__(self, byte_range: slice) -> bytes:
+        if self._descriptor is None:
+            return b""
+        start, end = byte_range.start or 0, byte_range.stop or len(self)
+        return os.pread(self._descriptor, end - start, start)
+
+    def write(self, offset: int, data: bytes) -> None:
+        if not data and len(self) > offset:
+            os.ftruncate(self._open(), offset)
+        while data:
+            size = os.pwrite(self._open(), data, offset)
+            offset, data = offset + size, data[size:]
+
+    def _open(self) -> int:
+        if self._descriptor is None:
+            self._path.open("ab").close()
+            sync_path(self._path.parent)
+            self._descriptor = os.open(self._path, os.O_RDWR | os.O_DSYNC)
+        return self._descriptor
+
+
 class Disk:
-    """Performs group commits off the fusion path."""
+    """Performs each list of writes in `requests`, and appends it to `results` with its error."""
 
     def __init__(self, directory: Path) -> None:
         self.requests: SimpleQueue[list[Write]] = SimpleQueue()
         self.results: list[tuple[list[Write], str | None]] = []
+        names = MATRIX_FILE, LOG_FILE, *VERSION_1_LOG_FILES
+        self.files = {name: _DiskFile(directory / name) for name in names}
         self._directory = directory
-        self._descriptors: dict[str, int] = {}
-        self.files = self._read_files()
         threading.Thread(target=self._serve, daemon=True).start()
 
-    def _read_files(self) -> dict[str, bytes]:
-        """Return what is stored, after syncing it: a killed predecessor may not have."""
-        files = {}
-        for name in (MATRIX_FILE, *SEGMENT_FILES):
-            if (path := self._directory / name).exists():
-                os.fdatasync(self._open(name))
-                files[name] = path.read_bytes()
-        return files
-
-    def _open(self, name: str) -> int:
-        if name not in self._descriptors:
-            (self._directory / name).open("ab").close()
-            sync_path(self._directory)
-            self._descriptors[name] = os.open(self._directory / name, os.O_WRONLY | os.O_DSYNC)
-        return self._descriptors[name]
-
-    def _preallocate(self, name: str) -> None:
-        """Overwriting existing blocks spares a commit the file system's journal."""
-        size = os.fstat(descriptor := self._open(name)).st_size
-        if size < PREALLOCATED_BYTES:
-            os.pwrite(descriptor, bytes(PREALLOCATED_BYTES - size), size)
-
     def _serve(self) -> None:
-        for name in SEGMENT_FILES:
-            with suppress(OSError):  # The first commit reports a full disk.
-                self._preallocate(name)
         previous_error = None
         while True:
             writes, error = self.requests.get(), None
             try:
                 for name, offset, data in writes:
-                    while data:
-                        size = os.pwrite(self._open(name), data, offset)
-                        offset, data = offset + size, data[size:]
+                    self.files[name].write(offset, data)
             except OSError as failure:
                 error = failure.strerror or str(failure)
             self.results.append((writes, error))

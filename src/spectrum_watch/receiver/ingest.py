@@ -1,10 +1,12 @@
 """The radio-facing half of a receiver: accepts, stores and acknowledges measurements. No I/O.
 
 A measurement is usable as soon as it arrives, is acknowledged only once it is on disk, and is kept
-until its frame's map is saved.
+until its frame is closed: it has a map, live or recovered, or can have none.
 """
 
 import hashlib
+import itertools
+import math
 from collections import Counter
 from collections.abc import Callable
 
@@ -23,15 +25,23 @@ from spectrum_watch.protocol.ingest import (
     Setup,
     Skip,
 )
+from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import storage
 from spectrum_watch.receiver.clock import ReceiverClock
-from spectrum_watch.receiver.storage import Files, MeasurementLog, Write
+from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Files, MeasurementLog, Write
 from spectrum_watch.recovery.matrix import compute_fingerprint
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
+CACHED_FRAME_COUNT = 256
+"""How many written measurements stay in memory. Older ones are read from the log."""
+
+MAX_COMMIT_FRAME_COUNT = 16_384
+EVICTION_REPORT_S = 60.0
+MAX_CLOCK_CORRECTION_S = 5.0
+
 _PROBLEMS = {
     RefusalReason.FUTURE_FRAME: "the radio's clock is ahead of the cluster's",
-    RefusalReason.FRAME_CLOSED: "measurements arrive after their frames are saved",
+    RefusalReason.FRAME_CLOSED: "measurements arrive after their frames are closed",
     RefusalReason.LOG_FULL: "the measurement log is full",
     RefusalReason.CONFLICT: "the radio sent two different measurements for one frame",
 }
@@ -48,37 +58,57 @@ class Ingest:
         read_wall_clock: Callable[[], float],
     ) -> None:
         self.clock = ReceiverClock(read_wall_clock)
-        self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
+        self.closed_end_frame = self.saved_end_frame = configuration.first_frame
+        """Eviction also advances `closed_end_frame`: those frames are closed for this receiver."""
+        self.newest_frame = -1
+        """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
+        self.pursuit: LocalPursuit | None = None
+        self.fingerprint: bytes | None = None
+        self.radio_condition: str | None = None
         self._band = configuration.band
+        self._frame_period_s = self._band.frame_period_ms / 1000
+        self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
         self._capacity = configuration.measurement_log_frames
         self._measurement_bytes = 4 * self._band.projection_count
         self._owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
+        self._files = files
         self._reply = reply
         self._counters = counters
-        self.closed_end_frame = self.saved_end_frame = configuration.first_frame
-        self.pursuit: LocalPursuit | None = None
-        self.fingerprint: bytes | None = None
         self._matrix_digest: bytes | None = None
-        self._matrix_write: Write | None = None
-        if matrix := storage.decode_matrix(self._owner, files.get(storage.MATRIX_FILE, b"")[:]):
-            self._load_matrix(matrix)
-        self._log = MeasurementLog(self._measurement_bytes)
-        self.valid: dict[int, bytes] = {}
-        self._invalid: dict[int, bytes] = {}
-        for frame, values in self._log.recover(files).items():
-            (self.valid if is_valid_measurement(values) else self._invalid)[frame] = values
-        self._last_recovered_frame = max([-1, *self.valid, *self._invalid])
-        self.newest_frame = -1
-        """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
-        self._skipped_end_frame = 0
+        self._log = MeasurementLog({}, self._measurement_bytes, b"")
         self._unwritten: dict[int, bytes] = {}
+        """The accepted measurements that are not in `_log`, in order of arrival."""
+        self._valid: dict[int, bytes] = {}
+        """The valid measurements of `_unwritten`, and the most recent ones of `_log`."""
         self._writing: dict[int, bytes] = {}
+        self._matrix_writes: list[Write] = []
+        self._migration_writes: list[Write] = []
+        self._migrated_frames: set[int] = set()
+        """The frames of `_unwritten` that are on disk in format version 1."""
+        self._newest_values = b""
+        self._skipped_end_frame = 0
+        self._reported_skip_end_frame = 0
+        """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
+        self._max_offset_s = self._radio_offset_s = -math.inf
+        """The limit and the recent maximum of a frame's start minus its arrival time `now`."""
         self._disk_error: str | None = None
+        self._evicted_at: float | None = None
         self._last_refusal: RefusalReason | None = None
+        if matrix := storage.read_matrix(self._owner, files):
+            self._load_matrix(matrix.values)
+            if matrix.format_version == 1:
+                self._start_migration(matrix.values)
 
     @property
     def problem(self) -> str | None:
-        return self._disk_error or (self._last_refusal and _PROBLEMS[self._last_refusal])
+        problem = self._disk_error or (self._last_refusal and _PROBLEMS[self._last_refusal])
+        if problem is None and self._evicted_at is not None:
+            return "the measurement log is full, and evicts frames that await recovered maps"
+        return problem
+
+    @property
+    def clock_offset_ms(self) -> int | None:
+        return self.clock.radio_offset_ms
 
     def describe_setup(self) -> Setup:
         band = self._band
@@ -87,133 +117,229 @@ class Ingest:
             band.channel_count,
             band.frame_period_ms,
             self._matrix_digest,
-            self.saved_end_frame,
+            self.closed_end_frame,
         )
-
-    def handle_message(self, message: Message, now: float) -> None:
-        """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
-        if type(message) is Measurement:
-            self._accept_measurement(message, self._get_latest_frame(now))
-        elif type(message) is Skip:
-            self._skipped_end_frame = min(message.frame, self._get_latest_frame(now))
-        elif type(message) is Matrix:
-            self._accept_matrix(message.values)
 
     def observe_cluster(
         self, clock_time_ms: int, closed_end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Process a request's header. Requests may be delayed or reordered."""
         self.clock.observe_request(clock_time_ms / 1000, now)
-        self.closed_end_frame = max(self.closed_end_frame, closed_end_frame)
-        self.saved_end_frame = max(self.saved_end_frame, saved_end_frame)
+        if closed_end_frame > self.closed_end_frame:
+            self.closed_end_frame = closed_end_frame
+        if saved_end_frame > self.saved_end_frame:
+            self.saved_end_frame = saved_end_frame
 
-    def get_measurement(self, frame: int) -> bytes | None:
-        """Return the frame's measurement if it is stored and valid."""
-        return self.valid.get(frame)
+    def handle_message(self, message: Message, now: float) -> None:
+        """Process a message from the radio. The caller answers a `Matrix` with `Setup`.
 
-    def _get_latest_frame(self, now: float) -> int:
-        return self._band.get_frame(self.clock.estimate_time(now) + self._tolerance_s) + 1
-
-    def _accept_matrix(self, values: bytes) -> None:
-        if hashlib.sha256(values).digest() == self._matrix_digest:
+        This runs for every frame with cold caches, so the next frame in sequence takes one call.
+        """
+        if type(message) is not Measurement:
+            if type(message) is Skip:
+                self._skipped_end_frame = min(message.frame, self._get_latest_frame(now) + 1)
+            elif type(message) is Matrix:
+                self._accept_matrix(message.values)
             return
-        if self.pursuit and max(self.valid, default=-1) >= self.saved_end_frame:
-            raise ProtocolError("the matrix cannot change while measurements await their maps")
-        expected_size = self._measurement_bytes * self._band.channel_count
-        if len(values) != expected_size:
-            raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
-        try:
-            self._load_matrix(values)
-        except InputError as error:
-            raise ProtocolError(str(error)) from None
-        self._matrix_write = storage.encode_matrix(self._owner, values)
-
-    def _accept_measurement(self, measurement: Measurement, latest_frame: float) -> None:
-        frame, values = measurement.frame, measurement.values
+        frame, values = message.frame, message.values
         if len(values) != self._measurement_bytes:
             raise ProtocolError(
                 f"the measurement has {len(values)} bytes, expected {self._measurement_bytes}"
             )
-        if self.pursuit is None:
-            raise ProtocolError("a measurement arrived before the matrix")
-        if frame < self.saved_end_frame:
-            self._refuse(frame, RefusalReason.FRAME_CLOSED)
-        elif stored := self.valid.get(frame) or self._invalid.get(frame):
-            if values != stored:
-                self._refuse(frame, RefusalReason.CONFLICT)
-            elif frame not in self._unwritten and frame not in self._writing:
-                self._reply(Acknowledgement([frame]))
-        elif frame > latest_frame:
-            self._refuse(frame, RefusalReason.FUTURE_FRAME)
-        else:
-            if frame > self.newest_frame:
-                self.newest_frame = frame
-            is_full = len(self.valid) + len(self._invalid) >= self._capacity
-            if is_full and not self._discard_saved_frames():
-                self._refuse(frame, RefusalReason.LOG_FULL)
+        offset_s = frame * self._frame_period_s - now
+        if offset_s > self._radio_offset_s:
+            self._radio_offset_s = offset_s
+        preceding: bytes | None = self._newest_values
+        if not (
+            frame - 1 == self.newest_frame >= self._log.last_recovered_frame
+            and frame >= self.closed_end_frame
+            and frame >= self._reported_skip_end_frame
+            and offset_s <= self._max_offset_s
+            and self._log.frame_count + len(self._unwritten) < self._capacity
+            and preceding
+        ):
+            if not self._admit_measurement(frame, values, now):
                 return
-            (self.valid if is_valid_measurement(values) else self._invalid)[frame] = values
-            self._unwritten[frame] = values
-            self._last_refusal = None
+            preceding = self._find_values(frame - 1)
+        if frame > self.newest_frame:
+            self.newest_frame, self._newest_values = frame, values
+        self._unwritten[frame] = values
+        self._last_refusal = None
+        if values != preceding and is_valid_measurement(values):
+            self._valid[frame] = values
+
+    def get_measurement(self, frame: int) -> bytes | None:
+        """Return the frame's measurement if it is stored and valid."""
+        return self._valid.get(frame) or self._log.read_measurement(frame, valid_only=True)
 
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
-        valid_count = _count_frames(self.valid, range(start, end))
-        invalid_count = _count_frames(self._invalid, range(start, end))
-        if valid_count + invalid_count == 0:
-            is_skipped = end <= max(self.newest_frame, self._skipped_end_frame)
-            return Outcome.SKIPPED if is_skipped else Outcome.WAITING
+        frames = range(max(start, self.closed_end_frame), end)
+        if not frames:
+            return Outcome.SKIPPED
+        stored_count, valid_count = self._log.count_frames(frames.start, end)
+        for frame in frames if len(frames) < len(self._unwritten) else self._unwritten:
+            if frame in frames and frame in self._unwritten:
+                stored_count += 1
+                valid_count += frame in self._valid
         if valid_count == end - start:
             return Outcome.STORED
-        return Outcome.INVALID if invalid_count == end - start else Outcome.MIXED
+        if stored_count:
+            is_invalid = stored_count == end - start and not valid_count
+            return Outcome.INVALID if is_invalid else Outcome.MIXED
+        # Without the matrix, the log cannot be read yet.
+        if self.pursuit is None or end > max(self.newest_frame, self._skipped_end_frame):
+            return Outcome.WAITING
+        self._reported_skip_end_frame = max(self._reported_skip_end_frame, end)
+        return Outcome.SKIPPED
 
     def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
-        self._discard_saved_frames()
-        writes = [self._matrix_write] if self._matrix_write else []
-        if self._unwritten:
-            self._writing, self._unwritten = self._unwritten, {}
-            writes.append(self._log.prepare_write(self._writing, self.saved_end_frame))
-        return writes
+        self._update_clock(now)
+        if self._evicted_at is not None and now > self._evicted_at + EVICTION_REPORT_S:
+            self._evicted_at = None
+        if self._log.damaged_count:
+            self._counters["damaged_measurements"] += self._log.damaged_count
+            self._log.damaged_count = 0
+        batch_size = MAX_COMMIT_FRAME_COUNT + len(self._migrated_frames)
+        self._writing = dict(itertools.islice(self._unwritten.items(), batch_size))
+        self._log.discard_frames(min([self.closed_end_frame, *self._writing]))
+        writes = self._log.prepare_writes(self._writing, self._valid)
+        return self._matrix_writes + writes + self._migration_writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         batch, self._writing = self._writing, {}
+        frames = [frame for frame in batch if frame not in self._migrated_frames]
         self._disk_error = error and f"cannot write the measurement log: {error}"
-        if error is None:
-            if writes[0] is self._matrix_write:
-                self._matrix_write = None
-            self._log.confirm_write(len(batch))
-            if batch:
-                self._reply(Acknowledgement(list(batch)))
+        if error is not None:
+            self._counters["disk_errors"] += 1
+            for frame in frames:
+                if frame < self.saved_end_frame:
+                    self._drop_unwritten(frame, RefusalReason.DISK_ERROR)
             return
-        self._counters["disk_errors"] += 1
-        for frame, values in batch.items():
-            if frame >= self.saved_end_frame:
-                self._unwritten[frame] = values
-            else:
-                self._reply(Refusal(frame, RefusalReason.DISK_ERROR))
+        if self._matrix_writes and writes[0] is self._matrix_writes[0]:
+            self._matrix_writes = []
+        self._migration_writes, self._migrated_frames = [], set()
+        self._log.confirm_writes(batch, self._valid)
+        for frame in batch:
+            del self._unwritten[frame]
+        excess_count = len(self._valid) - len(self._unwritten) - CACHED_FRAME_COUNT
+        for frame in list(itertools.islice(self._valid, max(excess_count, 0))):
+            del self._valid[frame]
+        if frames:
+            self._reply(Acknowledgement(frames))
 
-    def _load_matrix(self, values: bytes) -> None:
-        matrix = np.frombuffer(values, "<f4").reshape(self._band.projection_count, -1)
-        self.pursuit = LocalPursuit(matrix)
-        self.fingerprint = compute_fingerprint(matrix)
-        self._matrix_digest = hashlib.sha256(values).digest()
-
-    def _discard_saved_frames(self) -> bool:
-        has_discarded = False
-        for store in (self.valid, self._invalid):
-            for frame in [frame for frame in store if frame < self.saved_end_frame]:
-                del store[frame]
-                has_discarded = True
-        return has_discarded
-
-    def _refuse(self, frame: int, reason: RefusalReason) -> None:
+    def _admit_measurement(self, frame: int, values: bytes, now: float) -> bool:
+        """Return whether the measurement is new and is to be stored. Otherwise answer it."""
+        if self.pursuit is None:
+            raise ProtocolError("a measurement arrived before the matrix")
+        if frame < self.closed_end_frame:
+            reason = RefusalReason.FRAME_CLOSED
+        elif (stored := self._find_values(frame)) == values:
+            if frame not in self._unwritten or frame in self._migrated_frames:
+                self._reply(Acknowledgement([frame]))
+            return False
+        elif stored:
+            reason = RefusalReason.CONFLICT
+        elif frame < self._reported_skip_end_frame:
+            reason = RefusalReason.FRAME_CLOSED
+        elif frame > self._get_latest_frame(now):
+            reason = RefusalReason.FUTURE_FRAME
+        elif not self._reserve_capacity(frame, now):
+            reason = RefusalReason.LOG_FULL
+            self._skipped_end_frame = max(self._skipped_end_frame, frame)
+        else:
+            self._valid.pop(frame, None)  # It is still cached if its slot was damaged.
+            return True
         self._counters[f"refused_{reason}"] += 1
         self._last_refusal = reason
         self._reply(Refusal(frame, reason))
+        return False
 
+    def _reserve_capacity(self, frame: int, now: float) -> bool:
+        """Return whether `frame` fits, after evicting older frames with saved records if needed."""
+        log = self._log
+        while log.frame_count + len(self._unwritten) >= self._capacity:
+            first_frame, limit_frame = log.first_frame, min(self.saved_end_frame, frame)
+            if first_frame is None or first_frame >= limit_frame:
+                return False
+            if first_frame >= self.closed_end_frame:
+                self._evict_frames(min(first_frame + BLOCK_FRAME_COUNT, limit_frame))
+                self._evicted_at = now
+            log.discard_frames(self.closed_end_frame)
+        return True
 
-def _count_frames(store: dict[int, bytes], frames: range) -> int:
-    if len(frames) < len(store):
-        return sum(map(store.__contains__, frames))
-    return sum(map(frames.__contains__, store))
+    def _evict_frames(self, end_frame: int) -> None:
+        if end_frame > self.closed_end_frame:
+            _, valid_count = self._log.count_frames(self.closed_end_frame, end_frame)
+            self._counters["evicted_measurements"] += valid_count
+            self.closed_end_frame = end_frame
+
+    def _find_values(self, frame: int) -> bytes | None:
+        return self._unwritten.get(frame) or self._log.read_measurement(frame, valid_only=False)
+
+    def _drop_unwritten(self, frame: int, reason: RefusalReason) -> None:
+        del self._unwritten[frame]
+        self._valid.pop(frame, None)
+        self._reply(Refusal(frame, reason))
+
+    def _get_latest_frame(self, now: float) -> int:
+        """Return the highest frame that can have begun, and cache the bound for the next frames."""
+        self._max_offset_s = self.clock.get_max_offset(now) + self._tolerance_s
+        return self._band.get_frame(now + self._max_offset_s)
+
+    def _update_clock(self, now: float) -> None:
+        self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
+        self._radio_offset_s = -math.inf
+        end_frame = self._get_latest_frame(now) + 1
+        excess_frame_count = max(self.newest_frame, self._skipped_end_frame) - end_frame
+        if excess_frame_count * self._frame_period_s > MAX_CLOCK_CORRECTION_S:
+            # Before the first request, a wall clock that was as wrong as the radio's admitted them.
+            self._log.invalidate_frames(end_frame, FRAME_LIMIT)
+            self._valid = {key: item for key, item in self._valid.items() if key < end_frame}
+            self.newest_frame, self._skipped_end_frame = -1, 0
+
+    def _accept_matrix(self, values: bytes) -> None:
+        if hashlib.sha256(values).digest() == self._matrix_digest:
+            return
+        expected_size = self._measurement_bytes * self._band.channel_count
+        if len(values) != expected_size:
+            raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
+        end_frame = self.saved_end_frame
+        _, unsaved_count = self._log.count_frames(end_frame, FRAME_LIMIT)
+        if unsaved_count or max(self._valid, default=-1) >= end_frame:
+            raise ProtocolError("the matrix cannot change while measurements await their maps")
+        try:
+            self._load_matrix(values)
+        except InputError as error:
+            raise ProtocolError(str(error)) from None
+        data = storage.encode_matrix_header(self._owner, values) + values
+        name = storage.MATRIX_FILE
+        self._matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
+
+    def _load_matrix(self, values: bytes) -> None:
+        """Use the matrix and its stored measurements. Those of a previous matrix are evicted."""
+        matrix = np.frombuffer(values, "<f4").reshape(self._band.projection_count, -1)
+        previous_pursuit, self.pursuit = self.pursuit, LocalPursuit(matrix)
+        if previous_pursuit:
+            self._evict_frames(self.saved_end_frame)
+            for frame in list(self._unwritten):
+                self._drop_unwritten(frame, RefusalReason.FRAME_CLOSED)
+            self._valid, self._writing, self._migration_writes = {}, {}, []
+        self.fingerprint = compute_fingerprint(matrix)
+        self._matrix_digest = hashlib.sha256(values).digest()
+        self._log = MeasurementLog(self._files, self._measurement_bytes, self._matrix_digest)
+
+    def _start_migration(self, matrix: bytes) -> None:
+        """Make the next successful commit convert the data directory from format version 1."""
+        self._unwritten = stored = storage.read_version_1_log(self._files, self._measurement_bytes)
+        self._migrated_frames = set(stored)
+        self._valid = {
+            frame: values
+            for frame, values in stored.items()
+            if values != stored.get(frame - 1) and is_valid_measurement(values)
+        }
+        self._migration_writes = [
+            Write(storage.MATRIX_FILE, 0, storage.encode_matrix_header(self._owner, matrix)),
+            *(Write(name, 0, b"") for name in storage.VERSION_1_LOG_FILES),
+        ]
