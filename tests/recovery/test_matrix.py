@@ -10,8 +10,8 @@ from tests.recovery.support import create_matrices
 def test_fingerprint_ignores_column_scale_and_tells_matrices_apart(kind):
     matrices = create_matrices(2, 32, 256, kind)
     first, second = np.abs(matrices) if kind == "positive" else matrices
-    scaled = first * np.geomspace(1e-6, 1e6, 256, dtype=np.float32)
-    assert len(compute_fingerprint(first)) == 16
+    scaled = first * 2 ** np.linspace(-20, 20, 256, dtype=np.float32).round()
+    assert len(compute_fingerprint(first)) == 64
     assert compute_fingerprint(first) == compute_fingerprint(np.asfortranarray(scaled))
     assert compute_fingerprint(first) != compute_fingerprint(second)
 

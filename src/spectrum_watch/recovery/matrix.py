@@ -9,6 +9,10 @@ from numpy.typing import NDArray
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.statistics import Shape
 
+MIN_FINGERPRINT_BYTES = 16
+MAX_FINGERPRINT_BYTES = 64
+"""Between these limits, a fingerprint has one bit per 16 entries of the matrix."""
+
 # Relative to the largest eigenvalue of A A^T. Below it, float32 rounding dominates a whitened row.
 _MIN_EIGENVALUE_RATIO = 1e-11
 
@@ -25,14 +29,19 @@ class PreparedMatrix:
 
 
 def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
-    """Return a 16-byte hash that is equal for matrices that differ only in column scale.
+    """Return a similarity hash (SimHash) that ignores column scale.
 
-    It covers the sign pattern. A matrix with only positive entries has none, so there it covers
-    the row index of each column's maximum.
+    Each bit is the sign of a sum of entries with fixed pseudo-random signs, and each entry is in
+    one sum. Matrices with correlation r differ in a share arccos(r) / pi of the bits. Row means
+    are removed, since independent matrices of non-negative entries have them in common.
     """
-    pattern = matrix.argmax(axis=0).astype("<u2") if matrix.min() > 0 else np.packbits(matrix > 0)
-    digest = hashlib.sha256(repr(matrix.shape).encode() + pattern.tobytes())
-    return digest.digest()[:16]
+    columns = _normalize_columns(np.array(matrix.T, np.float64, order="C"))
+    columns -= columns.mean(axis=0)
+    bit_count = 8 * min(max(matrix.size // 128, MIN_FINGERPRINT_BYTES), MAX_FINGERPRINT_BYTES)
+    entries = columns.ravel()[: matrix.size - matrix.size % bit_count]
+    random_bytes = hashlib.shake_128(b"matrix fingerprint").digest(len(entries) // 8)
+    entries *= np.unpackbits(np.frombuffer(random_bytes, np.uint8)) - 0.5
+    return np.packbits(entries.reshape(-1, bit_count).sum(axis=0) > 0).tobytes()
 
 
 def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:

@@ -1,0 +1,53 @@
+import numpy as np
+import pytest
+
+from spectrum_watch.coordinator.similarity import SimilarityIndex
+from spectrum_watch.recovery.matrix import compute_fingerprint
+
+KINDS = {
+    "gaussian": lambda entries: entries,
+    "signs": np.sign,
+    "binary": lambda entries: np.float32(entries > 0) + np.float32(1e-3),
+    "positive": np.abs,
+    "filtered": lambda entries: entries.cumsum(axis=1),
+    "circulant": lambda entries: np.stack(
+        [np.roll(entries[:, 0], shift, axis=1) for shift in range(entries.shape[1])], axis=1
+    ),
+}
+
+
+def generate_entries(*shape, seed=0):
+    return np.random.default_rng(seed).standard_normal(shape, np.float32)
+
+
+def create_index(matrices):
+    index = SimilarityIndex()
+    for receiver_id in np.random.default_rng(0).permutation(len(matrices)).tolist():
+        index.add_fingerprint(receiver_id, compute_fingerprint(matrices[receiver_id]))
+    return index
+
+
+@pytest.mark.parametrize("error", [0, 0.03, 0.3])
+@pytest.mark.parametrize("kind", KINDS)
+def test_copies_with_calibration_errors_are_duplicates(kind, error):
+    matrices = np.tile(KINDS[kind](generate_entries(4, 32, 256)), (5, 1, 1))
+    matrices *= 1 + error * generate_entries(*matrices.shape, seed=1)
+    matrices[-1] *= -1
+    assert create_index(matrices).find_duplicates(2**20 - 1) == 2**20 - 2**4
+
+
+@pytest.mark.parametrize(
+    ("kind", "shape"), [*((kind, (32, 256)) for kind in KINDS), ("gaussian", (8, 16))]
+)
+def test_independent_matrices_are_not_duplicates(kind, shape):
+    assert create_index(KINDS[kind](generate_entries(400, *shape))).find_duplicates(2**400 - 1) == 0
+
+
+def test_only_the_given_receivers_count_and_a_new_matrix_clears_a_duplicate():
+    first, second, third = generate_entries(3, 32, 256)
+    index = create_index([first] * 3)
+    assert [index.find_duplicates(item) for item in (0b111, 0b110, 0b100)] == [0b110, 0b100, 0]
+    index.add_fingerprint(0, compute_fingerprint(second))
+    assert index.find_duplicates(0b111) == 0b100
+    index.add_fingerprint(2, compute_fingerprint(third))
+    assert index.find_duplicates(0b111) == 0
