@@ -13,7 +13,7 @@ import numpy as np
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Band, NodeId, Role, Timing
 from spectrum_watch.protocol.framing import encode_message
-from spectrum_watch.protocol.session import PROTOCOL_VERSION, Goodbye, Hello
+from spectrum_watch.protocol.session import Goodbye, Hello, create_hello
 from spectrum_watch.transport import tls
 from tests.live_cluster import start_command, stop_command, wait_until
 from tests.ports import reserve_ports
@@ -111,8 +111,8 @@ class Peer:
         self._file.close()
         self.connection.close()
 
-    def send_hello(self, node, instance=1):
-        self.send(Hello(PROTOCOL_VERSION, self.cluster.configuration.cluster_id, *node, instance))
+    def send_hello(self, node, instance=1, peer_role=Role.RECEIVER):
+        self.send(create_hello(self.cluster.configuration.cluster_id, node, instance, peer_role))
 
     def open_session(self, node, instance=1):
         self.send_hello(node, instance)

@@ -12,15 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Health, Poll, Request, Work
-from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.session import PROTOCOL_VERSION, Hello
-from spectrum_watch.transport.link import Link
+from spectrum_watch.protocol.session import NODE_PROTOCOL_VERSION, PACKAGE_VERSION, Hello
 from spectrum_watch.transport.server import Server
 from tests.live_cluster import wait_until
 from tests.peers import (
@@ -33,27 +32,10 @@ from tests.peers import (
     get_address,
     run_in_thread,
 )
+from tests.transport.recorder import Recorder
 
 HEALTH = Health(None, None, {})
 OTHER_RECEIVER = NodeId(Role.RECEIVER, 1)
-
-
-class Recorder(StateMachine):
-    def __init__(self):
-        super().__init__()
-        self.events = []
-
-    def handle_connect(self, peer, now):
-        self.events.append((peer, "connect"))
-
-    def handle_disconnect(self, peer, now):
-        self.events.append((peer, "disconnect"))
-
-    def handle_message(self, peer, message, now):
-        self.events.append((peer, message))
-
-    def advance(self, now):
-        return math.inf
 
 
 @pytest.fixture
@@ -123,7 +105,7 @@ def test_backlog_is_read_in_one_step(tmp_path, tls):
 def test_messages_sent_together_with_hello_arrive_in_order(tmp_path, start_server, tls):
     cluster = create_tiny_cluster(tmp_path, tls=tls)
     events = start_server(cluster).machine.events
-    hello = Hello(PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    hello = Hello(NODE_PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
     messages = [Health(None, "x" * 200, {"count": count}) for count in range(500)]
     with connect_peer(cluster) as peer:
         peer.send(hello, *messages)
@@ -136,16 +118,18 @@ def test_messages_sent_together_with_hello_arrive_in_order(tmp_path, start_serve
     ("fields", "cause"),
     [
         ({"version": 99}, "protocol version is 99"),
+        ({"version": 1}, "receiver-0 runs spectrum-watch 0.1.0 and aggregator-0 runs"),
+        ({"package_version": "<b>"}, "malformed"),
         ({"cluster_id": "other"}, "another cluster"),
         ({"role": Role.GATEWAY}, "gateway-0 may not connect to aggregator-0"),
-        ({"role": Role.RADIO}, "radio-0 may not connect"),
+        ({"role": Role.RADIO, "version": 1}, "radio-0 may not connect"),
         ({"number": -1}, "malformed"),
         ({"number": 2**40}, "malformed"),
     ],
 )
 def test_bad_hello_is_refused_with_its_cause(cluster, start_server, fields, cause):
     machine = start_server(cluster).machine
-    hello = Hello(PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    hello = Hello(NODE_PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
     with connect_peer(cluster) as peer:
         peer.send(replace(hello, **fields))
         assert cause in peer.read_refusal()
@@ -316,18 +300,28 @@ def test_dialer_waits_for_a_paused_listener_beyond_the_link_timeout(tmp_path, st
             assert select.select([listener], [], [], 1)[0] == []
 
 
-def test_handshake_finishes_if_the_answer_arrives_just_after_a_write(
-    tls_cluster, start_server, monkeypatch
-):
-    flush = Link.flush
+def test_both_nodes_learn_the_package_version(cluster, start_server):
+    listener = start_server(cluster).machine
+    dialer = start_server(cluster, RECEIVER, [AGGREGATOR]).machine
+    assert wait_until(lambda: dialer.peer_versions) == {AGGREGATOR: PACKAGE_VERSION}
+    assert wait_until(lambda: listener.peer_versions) == {RECEIVER: PACKAGE_VERSION}
 
-    def flush_until_answered(link):
-        flush(link)
-        if link.dialed:
-            select.select([link.socket], [], [], 5)
 
-    monkeypatch.setattr(Link, "flush", flush_until_answered)
-    start_server(tls_cluster)
-    dialer = start_server(tls_cluster, RECEIVER, [AGGREGATOR]).machine
-    wait_until(lambda: (AGGREGATOR, "connect") in dialer.events or dialer.counters)
-    assert not dialer.counters["link_timeouts"]
+def test_radio_link_keeps_the_hello_of_ingest_protocol_1(cluster, start_server):
+    start_server(cluster, RECEIVER)
+    cluster_id = cluster.configuration.cluster_id
+    body = msgspec.msgpack.encode([0, 1, cluster_id, "radio", 0, 7])
+    with Peer.connect(cluster, RECEIVER) as peer:
+        peer.connection.sendall(len(body).to_bytes(4) + body)
+        assert msgspec.msgpack.decode(peer.read_body())[:-1] == [0, 1, cluster_id, "receiver", 0]
+
+
+def test_message_before_a_tls_shutdown_is_delivered(tls_cluster, start_server):
+    events = start_server(tls_cluster).machine.events
+    with connect_peer(tls_cluster) as peer:
+        peer.open_session(RECEIVER).send(HEALTH)
+        peer.connection.setblocking(False)
+        with suppress(OSError):
+            peer.connection.unwrap()
+    wait_until(lambda: (RECEIVER, "disconnect") in events)
+    assert events[1] == (RECEIVER, HEALTH)

@@ -19,6 +19,8 @@ class StateMachine(ABC):
     def __init__(self) -> None:
         self.outbox: list[tuple[NodeId, Message]] = []
         self.counters: Counter[str] = Counter()
+        self.peer_versions: dict[NodeId, str] = {}
+        """Each connected node's package version. A driver sets it before `handle_connect`."""
 
     def send(self, peer: NodeId, message: Message) -> None:
         self.outbox.append((peer, message))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import cache
+from importlib import metadata
 from typing import Annotated, Any
 
 import msgspec
@@ -12,7 +13,10 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
 
-PROTOCOL_VERSION = 1
+INGEST_PROTOCOL_VERSION = 1
+NODE_PROTOCOL_VERSION = 2
+"""Raised by every release that changes the messages between nodes incompatibly."""
+PACKAGE_VERSION = metadata.version("spectrum-watch")
 KIB, MIB = 1 << 10, 1 << 20
 
 # (sender, recipient): (message types, size limit). Any other pair of roles is refused.
@@ -33,7 +37,7 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
 }
 
 
-class Hello(Message, frozen=True, tag=0):
+class IngestHello(Message, frozen=True, tag=0):
     """The first message in each direction. The side that connected sends first."""
 
     version: int
@@ -42,6 +46,13 @@ class Hello(Message, frozen=True, tag=0):
     number: control.ReceiverId
     instance: int
     """Random for each process, which tells a reconnection from a second process with one id."""
+
+
+class Hello(IngestHello, frozen=True, tag=0):
+    """What nodes send to one another. An `IngestHello` also decodes as this type."""
+
+    package_version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{0,64}\Z")] = ""
+    """Absent on a radio's link, and from nodes of version 0.1.0."""
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -59,13 +70,20 @@ def _get_decoder(message_types: Any) -> Callable[[bytes | bytearray], Message]:
     return msgspec.msgpack.Decoder(message_types | Goodbye).decode
 
 
+def create_hello(cluster_id: str, node: NodeId, instance: int, peer_role: Role) -> IngestHello:
+    """Return the `Hello` that `node` sends to a peer of `peer_role`."""
+    if Role.RADIO in (node.role, peer_role):
+        return IngestHello(INGEST_PROTOCOL_VERSION, cluster_id, *node, instance)
+    return Hello(NODE_PROTOCOL_VERSION, cluster_id, *node, instance, PACKAGE_VERSION)
+
+
 def create_reader() -> MessageReader:
     """Return a reader for a new link. It accepts only `Hello` until `accept_hello` succeeds."""
     return MessageReader(_get_decoder(Hello), KIB)
 
 
 def accept_hello(
-    reader: MessageReader, hello: Hello, own: Hello, required_name: str | None
+    reader: MessageReader, hello: Hello, own: IngestHello, required_name: str | None
 ) -> NodeId:
     """Check a peer's `hello`, open `reader` to that peer's messages, and return its id.
 
@@ -73,7 +91,14 @@ def accept_hello(
     """
     peer = NodeId(hello.role, hello.number)
     if hello.version != own.version:
-        raise ProtocolError(f"protocol version is {hello.version}, expected {own.version}")
+        reason = f"protocol version is {hello.version}, expected {own.version}"
+        if isinstance(own, Hello):
+            reason += (
+                f": {peer} runs spectrum-watch {hello.package_version or '0.1.0'} and "
+                f"{NodeId(own.role, own.number)} runs {own.package_version}; "
+                "upgrade the older node"
+            )
+        raise ProtocolError(reason)
     if hello.cluster_id != own.cluster_id:
         raise ProtocolError(f"{peer} belongs to another cluster, {hello.cluster_id[:64]!r}")
     if required_name not in (None, str(peer)):

@@ -8,9 +8,6 @@ from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.server import Server
 
-RECONNECTION_INTERVAL_S = 2.0
-"""Receivers that resume together spread their handshakes. See journal/tls-reconnection.md."""
-
 
 class _ReceiverServer(Server):
     """Reads the radio's link only when a request arrives, which halves the number of wake-ups."""
@@ -19,22 +16,8 @@ class _ReceiverServer(Server):
         configuration = cluster.configuration
         self._disk = Disk(cluster.get_data_directory(node))
         self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
-        self._woken_at = time.monotonic()
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
-
-    def finish_wait(self) -> float:
-        """After a pause that cost TLS links, wait for this receiver's turn to reconnect."""
-        now = time.monotonic()
-        if (
-            now - self._woken_at > self._link_timeout_s
-            and self._configuration.tls
-            and any(link.is_closed_by_peer() for link in self.peers.values())
-        ):
-            time.sleep(self._receiver.phase * RECONNECTION_INTERVAL_S)
-            now = time.monotonic()
-        self._woken_at = now
-        return now
 
     def advance(self, now: float) -> float:
         receiver, peers = self._receiver, self.peers

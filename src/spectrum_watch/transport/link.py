@@ -1,29 +1,33 @@
-"""One non-blocking TCP connection, with optional TLS, that carries messages."""
+"""One non-blocking TCP connection that carries messages, with or without TLS.
 
-import select
+TLS runs on memory buffers, so both kinds of link make the same system calls on the same events,
+and one read takes a whole backlog of records.
+"""
+
 import socket
 import ssl
-from typing import Self
+from contextlib import suppress
 
-from spectrum_watch.configuration import Endpoint, NodeId
-from spectrum_watch.protocol.session import MIB, create_reader
+from spectrum_watch.configuration import NodeId
+from spectrum_watch.protocol.session import KIB, MIB, create_reader
+from spectrum_watch.transport import sockets, tls
 
+READ_BYTES = 64 * KIB
+MAX_RECORD_BYTES = 16 * KIB
 MAX_UNSENT_BYTES = 64 * MIB
 """A peer that lets more than this queue up is disconnected."""
-
-WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class Link:
     """Methods raise `OSError` when the connection has failed."""
 
-    def __init__(self, connection: socket.socket, now: float, dialed: NodeId | None = None) -> None:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    def __init__(self, connection: socket.socket, now: float, dialed: NodeId | None) -> None:
+        sockets.configure_connection(connection)
         self.socket = connection
         self.descriptor = connection.fileno()
         self.dialed = dialed
         self.is_connecting = dialed is not None
-        """Until the first `flush`, which must wait for an event on the socket."""
+        """Set until the first event on a dialed socket."""
         self.peer: NodeId | None = None
         """Set once the peer's `Hello` is accepted."""
         self.peer_instance = 0
@@ -34,62 +38,95 @@ class Link:
         self.event_mask = 0
         self.is_deferred = False
         """While set, arriving data does not wake the process."""
-        self.waits_for_write = True
-        """False while `unsent` is blocked on the peer's half of the TLS handshake."""
 
-    @classmethod
-    def dial(
-        cls, peer: NodeId, endpoint: Endpoint, context: ssl.SSLContext | None, now: float
-    ) -> Self:
-        """Start connecting. OpenSSL completes its handshake within the first writes and reads."""
-        family, kind, _, _, address = socket.getaddrinfo(
-            endpoint.host, endpoint.port, type=socket.SOCK_STREAM
-        )[0]
-        connection = socket.socket(family, kind | socket.SOCK_NONBLOCK)
-        if context is not None:
-            connection = context.wrap_socket(
-                connection, server_hostname=str(peer), do_handshake_on_connect=False
-            )
+    def get_required_name(self) -> str | None:
+        """Return the node id that the peer's `Hello` must have, if one is known."""
+        return str(self.dialed) if self.dialed else None
+
+    def read(self) -> bytes:
+        """Return the data of one system call, which is empty if nothing has arrived."""
         try:
-            connection.connect_ex(address)
-        except OSError:
-            connection.close()
-            raise
-        return cls(connection, now, peer)
+            data = self.socket.recv(READ_BYTES)
+        except BlockingIOError:
+            return b""
+        if not data:
+            raise ConnectionResetError("closed by the peer")
+        return data
 
-    def is_closed_by_peer(self) -> bool:
-        """Return whether the peer has closed the connection, even if data is still unread."""
-        poller = select.poll()
-        poller.register(self.descriptor, select.POLLRDHUP)
-        return bool(poller.poll(0))
-
-    def queue(self, data: bytes) -> None:
-        """Add a message to the next `send`."""
-        self.sent_bytes += len(data)
-        self.sent_messages += 1
-        self.unsent += data
-
-    def send(self, data: bytes, now: float) -> None:
-        self.sent_at = now
-        self.sent_bytes += len(data)
-        self.sent_messages += 1
+    def write(self, data: bytes) -> None:
+        """Send `data`. What the socket does not take stays in `unsent` until `flush`."""
         if not self.unsent:
             try:  # noqa: SIM105 (`suppress` costs two calls per message)
                 data = data[self.socket.send(data) :]
-            except WOULD_BLOCK:
+            except BlockingIOError:
                 pass
         if data:
             self.unsent += data
             self.flush()
+            if len(self.unsent) > MAX_UNSENT_BYTES:
+                raise ConnectionAbortedError("the peer has stopped reading")
 
     def flush(self) -> None:
-        if self.is_connecting:
-            self.socket.getpeername()  # Fails before OpenSSL spends a millisecond on a key.
-            self.is_connecting = False
+        with suppress(BlockingIOError):
+            del self.unsent[: self.socket.send(self.unsent)]
+
+
+class TlsLink(Link):
+    """The handshake advances within `read` and `write`."""
+
+    def __init__(
+        self, connection: socket.socket, now: float, dialed: NodeId | None, context: ssl.SSLContext
+    ) -> None:
+        super().__init__(connection, now, dialed)
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, dialed is None, super().get_required_name()
+        )
+        self._is_handshaking = True
+        self._queued_plaintext = b""
+
+    def get_required_name(self) -> str:
+        return tls.get_peer_name(self._tls)
+
+    def read(self) -> bytes:
+        incoming, data = self._incoming, b""
+        incoming.write(Link.read(self))
+        if self._is_handshaking:
+            self._advance_handshake()
         try:
-            while self.unsent:
-                del self.unsent[: self.socket.send(self.unsent)]
-        except WOULD_BLOCK as error:
-            self.waits_for_write = not isinstance(error, ssl.SSLWantReadError)
-            if len(self.unsent) > MAX_UNSENT_BYTES:
-                raise ConnectionAbortedError("the peer has stopped reading") from None
+            while incoming.pending:
+                if record := self._tls.read(MAX_RECORD_BYTES):
+                    data += record
+                elif data:
+                    break
+                else:
+                    raise ConnectionResetError("TLS was shut down by the peer")
+        except ssl.SSLWantReadError:  # The last record is incomplete.
+            pass
+        return data
+
+    def write(self, data: bytes) -> None:
+        if self._is_handshaking:
+            self._queued_plaintext += data
+            self._advance_handshake()
+        else:
+            size = self._tls.write(data)
+            while size < len(data):  # A call may stop after one record.
+                size += self._tls.write(memoryview(data)[size:])
+            Link.write(self, self._outgoing.read())
+
+    def _advance_handshake(self) -> None:
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            with suppress(OSError):  # The alert tells the peer why it is refused.
+                Link.write(self, self._outgoing.read())
+            raise
+        else:
+            self._is_handshaking = False
+            if self._queued_plaintext:
+                self._tls.write(self._queued_plaintext)
+        if self._outgoing.pending:
+            Link.write(self, self._outgoing.read())

@@ -14,28 +14,23 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 
 from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import session
-from spectrum_watch.protocol.framing import HEARTBEAT, Message, encode_message
+from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
-from spectrum_watch.transport import tls
-from spectrum_watch.transport.link import WOULD_BLOCK, Link
+from spectrum_watch.transport import sockets, tls
+from spectrum_watch.transport.dialer import Dialer
+from spectrum_watch.transport.link import Link, TlsLink
 
-MIN_REDIAL_DELAY_S = 0.02
-MAX_REDIAL_DELAY_S = 0.15
-REFUSED_REDIAL_DELAY_S = 0.5
-READ_BYTES = 1 << 16
 MAX_EVENT_COUNT = 256
 MAX_HANDSHAKE_COUNT = 1024
 MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
 WARNING_INTERVAL_S = 5.0
-
-Event = tuple[int, int]
-"""A descriptor and its epoll mask."""
 
 logger = logging.getLogger(__name__)
 
@@ -52,16 +47,15 @@ class Server:
     ) -> None:
         self.machine = machine
         self.peers: dict[NodeId, Link] = {}
+        configuration = cluster.configuration
+        self.dialers = {peer: Dialer(peer, configuration.get_endpoint(peer)) for peer in dial}
         self.last_refusal: str | None = None
-        self._configuration = configuration = cluster.configuration
-        self._hello = Hello(
-            session.PROTOCOL_VERSION, configuration.cluster_id, *node, secrets.randbits(63)
+        self._create_hello = partial(
+            session.create_hello, configuration.cluster_id, node, secrets.randbits(63)
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._epoll = select.epoll()
         self._links: dict[int, Link] = {}
-        self._dial_times = dict.fromkeys(dial, 0.0)
-        self._redial_delays = dict.fromkeys(self._dial_times, MIN_REDIAL_DELAY_S)
         self.maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
         self._warned_at -= WARNING_INTERVAL_S
         self._traffic: Counter[str] = Counter()
@@ -70,11 +64,12 @@ class Server:
             paths = cluster.authority_path, cluster.get_certificate_path(node)
             self._client_context = tls.create_context(*paths, server=False)
             self._server_context = tls.create_context(*paths, server=True) if listen else None
-        self._listener = self._listen(node) if listen else None
-
-    @property
-    def has_pending_handshake(self) -> bool:
-        return len(self._links) > len(self.peers)
+        self._listeners: dict[int, socket.socket] = {}
+        if listen:
+            endpoint = configuration.get_endpoint(node)
+            for listener in sockets.open_listeners(endpoint, MAX_HANDSHAKE_COUNT):
+                self._listeners[listener.fileno()] = listener
+                self._epoll.register(listener, select.EPOLLIN)
 
     def fileno(self) -> int:
         """Return a descriptor that is readable when `step` has work, for another event loop."""
@@ -98,46 +93,43 @@ class Server:
     def close(self) -> None:
         for link in self._links.values():
             link.socket.close()
-        if self._listener is not None:
-            self._listener.close()
+        for listener in self._listeners.values():
+            listener.close()
         self._epoll.close()
 
     def step(self, timeout_s: float = 0) -> float:
         """Handle one batch of events, and return the latest time for the next step."""
         events = self._epoll.poll(timeout_s, MAX_EVENT_COUNT)
-        now = self.finish_wait()
-        if events and self._configuration.tls:
-            self._serve_tls_events(events, now)
-        else:
-            self._serve_events(events, now)
+        now = time.monotonic()
+        opening = []
+        for descriptor, _ in events:
+            if (link := self._links.get(descriptor)) is not None and link.peer is not None:
+                self.serve_link(link, now)
+            else:
+                opening.append(descriptor)
+        if opening:
+            # A handshake takes a millisecond, so a step serves only one. The choice is random so
+            # that a flood of unauthenticated connections cannot starve the others.
+            self._serve_handshake(secrets.choice(opening), now)
         # Running a little early lets maintenance share a wake-up with a timer of equal period.
         if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
             self._maintain_links(now)
         deadline = self.advance(now)
         return deadline if deadline < self.maintenance_time else self.maintenance_time
 
-    def finish_wait(self) -> float:
-        """Return the time. It is called after each wait for data, before any is handled."""
-        return time.monotonic()
-
     def advance(self, now: float) -> float:
         deadline = self.machine.advance(now)
         self.send_outbox(now)
         return deadline
 
-    def serve_link(self, link: Link, now: float, data: bytes = b"") -> bool:
-        """Write and read `link` once, and return whether it may have more to read.
-
-        `data` replaces the read, for a caller that has read the socket itself.
-        """
+    def serve_link(self, link: Link, now: float) -> bool:
+        """Write and read `link` once, and return whether it may have more to read."""
         try:
             if link.unsent:
                 link.flush()
                 self.update_interest(link)
-                if link.unsent and not link.waits_for_write:
-                    return False  # If a read finished the handshake, no event would send `Hello`.
-            if not (data := data or link.socket.recv(READ_BYTES)):  # With TLS, one record.
-                raise ConnectionResetError("closed by the peer")
+            if not (data := link.read()):
+                return False
             link.received_at = now
             while messages := link.reader.read_messages(data):
                 for message in messages:
@@ -150,8 +142,6 @@ class Server:
                 if not link.reader.buffer:
                     break
                 data = b""  # A `Hello` comes alone, because it decides how the rest is decoded.
-        except WOULD_BLOCK:
-            return False
         except (OSError, ProtocolError) as error:
             self._close(link, error, now)
             return False
@@ -165,109 +155,83 @@ class Server:
 
     def update_interest(self, link: Link) -> None:
         mask = select.EPOLLRDHUP if link.is_deferred else select.EPOLLIN
-        if link.unsent and link.waits_for_write:
+        if link.unsent:
             mask |= select.EPOLLOUT
         if mask != link.event_mask:
             link.event_mask = mask
             self._epoll.modify(link.descriptor, mask)
 
     def send_outbox(self, now: float) -> None:
-        previous, data = None, b""
+        previous, data, batch = None, b"", []
         outbox = self.machine.outbox
         for index, (peer, message) in enumerate(outbox, 1):  # Closing a link may append.
             link = self.peers.get(peer)
             if link is not None:
                 if message is not previous:  # A broadcast is encoded once.
                     previous, data = message, encode_message(message)
-                if index < len(outbox) and outbox[index][0] == peer:
-                    link.queue(data)  # A burst, such as a radio's resends, takes one system call.
-                else:
-                    self._send(link, data, now)
+                batch.append(data)  # Consecutive messages to one peer take one system call.
+                if index == len(outbox) or outbox[index][0] != peer:
+                    self._send(link, b"".join(batch), now, len(batch))
+                    batch.clear()
         outbox.clear()
 
-    def _serve_events(self, events: Iterable[Event], now: float) -> None:
-        for descriptor, _ in events:
-            if (link := self._links.get(descriptor)) is not None:
-                self.serve_link(link, now)
-            elif self._listener is not None and descriptor == self._listener.fileno():
-                self._accept(self._listener, now)
-
-    def _serve_tls_events(self, events: Iterable[Event], now: float) -> None:
-        """Serve one handshake, which takes milliseconds, and the whole backlog of open links."""
-        ready, opening = set(), []
-        for event in events:
-            if (link := self._links.get(event[0])) is not None and link.peer is not None:
-                ready.add(event)
-            else:
-                opening.append(event)
-        if opening:  # At random, so that no stranger or flood of connections starves the rest.
-            self._serve_events([secrets.choice(opening)], now)
-        for _ in range(MAX_DRAIN_READ_COUNT):  # A TLS read returns one record.
-            if not ready:
-                break
-            self._serve_events(ready, now)
-            ready.intersection_update(self._epoll.poll(0, MAX_EVENT_COUNT))
-
-    def _send(self, link: Link, data: bytes, now: float) -> None:
+    def _send(self, link: Link, data: bytes, now: float, message_count: int = 1) -> None:
+        link.sent_at = now
+        link.sent_bytes += len(data)
+        link.sent_messages += message_count
         try:
-            link.send(data, now)
+            link.write(data)
             if link.unsent:
                 self.update_interest(link)
         except OSError as error:
             self._close(link, error, now)
 
-    def _listen(self, node: NodeId) -> socket.socket:
-        endpoint = self._configuration.get_endpoint(node)
-        try:
-            family, *_, address = socket.getaddrinfo(endpoint.host, endpoint.port)[0]
-            listener = socket.create_server(address, family=family, backlog=MAX_HANDSHAKE_COUNT)
-        except OSError as error:
-            raise InputError(f"cannot listen on {endpoint.host}:{endpoint.port}: {error}") from None
-        listener.setblocking(False)
-        self._epoll.register(listener, select.EPOLLIN)
-        return listener
+    def _serve_handshake(self, descriptor: int, now: float) -> None:
+        link = self._links.get(descriptor)
+        if link is None:
+            self._accept(self._listeners[descriptor], now)
+        elif link.dialed is not None and link.is_connecting:
+            try:
+                sockets.check_connected(link.socket)  # Before OpenSSL generates a key.
+            except OSError as error:
+                self._close(link, error, now)
+            else:
+                link.is_connecting = False
+                self.update_interest(link)
+                self._send(link, encode_message(self._create_hello(link.dialed.role)), now)
+        else:
+            self.serve_link(link, now)
+            if descriptor in self._links:  # A read during the TLS handshake also writes.
+                self.update_interest(link)
 
     def _accept(self, listener: socket.socket, now: float) -> None:
         with suppress(OSError):
             connection, _ = listener.accept()
-            connection.setblocking(False)
             if len(self._links) - len(self.peers) >= MAX_HANDSHAKE_COUNT:
                 oldest = next(link for link in self._links.values() if link.peer is None)
                 self._close(oldest, ProtocolError("too many pending handshakes"), now)
-            if self._server_context is not None:
-                connection = self._server_context.wrap_socket(
-                    connection, server_side=True, do_handshake_on_connect=False
-                )
-            self._register(Link(connection, now))
+            self._add_link(connection, now, None)
 
-    def _dial(self, peer: NodeId, now: float) -> None:
+    def _dial(self, dialer: Dialer, now: float) -> None:
         try:
-            endpoint = self._configuration.get_endpoint(peer)
-            link = Link.dial(peer, endpoint, self._client_context, now)
-        except OSError:
-            self._schedule_dial(peer, now)
+            if address := dialer.start_attempt(now):
+                self._add_link(sockets.start_connection(address), now, dialer.peer)
+        except OSError as error:
+            dialer.record_failure(error, now)
+
+    def _add_link(self, connection: socket.socket, now: float, dialed: NodeId | None) -> None:
+        if context := self._client_context if dialed else self._server_context:
+            link: Link = TlsLink(connection, now, dialed, context)
         else:
-            self._register(link)
-            link.queue(encode_message(self._hello))
-            self.update_interest(link)
-
-    def _schedule_dial(self, peer: NodeId, now: float) -> None:
-        delay = self._redial_delays[peer]
-        self._redial_delays[peer] = min(1.5 * delay, MAX_REDIAL_DELAY_S)
-        self._dial_times[peer] = now + delay
-        self.maintenance_time = min(self.maintenance_time, now + delay)
-
-    def _register(self, link: Link) -> None:
-        link.event_mask = select.EPOLLIN
-        self._links[link.descriptor] = link
+            link = Link(connection, now, dialed)
+        link.event_mask = select.EPOLLOUT if dialed else select.EPOLLIN
         self._epoll.register(link.descriptor, link.event_mask)
+        self._links[link.descriptor] = link
 
     def _open(self, link: Link, hello: Hello, now: float) -> None:
-        required_name = str(link.dialed) if link.dialed else None
-        if isinstance(link.socket, ssl.SSLSocket):
-            required_name = tls.get_peer_name(link.socket)
-        peer = session.accept_hello(link.reader, hello, self._hello, required_name)
-        if link.dialed is None and peer in self._redial_delays:
+        own_hello = self._create_hello(hello.role)
+        peer = session.accept_hello(link.reader, hello, own_hello, link.get_required_name())
+        if link.dialed is None and peer in self.dialers:
             raise ProtocolError(f"{peer} must accept this link, not open it")
         if (existing := self.peers.get(peer)) and existing.peer_instance != hello.instance:
             self.drain_link(existing, now)  # A restarted peer's old link ends unread.
@@ -277,42 +241,41 @@ class Server:
                 raise ProtocolError(f"another process is connected as {peer}")
             self._close(existing, ConnectionResetError("replaced by a new link"), now)
         if link.dialed is None:
-            link.send(encode_message(self._hello), now)
+            link.write(encode_message(own_hello))
         else:
-            self._redial_delays[peer] = MIN_REDIAL_DELAY_S
+            self.dialers[peer].record_success()
         link.peer, link.peer_instance = peer, hello.instance
         self.peers[peer] = link
+        self.machine.peer_versions[peer] = hello.package_version
         self.machine.handle_connect(peer, now)
 
     def _close(self, link: Link, error: Exception, now: float) -> None:
-        if isinstance(error, ProtocolError | ssl.SSLError) and not isinstance(
-            error, ssl.SSLEOFError
-        ):
+        if is_refusal := isinstance(error, ProtocolError | ssl.SSLError):
             self._report_refusal(link, error, now)
         self._record_traffic(link)
         del self._links[link.descriptor]
         self._epoll.unregister(link.descriptor)
         link.socket.close()
         if link.dialed is not None:
-            self._schedule_dial(link.dialed, now)
+            self.dialers[link.dialed].record_failure(
+                error, now, was_open=link.peer is not None, is_refusal=is_refusal
+            )
         if link.peer is not None:
             logger.debug("lost %s: %s", link.peer, error)
-            del self.peers[link.peer]
+            del self.peers[link.peer], self.machine.peer_versions[link.peer]
             self.machine.handle_disconnect(link.peer, now)
-            self.maintenance_time = now  # Step again at once: the machine may have work.
+        if link.peer or link.dialed:  # Step again at once: the machine or the dialer has work.
+            self.maintenance_time = now
 
     def _report_refusal(self, link: Link, error: Exception, now: float) -> None:
         self.machine.counters["refused_connections"] += 1
         self.last_refusal = str(error)
-        if link.dialed is not None:
-            self._redial_delays[link.dialed] = REFUSED_REDIAL_DELAY_S
         if now - self._warned_at >= WARNING_INTERVAL_S:
             self._warned_at = now
             logger.warning("closed link to %s: %s", link.peer or link.dialed or "a peer", error)
         if not isinstance(error, PeerRefusedError):
-            goodbye: Message = Goodbye(str(error)[:512])
             with suppress(OSError):
-                link.send(encode_message(goodbye), now)
+                link.write(encode_message(Goodbye(str(error)[:512])))
 
     def _maintain_links(self, now: float) -> None:
         """Dial, send heartbeats, and close links that have been silent for the timeout."""
@@ -328,12 +291,10 @@ class Server:
                 self._close(link, TimeoutError(f"silent for {timeout} s"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
                 self._send(link, HEARTBEAT, now)
-        for peer, dial_time in list(self._dial_times.items()):
-            if now >= dial_time:
-                del self._dial_times[peer]
-                self._dial(peer, now)
-            else:
-                self.maintenance_time = min(self.maintenance_time, dial_time)
+        for dialer in self.dialers.values():
+            if now >= dialer.dial_time:
+                self._dial(dialer, now)
+            self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
 
     def _record_traffic(self, link: Link) -> None:
         if link.peer is not None:

@@ -13,6 +13,9 @@ def create_context(authority_path: Path, certificate_path: Path, *, server: bool
     context.verify_mode = ssl.CERT_REQUIRED
     if server:
         context.num_tickets = 0
+    elif ssl.OPENSSL_VERSION_INFO < (3, 5):  # Later versions keep their post-quantum default.
+        # The certificates' own curve. P-384, which some hosts list first, costs four times as much.
+        context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(authority_path)
         context.load_cert_chain(certificate_path)
@@ -21,7 +24,7 @@ def create_context(authority_path: Path, certificate_path: Path, *, server: bool
     return context
 
 
-def get_peer_name(connection: ssl.SSLSocket) -> str:
+def get_peer_name(connection: ssl.SSLObject) -> str:
     certificate: dict[str, Any] = connection.getpeercert() or {}
     subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
     return str(subject.get("commonName", ""))
