@@ -44,10 +44,26 @@ def test_interleaved_rows_with_changing_times_form_one_sweep(tmp_path):
     assert list_channels(parse_survey(tmp_path, text)) == [[5, 65], [5, 65]]
 
 
-@pytest.mark.parametrize("level", ["-inf", "inf", "nan", "-nan", "-1.#J"])
+@pytest.mark.parametrize("level", ["-inf", "inf", "nan", "-nan", "-1.#J", "-nan(ind)"])
 def test_non_finite_level_is_not_occupied(tmp_path, level):
     text = format_sweep({3}).replace("-15.00, -40.00", f"-15.00, {level}")
     assert list_channels(parse_survey(tmp_path, text)) == [[3]]
+
+
+@pytest.mark.parametrize(
+    ("rate_hz", "size", "crop"),
+    [(2.5e6, 256, 0), (2.5e6, 256, 0.2), (2.5e6, 256, 0.3), (25e3, 4096, 0), (2e6, 32768, 0)],
+)
+def test_cropping_and_a_rounded_step_keep_a_carrier_in_its_bin(tmp_path, rate_hz, size, crop):
+    step_hz, margin = rate_hz / size, int(size * crop / 2)
+    half_width_hz = int(step_hz * int(size * (1 - crop)) / 2)
+    levels = [-15 if index == size // 2 + 26 else -40 for index in range(margin, size - margin + 1)]
+    cells = [145e6 - half_width_hz, 145e6 + half_width_hz, f"{step_hz:.2f}", 8, *levels]
+    text = f"2027-01-08, 12:00:00, {', '.join(map(str, cells))}\n"
+    survey = parse_survey(tmp_path, text, max_channel_count=size)
+    [[channel]] = list_channels(survey)
+    low_hz = survey.band.start_hz + channel * survey.band.channel_width_hz
+    assert low_hz == pytest.approx(145e6 + 26 * step_hz, abs=1)
 
 
 def test_occupancy_is_independent_of_gain(tmp_path):

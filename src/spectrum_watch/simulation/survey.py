@@ -28,7 +28,9 @@ MAX_SNR_DB = 60.0
 MAX_TITLE_ROW_COUNT = 20
 # Osmocom's rtl_power repeats the last bin, and its cropping can leave two more.
 MAX_EXTRA_LEVEL_COUNT = 3
+STEP_TOLERANCE_HZ = 0.006  # Rounding of the step, and truncation of the range to whole Hz.
 
+_NON_FINITE = re.compile(r"[-+]?(1\.#|nan\()")  # Windows builds print "-1.#J" and "-nan(ind)".
 _ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t])[ "]*\d\d?:\d\d')
 
 
@@ -140,15 +142,44 @@ def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
     low_hz, high_hz, step_hz = map(float, cells[:3])
     if not (0 <= low_hz < high_hz <= 1e12 and 0.01 <= step_hz < 2 * (high_hz - low_hz)):
         raise ValueError(f"invalid range: low {low_hz} Hz, high {high_hz} Hz, step {step_hz} Hz")
-    # The step is printed with two decimals, so it only serves to count the bins.
-    bin_count = round((high_hz - low_hz) / step_hz)
-    # Windows builds print infinity as "-1.#J".
-    levels_db = [math.nan if "#" in cell else float(cell) for cell in cells[4:]]
-    if may_be_short and len(levels_db) < bin_count:
-        high_hz = low_hz + (high_hz - low_hz) * len(levels_db) / bin_count
-    elif not bin_count <= len(levels_db) <= bin_count + MAX_EXTRA_LEVEL_COUNT:
-        raise ValueError(f"{len(levels_db)} levels, but the range and step give {bin_count} bins")
-    return _Row(low_hz, high_hz, levels_db[:bin_count])
+    levels_db = [math.nan if _NON_FINITE.match(cell) else float(cell) for cell in cells[4:]]
+    width_hz = high_hz - low_hz
+    if (bin_count := _count_bins(width_hz, step_hz, levels_db)) is None:
+        expected_count = round(width_hz / step_hz)
+        if not may_be_short or len(levels_db) > expected_count:
+            raise ValueError(
+                f"{len(levels_db)} levels, but the range and step give {expected_count} bins"
+            )
+        return _Row(low_hz, low_hz + width_hz * len(levels_db) / expected_count, levels_db)
+    # Cropping leaves up to two extra bins, and the levels stay centred on the row's range.
+    first_index, half_bin_count = divmod(max(len(levels_db) - 1 - bin_count, 0), 2)
+    shift_hz = half_bin_count * width_hz / bin_count / 2
+    first_index += half_bin_count
+    return _Row(low_hz + shift_hz, high_hz + shift_hz, levels_db[first_index:][:bin_count])
+
+
+def _count_bins(width_hz: float, step_hz: float, levels_db: list[float]) -> int | None:
+    """Return the number of bins in `width_hz`, or None if `levels_db` contradicts `step_hz`.
+
+    The step is rounded to two decimals, so a narrow one admits several counts. An uncropped
+    transform has a power of two.
+    """
+    level_count = len(levels_db)
+    candidates = [
+        count
+        for count in range(max(level_count - MAX_EXTRA_LEVEL_COUNT, 1), level_count + 1)
+        if count == round(width_hz / step_hz)
+        or abs(width_hz / count - step_hz) <= STEP_TOLERANCE_HZ
+    ]
+    return min(
+        candidates,
+        key=lambda count: (
+            count.bit_count() != 1,
+            count == level_count,
+            abs(width_hz / count - step_hz),
+        ),
+        default=None,
+    )
 
 
 def _infer_band(sweeps: Sequence[_Sweep], max_channel_count: int, projection_count: int) -> Band:
