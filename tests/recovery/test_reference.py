@@ -4,6 +4,7 @@ import pytest
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.statistics import compute_threshold
+from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 from tests.recovery.support import Band, compute_scores
 
 
@@ -30,6 +31,24 @@ def test_invalid_and_masked_receivers_do_not_count(band):
     expected = Reference(band.matrices[:40]).run(frames[:, :40])
     frames[:, 40:44, 0], frames[:, 44:48, 1], frames[:, 48:52] = np.nan, np.inf, 0
     assert band.reference.run(frames, np.tile(np.arange(64) < 52, (8, 1))) == expected
+
+
+def test_repeated_measurements_do_not_prolong_a_burst(band):
+    burst, channels = band.create_frame(0, 2, (25, 25))
+    idle, _ = band.create_frame(1, 0, (0, 0))
+    idle[:30] = burst[:30]
+    frames = np.array([burst, idle])
+    assert [result.channels for result in band.reference.run(frames)] == [channels, channels]
+    assert [result.channels for result in band.reference.run_consecutive(frames)] == [channels, ()]
+
+
+@pytest.mark.parametrize("receiver_count", [32, 100, 200])
+@pytest.mark.parametrize(("name", "expected"), [("over-full", True), ("limit-20", False)])
+def test_status_of_a_band_with_unlisted_emitters(name, expected, receiver_count):
+    radios = RadioArray(Scenario(name, seed=2), range(receiver_count))
+    frames = np.array([radios.generate_measurements(frame) for frame in range(10)])
+    results = Reference(radios.matrices, thread_count=2).run_consecutive(frames)
+    assert [result.saturated for result in results[2:]] == [expected] * 8
 
 
 def test_frame_without_contributors_is_empty(band):

@@ -50,7 +50,8 @@ def bench(
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation import usage
     from spectrum_watch.simulation.evaluation import Tally
-    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.geography import create_locations
+    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
 

@@ -62,7 +62,7 @@ def chaos(
     from spectrum_watch.chaos.runner import run_schedules
     from spectrum_watch.chaos.schedules import parse_schedule_names
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
-    from spectrum_watch.simulation.harness import create_locations
+    from spectrum_watch.simulation.geography import create_locations
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
 

@@ -136,7 +136,8 @@ def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[T
 
 def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_shrink: bool) -> None:
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
-    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.geography import create_locations
+    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
 
     band = Band(frame_period_ms=load.frame_period_ms)
     frame_count = None if duration_s is None else count_frames(duration_s, band)

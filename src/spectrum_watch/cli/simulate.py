@@ -88,7 +88,8 @@ def replay(
     """Start a cluster, send it a dataset in real time, and print each map as a JSON line."""
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.dataset import Dataset
-    from spectrum_watch.simulation.harness import SimulatedCluster, create_locations, follow_maps
+    from spectrum_watch.simulation.geography import create_locations
+    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
     from spectrum_watch.simulation.sources import DatasetSource
     from spectrum_watch.simulation.survey import load_band
 

@@ -71,6 +71,11 @@ def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
         ("connected_aggregators", "Aggregators that answer.", status.connected_aggregator_count),
         ("contributors", "Contributors to the latest map.", status.contributor_count),
         ("quorum_margin", "Contributors above 60% of the roster.", status.quorum_margin),
+        (
+            "band_saturated",
+            "1 if the latest map is saturated.",
+            status.last_map_status == "saturated",
+        ),
         ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
     ]
 

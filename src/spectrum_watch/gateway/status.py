@@ -183,6 +183,11 @@ def _list_problems(
         problems += [f"aggregator-{number} is unreachable" for number in missing]
     if record is not None and record.status is Status.INSUFFICIENT:
         problems.append(f"{status.contributor_count} receivers contribute, {status.quorum} needed")
+    if record is not None and record.status is Status.SATURATED:
+        problems.append(
+            f"the band is saturated: more than the {len(record.channels)} listed channels are "
+            "occupied, so no channel is known to be idle"
+        )
     problems += [
         f"coordinator-{item.id} is unreachable"
         for item in status.coordinators

@@ -1,21 +1,85 @@
-"""Detects a crowded band over consecutive frames, for rosters too small to see it in one.
+"""Decides whether a band holds more emitters than the map lists: the `saturated` status.
 
-The spread of the votes grows with the contributor count. With 32 contributors it is too weak for
-any single-frame test, so a cumulative sum (CUSUM) pools it. The sum only changes a frame's status
-from `ok` to `saturated`, never its channels. See journal/saturated-frames.md.
+SOMP also stops when no one of many unfitted emitters has enough of the residual power. Three
+statistics of the unlisted channels show that: the power share of those that stand out, the
+dispersion of the others, and the sum over a window of adjacent ones. With few contributors they
+are too weak for a single-frame test, so a cumulative sum (CUSUM) pools them. None of this changes
+a map's channels. See journal/saturated-frames.md.
 """
 
 import math
-from dataclasses import replace
+from dataclasses import Field, replace
+from functools import lru_cache
+from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar
 
-from spectrum_watch.recovery.scores import Occupancy
-from spectrum_watch.recovery.statistics import Shape, Spread
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from scipy.special import gammainccinv
+
+from spectrum_watch.recovery.statistics import Shape, Spread, measure_spread
+
+MAX_UNEXPLAINED_SHARE = 0.45
+_SHARE_ALLOWANCE = 0.36  # The mean estimate when unlisted emitters just outweigh the noise.
+_SHARE_PER_EVIDENCE = 0.03
+_MIN_SENSITIVITY = 0.85
 
 # In standard errors of one frame's statistics.
 _MIN_DISPERSION_ALLOWANCE = 2.0  # A dozen channels just under the threshold add up to 1.
 _MIN_WINDOW_ALLOWANCE = 5.5  # The best window of an idle band is near 2.5.
 _ALARM_LEVEL = 8.0
 _MAX_LEVEL = 11.0  # The excess over _ALARM_LEVEL bridges a weak frame, and delays the next `ok`.
+
+
+class Crowding(NamedTuple):
+    is_saturated: bool
+    """By this frame alone."""
+    evidence: float
+    """The frame's input to `CrowdingMonitor`."""
+
+
+def assess_crowding(
+    shape: Shape,
+    contributor_count: int,
+    deviations: NDArray[np.floating],
+    unexplained_share: float,
+    sensitivity: float = 1.0,
+) -> Crowding:
+    """Test SOMP's final state. See `measure_spread` for `deviations`.
+
+    `sensitivity` is the share of the exact scores' spread that `deviations` show. It lowers the
+    limits only as far as an idle band's fluctuation allows.
+    """
+    spread = measure_spread(deviations)
+    return Crowding(
+        spread.crowding >= max(sensitivity, _MIN_SENSITIVITY)
+        or unexplained_share >= MAX_UNEXPLAINED_SHARE,
+        max(
+            compute_evidence(shape, contributor_count, spread),
+            (unexplained_share - _SHARE_ALLOWANCE) / _SHARE_PER_EVIDENCE,
+        ),
+    )
+
+
+def estimate_unexplained_share(
+    shape: Shape, contributor_count: int, fitted_count: int, mean_terms: ArrayLike
+) -> float:
+    """Return the share of the residual power in unlisted channels that stand out from idle ones.
+
+    `mean_terms` are scores / `contributor_count` with `fitted_count` channels fitted. A channel
+    with share s has an expected mean term of 1 + s (M - `fitted_count`). Weaker emitters are not
+    counted, so a residual without any noise gives about 0.6.
+    """
+    floor = _compute_idle_maximum(shape, contributor_count)
+    terms = np.asarray(mean_terms)
+    excess = float((terms[terms > floor] - 1).sum()) - (floor - 1)
+    return excess / (shape.projection_count - fitted_count)
+
+
+@lru_cache(maxsize=8192)
+def _compute_idle_maximum(shape: Shape, contributor_count: int) -> float:
+    """Return the mean term that one channel of an idle band exceeds on average."""
+    gamma_shape = contributor_count / shape.term_variance
+    return float(gammainccinv(gamma_shape, 1 / shape.channel_count)) / gamma_shape
 
 
 def compute_evidence(shape: Shape, contributor_count: int, spread: Spread) -> float:
@@ -33,13 +97,26 @@ def compute_evidence(shape: Shape, contributor_count: int, spread: Spread) -> fl
     )
 
 
+class _SolvedFrame(Protocol):
+    __dataclass_fields__: ClassVar[dict[str, Field[Any]]]
+
+    @property
+    def saturated(self) -> bool: ...
+
+    @property
+    def crowding_evidence(self) -> float: ...
+
+
+_Frame = TypeVar("_Frame", bound=_SolvedFrame)
+
+
 class CrowdingMonitor:
     """The evidence accumulated over the frames solved so far."""
 
     def __init__(self) -> None:
         self._level = 0.0
 
-    def classify_frame(self, occupancy: Occupancy) -> Occupancy:
+    def classify_frame(self, occupancy: _Frame) -> _Frame:
         """Add a solved frame's evidence, and return the frame with its final status."""
         self._level = min(max(self._level + occupancy.crowding_evidence, 0), _MAX_LEVEL)
         return replace(occupancy, saturated=True) if self._level >= _ALARM_LEVEL else occupancy

@@ -9,7 +9,7 @@ the work is large matrix products.
 import math
 import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import repeat
 
 import numpy as np
@@ -19,6 +19,11 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.crowding import (
+    CrowdingMonitor,
+    assess_crowding,
+    estimate_unexplained_share,
+)
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.statistics import (
@@ -26,7 +31,6 @@ from spectrum_watch.recovery.statistics import (
     RESIDUAL_ENERGY_FLOOR,
     Shape,
     compute_threshold,
-    measure_spread,
 )
 
 _FRAMES_PER_BATCH = 96
@@ -41,6 +45,7 @@ class ReferenceResult:
     channels: tuple[int, ...]
     """Ascending."""
     saturated: bool
+    crowding_evidence: float = field(default=0.0, compare=False)
 
 
 class Reference:
@@ -64,10 +69,24 @@ class Reference:
         with threadpool_limits(1), ThreadPoolExecutor(self._thread_count) as pool:
             self._whitenings = list(pool.map(prepare_receiver, range(len(matrices))))
 
+    def run_consecutive(self, measurements: NDArray[np.float32]) -> list[ReferenceResult]:
+        """Solve consecutive frames, with the two rules that depend on earlier frames."""
+        preceding = np.roll(measurements, 1, axis=0)
+        preceding[:1] = 0
+        results = self.run(measurements, preceding=preceding)
+        return list(map(CrowdingMonitor().classify_frame, results))
+
     def run(
-        self, measurements: NDArray[np.float32], mask: NDArray[np.bool_] | None = None
+        self,
+        measurements: NDArray[np.float32],
+        mask: NDArray[np.bool_] | None = None,
+        preceding: NDArray[np.float32] | None = None,
     ) -> list[ReferenceResult]:
-        """Solve `measurements[F, L, M]` from the valid ones for which `mask[F, L]` is set."""
+        """Solve `measurements[F, L, M]` from the valid ones for which `mask[F, L]` is set.
+
+        `preceding[F, L, M]` holds each frame's predecessor. A measurement that equals its
+        predecessor bit for bit is invalid.
+        """
         frame_shape = (len(self._columns), self.shape.projection_count)
         if measurements.shape[1:] != frame_shape:
             raise InputError(
@@ -79,6 +98,8 @@ class Reference:
                 frames = slice(start, start + _FRAMES_PER_BATCH)
                 batch = measurements[frames]
                 included = np.isfinite(batch).all(axis=2) & (batch != 0).any(axis=2)
+                if preceding is not None:
+                    included &= (_get_bits(batch) != _get_bits(preceding[frames])).any(axis=2)
                 if mask is not None:
                     included &= mask[frames]
                 batch = np.where(included[..., None], batch, 0)
@@ -120,12 +141,20 @@ class Reference:
         best = int(scores.argmax())
         if scores[best] < compute_threshold(self.shape, contributor_count):
             sigma = math.sqrt(contributor_count * self.shape.term_variance)
-            crowding = measure_spread(np.delete(scores, support) / sigma).crowding
-            return ReferenceResult(tuple(sorted(support)), saturated=crowding >= 1)
+            unlisted = np.delete(scores, support)
+            share = estimate_unexplained_share(
+                self.shape, contributor_count, len(support), unlisted / contributor_count
+            )
+            crowding = assess_crowding(self.shape, contributor_count, unlisted / sigma, share)
+            return ReferenceResult(tuple(sorted(support)), *crowding)
         support.append(best)
         if len(support) == self.shape.max_support_size:
             return ReferenceResult(tuple(sorted(support)), saturated=True)
         return None
+
+
+def _get_bits(measurements: NDArray[np.float32]) -> NDArray[np.uint32]:
+    return np.asarray(measurements, np.float32).view(np.uint32)
 
 
 class _Residuals:

@@ -12,7 +12,9 @@ import numpy as np
 from numpy.lib.format import open_memmap
 from numpy.typing import NDArray
 
+from spectrum_watch.coordinator.similarity import SimilarityIndex
 from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.recovery.matrix import compute_fingerprint, prepare_matrix
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.scenarios import RadioArray
@@ -50,16 +52,19 @@ class Dataset:
                 raise InputError(f"matrices.npy, receiver {receiver_id}: {error}") from None
             return compute_fingerprint(self.matrices[receiver_id])
 
-        owners: dict[bytes, int] = {}
+        index = SimilarityIndex()
         with ThreadPoolExecutor() as pool:
-            for number, fingerprint in enumerate(
-                pool.map(inspect_matrix, range(len(self.matrices)))
-            ):
-                if (owner := owners.setdefault(fingerprint, number)) != number:
-                    raise InputError(
-                        f"matrices.npy: receivers {owner} and {number} have the same matrix; "
-                        "each receiver needs an independent one"
-                    )
+            for item in enumerate(pool.map(inspect_matrix, range(len(self.matrices)))):
+                index.add_fingerprint(*item)
+        if duplicates := index.find_duplicates((1 << len(self.matrices)) - 1):
+            second = next(iterate_bits(duplicates))
+            first = next(
+                other for other in range(second) if index.find_duplicates(1 << other | 1 << second)
+            )
+            raise InputError(
+                f"matrices.npy: receivers {first} and {second} have nearly the same matrix; "
+                "each receiver needs an independent one"
+            )
 
 
 def write_dataset(

@@ -13,11 +13,10 @@ from typing import Self
 from spectrum_watch.api import OccupancyMap
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
-from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.simulation.geography import create_locations as create_locations
 from spectrum_watch.simulation.radios import UNBOUNDED_FRAME_COUNT, RadioFleet
-from spectrum_watch.simulation.scenarios import compute_positions
 from spectrum_watch.simulation.sources import Source
 
 READY_TIMEOUT_S = 300.0
@@ -25,18 +24,6 @@ MAX_READY_BACKLOG_S = 6.0
 """Frames from before the radios start are `insufficient`, which can take the outage timeout."""
 START_DELAY_S = 0.45
 """Time to close the frames that precede the first. It must be within the clock tolerance."""
-
-
-def create_locations(receiver_ids: range) -> list[Location]:
-    """Return the simulated radios' positions as a square near 0 N, 0 E, in four regions."""
-    return [
-        (
-            round(y, 5),
-            round(x, 5),
-            f"{'north' if y >= 0.5 else 'south'}-{'east' if x >= 0.5 else 'west'}",
-        )
-        for x, y in compute_positions(receiver_ids).tolist()
-    ]
 
 
 def connect_subscriber(

@@ -16,7 +16,6 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.geography import Terrain
-from spectrum_watch.simulation.geography import compute_positions as compute_positions
 from spectrum_watch.simulation.matrices import STRUCTURED_KINDS, MatrixKind, generate_columns
 from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
 
