@@ -205,16 +205,17 @@ class Cluster:
         """Return the file with the accepted bearer tokens for `access`, one per line."""
         return self.directory / "tokens" / access
 
-    def read_tokens(self, access: Literal["read", "admin"]) -> list[str]:
-        """Return the tokens in this copy of the directory. `#` starts a comment."""
+    def read_tokens(self, access: Literal["read", "admin"]) -> dict[str, str]:
+        """Return each token in this copy of the directory, with the `#` comment on its line."""
         path = self.get_token_path(access)
         try:
             lines = path.read_text(encoding="utf-8-sig").splitlines()
         except FileNotFoundError:
-            return []
+            return {}
         except UnicodeDecodeError as error:
             raise InputError(f"{path}: {error}") from None
-        return [token for line in lines if (token := line.partition("#")[0].strip())]
+        entries = (line.partition("#") for line in lines)
+        return {token.strip(): comment.strip() for token, _, comment in entries if token.strip()}
 
     def read_token(self, access: Literal["read", "admin"]) -> str | None:
         """Return a token for a client."""

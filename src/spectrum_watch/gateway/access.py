@@ -1,11 +1,12 @@
 """Bearer tokens. Every change needs an admin token, and every read from off the host a token.
 
-Token files have one token per line, and `#` starts a comment. They are read on each request, so
-removing a line revokes its token at once.
+Token files have one token per line, and a `#` comment after a token is its name. They are read on
+each request, so removing a line revokes its token at once.
 """
 
+import hashlib
 import hmac
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 from fastapi import Depends, HTTPException, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
@@ -13,9 +14,15 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.gateway.gateway import Gateway
 
+MAX_NAME_LENGTH = 100
 _PROXY_HEADERS = ("forwarded", "x-forwarded-for", "x-real-ip", "via")
 
 Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+
+
+class _Identity(NamedTuple):
+    access: Literal["read", "admin"]
+    name: str
 
 
 async def get_gateway(request: Request) -> Gateway:
@@ -27,16 +34,25 @@ CurrentGateway = Annotated[Gateway, Depends(get_gateway)]
 
 
 async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
-    if not _is_local(request, gateway) and _get_access(gateway.cluster, credentials) is None:
+    if not _is_local(request, gateway) and _identify_token(gateway.cluster, credentials) is None:
         raise _create_challenge("a read or admin")
 
 
 async def require_admin(gateway: CurrentGateway, credentials: Credentials) -> None:
-    access = _get_access(gateway.cluster, credentials)
-    if access is None:
+    identity = _identify_token(gateway.cluster, credentials)
+    if identity is None:
         raise _create_challenge("an admin")
-    if access != "admin":
+    if identity.access != "admin":
         raise HTTPException(403, "this request needs an admin token, not a read token")
+
+
+async def get_token_name(gateway: CurrentGateway, credentials: Credentials) -> str:
+    identity = _identify_token(gateway.cluster, credentials)
+    return identity.name if identity else "local"
+
+
+TokenName = Annotated[str, Depends(get_token_name)]
+"""Who sent the request. It grants nothing: the route's own dependency checks access."""
 
 
 def _create_challenge(kind: str) -> HTTPException:
@@ -61,14 +77,15 @@ def _get_host(request: Request) -> str:
     return (host if port.isdigit() else authority).removeprefix("[").removesuffix("]")
 
 
-def _get_access(
+def _identify_token(
     cluster: Cluster, credentials: HTTPAuthorizationCredentials | None
-) -> Literal["read", "admin"] | None:
+) -> _Identity | None:
     if credentials is None:
         return None
     offered = credentials.credentials.encode()
     for access in ("admin", "read"):
-        tokens = cluster.read_tokens(access)
-        if any(hmac.compare_digest(offered, token.encode()) for token in tokens):
-            return access
+        for token, name in cluster.read_tokens(access).items():
+            if hmac.compare_digest(offered, token.encode()):
+                default_name = f"{access}-{hashlib.sha256(offered).hexdigest()[:8]}"
+                return _Identity(access, name[:MAX_NAME_LENGTH] or default_name)
     return None

@@ -7,7 +7,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from spectrum_watch.api import STATUS_NAMES, ClusterStatus
+from spectrum_watch.api import STATUS_NAMES, ClusterStatus, LatencyReport
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_fleet, build_status
 
@@ -27,10 +27,7 @@ class ClusterCollector(Collector):
         statuses = {name: name == status.last_map_status for name in STATUS_NAMES.values()}
         yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
         if latency := status.latency:
-            quantiles = {"0.5": latency.p50_ms, "0.99": latency.p99_ms, "1": latency.max_ms}
-            seconds = {quantile: value / 1000 for quantile, value in quantiles.items()}
-            description = "Frame end to this gateway, over the latest records."
-            yield _create_gauge("map_latency_seconds", description, "quantile", seconds)
+            yield _create_latency_summary(latency)
         regions = build_fleet(self._gateway, now).regions
         coverage = {item.region: item.coverage for item in regions}
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
@@ -78,6 +75,16 @@ def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
         ),
         ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
     ]
+
+
+def _create_latency_summary(latency: LatencyReport) -> Metric:
+    """Prometheus reserves the label `quantile` for summaries."""
+    name = PREFIX + "map_latency_seconds"
+    family = Metric(name, "Frame end to this gateway, over the latest records.", "summary")
+    quantiles = {"0.5": latency.p50_ms, "0.99": latency.p99_ms, "1": latency.max_ms}
+    for quantile, latency_ms in quantiles.items():
+        family.add_sample(name, {"quantile": quantile}, latency_ms / 1000)
+    return family
 
 
 def _create_gauge(name: str, description: str, label: str, values: Mapping[Any, Any]) -> Metric:
