@@ -5,6 +5,7 @@ python -m experiments.block_layouts
 
 import timeit
 
+import msgspec
 import zstandard
 
 from benchmarks.history import generate_records as generate_scenario
@@ -20,7 +21,7 @@ FIRST_FRAME = 180_000_000_000
 def compare_layouts(name: str, records: list[bytes]) -> None:
     start = Position(FIRST_FRAME, bytes(32))
     end = LogWindow(start, records).end
-    rows, block = encode_record(records), encode_block(start, end, records)
+    rows, block = msgspec.msgpack.encode(records), encode_block(start, end, records)
     sizes = [len(rows), zstandard.compress(rows, 3), zstandard.compress(rows, 19), block.data]
     sizes[1:] = map(len, sizes[1:])
     steps = lambda: encode_block(start, end, records), lambda: decode_block(block)

@@ -2,6 +2,7 @@ import pytest
 import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.msgpack import encode
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.holder.blocks import (
@@ -13,9 +14,16 @@ from spectrum_watch.holder.blocks import (
     decode_block,
     encode_block,
 )
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
-from tests.holder.logs import GENESIS, generate_records
+from spectrum_watch.protocol.records import (
+    Exclusion,
+    MapRecord,
+    Status,
+    decode_record,
+    encode_record,
+)
+from tests.holder.logs import GENESIS, generate_records, partition_roster
 
 COLUMNS = st.lists(st.integers(-9, 5000) | st.integers(-(2**63), 2**64 - 1), max_size=4).map(tuple)
 
@@ -35,7 +43,7 @@ def test_block_reproduces_any_records(rows):
 
 
 def test_block_keeps_a_non_minimal_encoding():
-    record = encode_record([GENESIS.frame, 1, 0, [], []])
+    record = encode([GENESIS.frame, 1, 0, [], []])
     assert decode_block(create_block([record])) == [record]
 
 
@@ -58,15 +66,14 @@ def test_any_changed_byte_is_detected_or_harmless():
 def test_deeply_nested_rows_are_damage():
     frames = [zstandard.compress(part) for part in (b"\x91" * 100_000, b"")]
     with pytest.raises(DamagedBlockError):
-        decode_block(Block(GENESIS, GENESIS, encode_record(frames)))
+        decode_block(Block(GENESIS, GENESIS, encode(frames)))
 
 
 @pytest.mark.parametrize(
     "record",
     [
-        encode_record([GENESIS.frame, 2**48 - 1, 2, [], []]),
-        encode_record([GENESIS.frame, 1, 0, [], [], [], [], [], 0, 0, [], None])[:-1]
-        + b"\x91" * 100_000,
+        encode([GENESIS.frame, 2**48 - 1, 2, [], []]),
+        encode([GENESIS.frame, 1, 0, [], [], [], [], [], 0, 0, [], None])[:-1] + b"\x91" * 100_000,
     ],
     ids=["end frame out of range", "deeply nested extra field"],
 )
@@ -84,7 +91,7 @@ def test_large_records_end_a_block_early():
 @pytest.mark.parametrize("declares_size", [True, False])
 def test_oversized_block_is_refused_without_decompressing_it(declares_size):
     compressor = zstandard.ZstdCompressor(write_content_size=declares_size)
-    data = encode_record([compressor.compress(bytes(MAX_DECOMPRESSED_BYTES + 1))])
+    data = encode([compressor.compress(bytes(MAX_DECOMPRESSED_BYTES + 1))])
     with pytest.raises(DamagedBlockError, match=r"would decompress|content size"):
         decode_block(Block(GENESIS, GENESIS, data))
 
@@ -95,10 +102,32 @@ def test_oversized_block_is_refused_without_decompressing_it(declares_size):
         {"score_tenths": (0,) * 32_769},
         {"contributors": ((0, 2**40),)},
         {"excluded": ((0, ()),) * 6},
+        {"receiver_runs": (6,)},
+        {"receiver_runs": (13,)},
+        {"receiver_runs": (2**40,)},
         {"attachments": (b"",) * 9},
     ],
 )
 def test_oversized_record_is_refused(fields):
     record = MapRecord(0, 1, Status.OK, **{"contributors": (), "excluded": ()} | fields)
     with pytest.raises(ProtocolError, match="malformed record"):
-        decode_record(encode_record(record))
+        decode_record(encode(record))
+
+
+@given(st.lists(st.sampled_from([*Exclusion, "contributor", "retired"])))
+def test_any_partition_of_the_roster_survives_encoding(states):
+    def get_ranges(state):
+        return convert_to_ranges(sum((item == state) << n for n, item in enumerate(states)))
+
+    excluded = tuple((reason, get_ranges(reason)) for reason in Exclusion if reason in states)
+    fields = 1, Status.OK, get_ranges("contributor"), excluded
+    record = MapRecord(9, *fields, recovered=(MapRecord(2, *fields),), levels=b"levels")
+    assert decode_record(encode_record(record)) == record
+
+
+def test_five_interleaved_aggregators_of_10_000_receivers_are_cheap_to_exclude():
+    late_ids = [number for number in range(10_000) if number % 80 in (3, 19, 35, 50, 66)]
+    fields = 1, Status.OK, *partition_roster(10_000, late_ids)
+    records = [encode_record(MapRecord(GENESIS.frame + n, *fields)) for n in range(20)]
+    assert len(records[0]) < 1500
+    assert len(create_block(records).data) < 20 * len(records)

@@ -6,7 +6,7 @@ table per plane instead of one for the mixture.
 """
 
 from contextlib import suppress
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import msgspec
@@ -14,7 +14,7 @@ import numpy as np
 import zstandard
 from msgspec import Raw
 
-from spectrum_watch.protocol.records import encode_record, extend_hash
+from spectrum_watch.protocol.records import extend_hash
 from spectrum_watch.protocol.replication import Position
 
 BLOCK_RECORD_COUNT = 512
@@ -38,10 +38,12 @@ _DECODING_ERRORS = (
 _compress = zstandard.ZstdCompressor(level=3).compress
 _decompressor = zstandard.ZstdDecompressor()
 _decode_parts = msgspec.msgpack.Decoder(list[bytes]).decode
-_Row = tuple[int, int, int, Raw, Raw, Any, Any, Any, int, int, Raw]
-"""A record's fields. Receiver ranges stay encoded: in a damaged fleet, each record has hundreds."""
-_decode_row = msgspec.msgpack.Decoder(_Row).decode
-_decode_rows = msgspec.msgpack.Decoder(list[_Row]).decode
+_encode = msgspec.msgpack.Encoder().encode
+# Other fields stay encoded, so that the layout does not depend on their number or types.
+_decode_row = msgspec.msgpack.Decoder(list[Raw]).decode
+_decode_rows = msgspec.msgpack.Decoder(list[list[Raw]]).decode
+_decode_integer = msgspec.msgpack.Decoder(int).decode
+_decode_integers = msgspec.msgpack.Decoder(list[int]).decode
 
 
 class Block(NamedTuple):
@@ -67,12 +69,12 @@ def count_block_records(records: list[bytes]) -> int:
 
 def encode_block(start: Position, end: Position, records: list[bytes]) -> Block:
     # A record with an integer past 32 bits or an unusual encoding needs the row layout.
-    parts = [encode_record(records)]
-    with suppress(OverflowError, msgspec.ValidationError):
+    parts = [_encode(records)]
+    with suppress(IndexError, OverflowError, msgspec.ValidationError):
         columns = _split_columns(records)
         if _join_columns(columns, start.frame) == records:
             parts = columns
-    return Block(start, end, encode_record([_compress(part) for part in parts]))
+    return Block(start, end, _encode([_compress(part) for part in parts]))
 
 
 def decode_block(block: Block) -> list[bytes]:
@@ -97,30 +99,34 @@ def decode_block(block: Block) -> list[bytes]:
 
 
 def _split_columns(records: list[bytes]) -> list[bytes]:
-    rows: list[list[Any]] = [list(_decode_row(record)) for record in records]
+    rows: list[list[Any]] = list(map(_decode_row, records))
     planes: list[bytes] = []
     for field in _COLUMN_FIELDS:
-        values = np.array(list(chain.from_iterable(row[field] for row in rows)), "<i4")
+        column: list[int] = []
+        for row in rows:
+            items = _decode_integers(row[field])
+            column += items
+            row[field] = len(items)
+        values = np.array(column, "<i4")
         if field == _COLUMN_FIELDS[0]:  # Channels ascend, so their differences are smaller.
             values[1:] -= values[:-1].copy()
         planes += (plane.tobytes() for plane in values.view("u1").reshape(-1, _PLANE_COUNT).T)
-        for row in rows:
-            row[field] = len(row[field])
     for row in rows:
         row[0] = 0  # Each frame follows from the previous record's.
-    return [encode_record(rows), *planes]
+    return [_encode(rows), *planes]
 
 
 def _join_columns(parts: list[bytes], frame: int) -> list[bytes]:
-    rows: list[list[Any]] = [list(row) for row in _decode_rows(parts[0])]
+    rows: list[list[Any]] = _decode_rows(parts[0])
     for index, field in enumerate(_COLUMN_FIELDS):
         planes = parts[1 + index * _PLANE_COUNT : 1 + (index + 1) * _PLANE_COUNT]
         column = np.stack([np.frombuffer(plane, "u1") for plane in planes], axis=1).view("<i4")
         values = (column.cumsum() if index == 0 else column.ravel()).tolist()
-        bounds = pairwise(accumulate([row[field] for row in rows], initial=0))
-        for row, (first, end) in zip(rows, bounds, strict=True):
+        end = 0
+        for row in rows:
+            first, end = end, end + _decode_integer(row[field])
             row[field] = values[first:end]
     for row in rows:
         row[0] = frame
-        frame += row[1]
-    return list(map(encode_record, rows))
+        frame += _decode_integer(row[1])
+    return list(map(_encode, rows))

@@ -1,7 +1,10 @@
-"""A holder's durable state, and its SQLite storage format (version 1).
+"""A holder's durable state, and its SQLite storage format (version 2).
 
 Opening reads the state row and the records after the last block, so its cost does not depend on
 the history's size. Blocks are checked when they are read.
+
+Version 2 has version 1's tables, and may hold version 2 records. The first write to a version 1
+database raises its `user_version`.
 """
 
 import logging
@@ -24,7 +27,7 @@ from spectrum_watch.protocol.records import compute_genesis_hash
 from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);
@@ -87,6 +90,7 @@ class SqliteStore:
         self._path = path
         self._genesis = genesis
         self._checkpoint_pages = checkpoint_pages
+        self._needs_upgrade = False
         with self._translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None)
 
@@ -108,6 +112,7 @@ class SqliteStore:
             execute("PRAGMA journal_mode = WAL")
             execute(f"PRAGMA wal_autocheckpoint = {self._checkpoint_pages}")
             execute(f"PRAGMA journal_size_limit = {16 << 20}")
+            self._needs_upgrade = version < FORMAT_VERSION
             if is_empty:
                 self._create_tables()
             row = execute("SELECT value FROM state").fetchone()
@@ -132,6 +137,8 @@ class SqliteStore:
         connection = self._connection
         with self._translate_errors(), connection:
             connection.execute("BEGIN IMMEDIATE")
+            if self._needs_upgrade:
+                connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             for start, end, data in blocks:
                 row = start.frame, _seal((start, end)), data
                 connection.execute("REPLACE INTO blocks VALUES (?, ?, ?)", row)
@@ -141,6 +148,7 @@ class SqliteStore:
             connection.execute("DELETE FROM records WHERE frame >= ?", (first_frame,))
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
             connection.execute("REPLACE INTO state VALUES (0, ?)", (_seal((self._genesis, state)),))
+        self._needs_upgrade = False
 
     def read_block(self, frame: int) -> Block:
         with self._translate_errors():

@@ -1,19 +1,24 @@
-"""The map log's record format (version 1) and its hash chain.
+"""The map log's record format (version 2) and its hash chain.
 
 A record is stored, replicated and hashed as the MessagePack array of `MapRecord`'s fields.
 Records cover consecutive frames without gaps, starting at the configuration's `first_frame`.
+
+Version 2 adds the fields after `attachments`. They have defaults, so every version 1 record is a
+valid version 2 record, with the same hash.
 """
 
 import hashlib
 from enum import IntEnum
+from functools import lru_cache
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.bitmaps import convert_to_bitmap
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
 from spectrum_watch.protocol.control import ReceiverId
 
 MAX_ATTACHMENT_COUNT = 8
@@ -42,6 +47,10 @@ class Exclusion(IntEnum):
     QUARANTINED = 4
 
 
+_CONTRIBUTOR, _OUTSIDE_ROSTER, _STATE_COUNT = 6, 7, 8
+"""A run's state is one of the first two, or an `Exclusion`."""
+
+
 class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One frame's map, or a run of `insufficient` frames with the same contributors."""
 
@@ -63,6 +72,11 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The `insufficient` frames, up to this record's end, that may still get a recovered map."""
     recovered: Annotated[tuple["MapRecord", ...], Meta(max_length=MAX_RECOVERED_COUNT)] = ()
     """Maps of earlier `insufficient` frames. Each frame has at most one in the whole log."""
+    receiver_runs: Annotated[tuple[int, ...], Meta(max_length=MAX_RECEIVER_COUNT)] = ()
+    """Only in the encoding, where it replaces `contributors` and `excluded`: one integer,
+    8 * length + state, for each run of ids with the same state, from id 0."""
+    levels: Annotated[bytes, Meta(max_length=65_536)] = b""
+    """An encoded `LevelReport` about earlier frames. Only gateways interpret it."""
 
     @property
     def end_frame(self) -> int:
@@ -78,8 +92,14 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return roster
 
 
-encode_record = msgspec.msgpack.Encoder().encode
+_Excluded = tuple[tuple[Exclusion, Ranges], ...]
+_REASONS = tuple(Exclusion)
+_encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(MapRecord)
+
+
+def encode_record(record: MapRecord) -> bytes:
+    return _encoder.encode(_pack_receivers(record))
 
 
 def decode_record(data: bytes) -> MapRecord:
@@ -89,7 +109,53 @@ def decode_record(data: bytes) -> MapRecord:
         raise ProtocolError(f"malformed record: {error}") from None
     if record.end_frame >= FRAME_LIMIT:  # Its `Position` could be stored but never decoded.
         raise ProtocolError(f"a record ends at frame {record.end_frame}, limit {FRAME_LIMIT - 1}")
-    return record
+    return _unpack_receivers(record)
+
+
+def _pack_receivers(record: MapRecord) -> MapRecord:
+    if record.recovered:
+        record = replace(record, recovered=tuple(map(_pack_receivers, record.recovered)))
+    if not record.excluded:
+        return record
+    runs = _convert_to_runs(record.contributors, record.excluded)
+    return replace(record, contributors=(), excluded=(), receiver_runs=runs)
+
+
+def _unpack_receivers(record: MapRecord) -> MapRecord:
+    if record.recovered:
+        if any(item.recovered for item in record.recovered):
+            raise ProtocolError(f"malformed record: nested recovered maps at frame {record.frame}")
+        record = replace(record, recovered=tuple(map(_unpack_receivers, record.recovered)))
+    if not record.receiver_runs:
+        return record
+    contributors, excluded = _convert_from_runs(record.receiver_runs)
+    return replace(record, contributors=contributors, excluded=excluded, receiver_runs=())
+
+
+def _convert_to_runs(contributors: Ranges, excluded: _Excluded) -> tuple[int, ...]:
+    groups = (_CONTRIBUTOR, contributors), *excluded
+    runs, next_id = [], 0
+    for first, last, state in sorted((*item, state) for state, ranges in groups for item in ranges):
+        if first < next_id:
+            raise ValueError(f"receiver {first} is in `contributors` and `excluded` more than once")
+        if first > next_id:
+            runs.append((first - next_id) * _STATE_COUNT + _OUTSIDE_ROSTER)
+        next_id = last + 1
+        runs.append((next_id - first) * _STATE_COUNT + state)
+    return tuple(runs)
+
+
+@lru_cache(maxsize=16)
+def _convert_from_runs(runs: tuple[int, ...]) -> tuple[Ranges, _Excluded]:
+    groups: list[list[tuple[int, int]]] = [[] for _ in range(_STATE_COUNT)]
+    next_id = 0
+    for run in runs:
+        first, next_id = next_id, next_id + run // _STATE_COUNT
+        groups[run % _STATE_COUNT].append((first, next_id - 1))
+    if min(runs) < _STATE_COUNT or next_id > MAX_RECEIVER_COUNT or groups[len(_REASONS)]:
+        raise ProtocolError("malformed record: `receiver_runs` has an invalid length or state")
+    excluded = [(reason, tuple(groups[reason])) for reason in _REASONS if groups[reason]]
+    return tuple(groups[_CONTRIBUTOR]), tuple(excluded)
 
 
 def compute_genesis_hash(configuration: Configuration) -> bytes:
