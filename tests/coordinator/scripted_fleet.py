@@ -20,7 +20,7 @@ from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorSta
 from spectrum_watch.protocol.fusion import Health, Membership, Outcome, Sums, Tick
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment, Subscribe
-from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.records import FRAME_LIMIT, decode_record
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.sums import sum_answers
 from tests.peers import COORDINATOR, generate_matrix, generate_values
@@ -175,6 +175,8 @@ class ScriptedCluster:
         return self.observer.saved_times[record.frame] - BAND.get_start_time(record.frame + 1)
 
     def change_roster(self, action, *numbers):
-        self.observer.send(COORDINATOR, Change(len(self.observer.results), b"why", action, numbers))
+        self.observer.send(
+            COORDINATOR, Change(len(self.observer.results), b"why", FRAME_LIMIT, action, numbers)
+        )
         self.run_for(0.5)
         return self.observer.results[-1]

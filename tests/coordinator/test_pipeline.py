@@ -10,7 +10,7 @@ from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
-from spectrum_watch.protocol.records import MAX_ATTACHMENT_COUNT, Exclusion, Status
+from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
@@ -335,7 +335,7 @@ def test_roster_change_takes_effect_at_its_frame_and_survives_the_coordinator(cl
 @pytest.mark.parametrize("change_count", [1, MAX_ATTACHMENT_COUNT + 2])
 def test_changes_that_are_repeated_during_an_outage_are_saved_once(cluster, change_count):
     observer = cluster.observer
-    changes = [Change(number, bytes([number])) for number in range(change_count)]
+    changes = [Change(number, bytes([number]), FRAME_LIMIT) for number in range(change_count)]
 
     def repeat_unanswered_changes(duration_s):
         answered = {result.request_id for result in observer.results}
@@ -387,7 +387,7 @@ def test_receivers_that_pause_one_tick_apart_share_one_straggler_timeout():
 
 def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
     for _ in range(2):
-        cluster.observer.send(COORDINATOR, Change(1, b"licences"))
+        cluster.observer.send(COORDINATOR, Change(1, b"licences", FRAME_LIMIT))
         cluster.run_for(0.5)
     saved = [item for record in cluster.observer.records for item in record.attachments]
     assert saved == [b"licences"]

@@ -101,11 +101,30 @@ def test_change_follows_the_active_coordinator():
     request_id = follower.request_change(b"x", None, (), 0)
     assert not take_messages(follower, 0)
     for now, coordinator in ((0.1, first), (1.2, second)):
+        report_status(follower, create_log(0), now)
         follower.handle_message(coordinator, active, now)
         assert [peer for peer, _ in take_messages(follower, now)] == [coordinator]
     for coordinator in (second, first):
         follower.handle_message(coordinator, ChangeResult(request_id, 7), 1.3)
     assert follower.results == [(request_id, ChangeResult(request_id, 7))]
+
+
+@pytest.mark.parametrize("was_saved", [False, True])
+def test_change_is_repeated_only_if_the_log_lacks_it(was_saved):
+    log = create_log(3)
+    follower = Follower(log.configuration, 0, random.Random(0))
+
+    def update_follower(now):
+        follower.handle_message(HOLDERS[0], log.read_segment(FIRST_FRAME), now)
+        active = CoordinatorStatus(True, [], (), (), {}, {})
+        follower.handle_message(NodeId(Role.COORDINATOR, 0), active, now)
+        return [change.checked_end_frame for _, change in take_messages(follower, now)]
+
+    request_id = follower.request_change(b"x", None, (), 0)
+    assert update_follower(0) == [FIRST_FRAME + 3]
+    log.append(attachments=(b"x" if was_saved else b"y",))
+    assert update_follower(2) == ([] if was_saved else [FIRST_FRAME + 4])
+    assert follower.results == [(request_id, ChangeResult(request_id, FIRST_FRAME + 3))] * was_saved
 
 
 def test_result_for_the_previous_process_does_not_confirm_a_new_change():

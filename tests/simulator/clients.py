@@ -126,7 +126,8 @@ class LogReader(StateMachine):
 
     def submit_change(self, coordinators):
         action = self._random.choice(list(RosterAction))
-        change = Change(1, b"change", action, (self._random.randrange(RECEIVER_COUNT),))
+        receiver_ids = (self._random.randrange(RECEIVER_COUNT),)
+        change = Change(self._end_frame, b"change", self._end_frame, action, receiver_ids)
         self.outbox += [(coordinator, change) for coordinator in coordinators]
 
     def handle_connect(self, peer, now):

@@ -4,22 +4,21 @@ Every coordinator tracks the fleet and takes part in elections. The elected one 
 from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
 """
 
-from collections import deque
 from random import Random
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.fleet import Fleet
 from spectrum_watch.coordinator.pipeline import Pipeline
 from spectrum_watch.coordinator.roster import Roster
-from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.bitmaps import convert_to_bitmap, convert_to_ranges, encode_bitmap
-from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
+from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
+from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.records import MAX_ATTACHMENT_COUNT
+from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.replication.proposer import Proposer
 
 POLL_PERIOD_S = 0.04
@@ -39,10 +38,8 @@ class Coordinator(StateMachine):
         self._pipeline: Pipeline | None = None
         self._tick_number = 0
         self._tick_time = self._poll_time = self._status_time = 0.0
-        self._gateways: dict[NodeId, deque[int]] = {}
-        """The request ids of the latest changes that were confirmed on each gateway's link."""
-        self._unappended_changes: list[tuple[NodeId, Change]] = []
-        self._unsaved_changes: list[tuple[NodeId, Change, int]] = []
+        self._gateways: list[NodeId] = []
+        self._changes = ChangeSchedule(configuration, None)
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
@@ -50,7 +47,7 @@ class Coordinator(StateMachine):
         elif peer.role is Role.AGGREGATOR:
             self._fleet.add_aggregator(peer)
         else:
-            self._gateways[peer] = deque(maxlen=MAX_ATTACHMENT_COUNT)
+            self._gateways.append(peer)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
@@ -58,7 +55,7 @@ class Coordinator(StateMachine):
         elif peer.role is Role.AGGREGATOR:
             self._fleet.remove_aggregator(peer)
         else:
-            del self._gateways[peer]
+            self._gateways.remove(peer)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
@@ -101,22 +98,23 @@ class Coordinator(StateMachine):
         self._tick_time = now + POLL_PERIOD_S
         self._fleet.update_gathering(self._roster, now)
         if self._fleet.has_gathered and self._pipeline:
-            self._start_pipeline(self._roster, now)
+            self._start_pipeline(now)
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:
             return
         self._epoch, self._pipeline = self._proposer.epoch, None
-        self._unappended_changes, self._unsaved_changes = [], []
         if self._epoch is not None:
-            record = self._proposer.last_record
-            everyone = Roster.from_configuration(self._configuration)
-            self._start_pipeline(Roster.from_record(record) if record else everyone, now)
+            self._changes = ChangeSchedule(self._configuration, self._proposer.last_record)
+            self._start_pipeline(now)
 
-    def _start_pipeline(self, roster: Roster, now: float) -> None:
-        roster.check_size(self._configuration.band)  # It may come from the log.
+    def _get_end_frame(self) -> int:
         record = self._proposer.last_record
-        first_frame = record.end_frame if record else self._configuration.first_frame
+        return record.end_frame if record else self._configuration.first_frame
+
+    def _start_pipeline(self, now: float) -> None:
+        first_frame = self._get_end_frame()
+        roster = self._changes.get_roster(first_frame)
         self._roster, self._tick_time = roster, now
         self._fleet.update_assignments(roster)
         self._pipeline = Pipeline(
@@ -128,20 +126,19 @@ class Coordinator(StateMachine):
             self._send_tick(pipeline, now)
         else:
             pipeline.settle_jobs(now)
-        if self._proposer.has_capacity and (records := pipeline.take_records(now)):
-            if changes := self._unappended_changes:
-                attachments = tuple(change.attachment for _, change in changes)
-                records[0] = replace(records[0], attachments=attachments)
-                self._unsaved_changes += [(*item, records[0].frame) for item in changes]
-                self._unappended_changes = []
-            self._proposer.append(records)
-        while (
-            self._unsaved_changes and self._unsaved_changes[0][2] < self._proposer.saved_end_frame
-        ):
-            gateway, change, frame = self._unsaved_changes.pop(0)
-            self.send(gateway, ChangeResult(change.request_id, frame))
-            if gateway in self._gateways:
-                self._gateways[gateway].append(change.request_id)
+        if self._proposer.has_capacity:
+            self._append_records(pipeline.take_records(now), now)
+        self.outbox += self._changes.confirm_changes(self._proposer.saved_end_frame)
+
+    def _append_records(self, records: list[MapRecord], now: float) -> None:
+        for record in records:
+            while (frame := self._get_end_frame()) < record.end_frame:
+                if self._changes.get_roster(frame) != self._roster:
+                    self._start_pipeline(now)  # Frames in flight start again under the new roster.
+                    return
+                end_frame = min(record.end_frame, self._changes.get_next_change_frame(frame))
+                part = replace(record, frame=frame, frame_count=end_frame - frame)
+                self._proposer.append([self._changes.annotate_record(part)])
 
     def _send_tick(self, pipeline: Pipeline, now: float) -> None:
         """Ticks are aligned to frame ends, `ingest_delay_ms` later, by the cluster's clock."""
@@ -167,22 +164,9 @@ class Coordinator(StateMachine):
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)
-        pending = self._unappended_changes + [item[:2] for item in self._unsaved_changes]
-        is_full = len(pending) >= MAX_ATTACHMENT_COUNT
-        if self._pipeline is None or is_full or (gateway, change) in pending:
-            return  # The gateway repeats a change until it has an answer.
-        if change.request_id in self._gateways[gateway]:
-            return  # This repetition crossed its answer.
-        band = self._configuration.band
-        try:
-            if change.action is not None:
-                receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
-                # Frames in flight start again, so that the next record has the new roster.
-                self._start_pipeline(self._roster.apply_action(change.action, receivers, band), now)
-        except InputError as error:
-            self.send(gateway, ChangeResult(change.request_id, None, str(error)))
-        else:
-            self._unappended_changes.append((gateway, change))
+        if self._pipeline and (cluster_time := self._proposer.get_cluster_time(now)) is not None:
+            frame = self._configuration.band.get_frame(cluster_time) + 1
+            self._changes.accept(gateway, change, max(frame, self._get_end_frame()))
 
     def _report_status(self) -> None:
         problems, counters = self._fleet.collect_health()

@@ -10,6 +10,8 @@ from collections import deque
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.errors import UnavailableError
@@ -55,6 +57,7 @@ class _Request:
     deadline: float
     retry_time: float = 0.0
     holder_number: int | None = None
+    was_sent: bool = False
 
 
 class Follower(StateMachine):
@@ -98,7 +101,7 @@ class Follower(StateMachine):
         self, attachment: bytes, action: RosterAction | None, ids: tuple[int, ...], now: float
     ) -> int:
         request_id = next(self._request_ids)
-        change = Change(request_id, attachment, action, ids)
+        change = Change(request_id, attachment, self.saved_end_frame, action, ids)
         self._requests[request_id] = _Request(change, now + CHANGE_TIMEOUT_S)
         return request_id
 
@@ -174,9 +177,25 @@ class Follower(StateMachine):
             self._finish(message.request_id, UnavailableError(reason))
         elif isinstance(message, Read):
             self._send_read(request, message, now)
-        elif (number := self.get_active_coordinator(now)) is not None:
-            request.retry_time = now + CHANGE_RETRY_S
-            self.send(NodeId(Role.COORDINATOR, number), message)
+        else:
+            self._send_change(request, message, now)
+
+    def _send_change(self, request: _Request, change: Change, now: float) -> None:
+        """Send `change`, unless a record that was saved since the last attempt carries it."""
+        frame, tail = change.checked_end_frame, self.tail
+        if frame in tail:
+            for entry in tail.get_entries(frame, len(tail.entries)):
+                if change.attachment in entry.record.attachments:
+                    self._finish(change.request_id, ChangeResult(change.request_id, entry.frame))
+                    return
+            request.message = replace(change, checked_end_frame=tail.end_frame)
+        if not request.was_sent:
+            if not self.is_serving(now):
+                return  # `saved_end_frame` may be too old for the tail ever to hold it.
+            request.message = replace(change, checked_end_frame=self.saved_end_frame)
+        if (number := self.get_active_coordinator(now)) is not None:
+            request.retry_time, request.was_sent = now + CHANGE_RETRY_S, True
+            self.send(NodeId(Role.COORDINATOR, number), request.message)
 
     def _send_read(self, request: _Request, read: Read, now: float) -> None:
         previous = request.holder_number

@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -24,12 +24,14 @@ class RosterAction(IntEnum):
 class Change(Message, frozen=True, tag=50):
     """Save `attachment` in the map log, and apply `action` from the same frame.
 
-    Only the active coordinator answers. Roster actions are idempotent, so a gateway may repeat a
-    change that got no answer; its attachment can then appear in the log twice.
+    Only the active coordinator answers. A gateway repeats a change that got no answer, and the
+    change is saved at most once.
     """
 
     request_id: int
     attachment: Annotated[bytes, Meta(max_length=MAX_ATTACHMENT_BYTES)]
+    checked_end_frame: int
+    """No record before this frame carries the change."""
     action: RosterAction | None = None
     receiver_ids: tuple[ReceiverId, ...] = ()
 
@@ -56,6 +58,10 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """What is wrong, by receiver id: a full disk, a skewed clock, a duplicate matrix."""
     counters: dict[str, int]
     """Event totals, prefixed with the role: `coordinator_`, `aggregator_` or `receiver_`."""
+    radio_faults: dict[int, str] = field(default_factory=dict)
+    """The kind of each faulty radio's fault, by receiver id."""
+    clock_offsets_ms: dict[int, int] = field(default_factory=dict)
+    """Each radio's clock minus the cluster's."""
 
 
 GatewayToCoordinator = Change

@@ -1,0 +1,61 @@
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.changes import MAX_RESULT_COUNT, ChangeSchedule
+from spectrum_watch.protocol.control import Change, ChangeResult, RosterAction
+from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord, Status
+from tests.simulator.cluster import create_configuration
+
+GATEWAY = NodeId(Role.GATEWAY, 0)
+FRAME = 1000
+
+
+def create_record(frame):
+    return MapRecord(frame, 1, Status.OK, ((0, 99),), ())
+
+
+def create_change(request_id, action=None, checked_end_frame=FRAME):
+    return Change(request_id, str(request_id).encode(), checked_end_frame, action, (7,))
+
+
+@pytest.fixture
+def schedule():
+    return ChangeSchedule(create_configuration(1, 1), create_record(FRAME - 1))
+
+
+def test_changes_apply_in_order_and_not_to_the_backlog(schedule):
+    schedule.accept(GATEWAY, create_change(1, RosterAction.QUARANTINE), 1500)
+    schedule.accept(GATEWAY, create_change(2, RosterAction.RELEASE), 1500)
+    frames = 1499, 1500, 1501
+    assert [schedule.get_roster(frame).quarantined for frame in frames] == [0, 1 << 7, 0]
+    assert list(map(schedule.get_next_change_frame, frames)) == [1500, 1501, FRAME_LIMIT]
+    records = [schedule.annotate_record(create_record(frame)) for frame in frames]
+    assert [record.attachments for record in records] == [(), (b"1",), (b"2",)]
+    assert schedule.confirm_changes(1500) == []
+    assert schedule.confirm_changes(1501) == [(GATEWAY, ChangeResult(1, 1500))]
+
+
+@pytest.mark.parametrize("later_change_count", [0, 1, MAX_RESULT_COUNT])
+def test_repeated_change_does_not_undo_a_later_one(schedule, later_change_count):
+    release = create_change(1, RosterAction.RELEASE)
+    schedule.accept(GATEWAY, release, FRAME)
+    schedule.accept(GATEWAY, create_change(2, RosterAction.QUARANTINE), FRAME)
+    for frame in range(FRAME + 2, FRAME + 2 + later_change_count):
+        schedule.accept(GATEWAY, create_change(frame, None, frame), frame)
+        assert schedule.confirm_changes(frame + 1)
+    schedule.accept(GATEWAY, release, FRAME)
+    assert schedule.get_roster(FRAME_LIMIT).quarantined == 1 << 7
+
+
+def test_change_that_an_earlier_term_may_have_saved_is_ignored(schedule):
+    schedule.accept(GATEWAY, create_change(1, checked_end_frame=FRAME - 1), FRAME + 1)
+    assert schedule.confirm_changes(FRAME_LIMIT) == []
+
+
+def test_refused_change_stays_refused(schedule):
+    release = create_change(2, RosterAction.RELEASE)
+    for change in create_change(1, RosterAction.RETIRE), create_change(3, RosterAction.ADD):
+        schedule.accept(GATEWAY, change, FRAME)
+        schedule.accept(GATEWAY, release, FRAME)
+        ((_, result),) = schedule.confirm_changes(FRAME)
+        assert result.error == "receiver 7 is not in the roster"
