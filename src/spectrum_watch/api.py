@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
-from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import Exclusion, FrameRanges, MapRecord, Status
 
 FROM_FRAME_HEADER = "spectrum-from-frame"
 """The response header that names a stream's first frame."""
@@ -25,6 +25,7 @@ ExclusionReason = Literal["offline", "late", "no_measurement", "invalid", "quara
 ReceiverState = Literal["contributing", "unknown", "retired"] | ExclusionReason
 MeasurementFate = Literal["used", "frame_insufficient", "not_on_roster"] | ExclusionReason
 RosterActionName = Literal["add", "retire", "quarantine", "release"]
+Verdict = Literal["active", "idle", "unknown"]
 ExportFormat = Literal["csv", "jsonl", "sigmf", "evidence"]
 
 STATUS_NAMES = {status: cast(MapStatus, status.name.lower()) for status in Status}
@@ -87,6 +88,19 @@ class MapPage(Struct):
     next_frame: int
 
 
+class RecoveredMap(OccupancyMap, frozen=True, gc=False):
+    """The map of an `insufficient` frame. The record at `log_frame` holds it, and has `hash`."""
+
+    log_frame: int
+
+
+class RecoveredMapPage(Struct):
+    """Recovered maps by frame. `next_frame` is the first frame not searched or not returned."""
+
+    maps: list[RecoveredMap]
+    next_frame: int
+
+
 class ErrorBody(Struct):
     """The body of every 4xx and 5xx response."""
 
@@ -126,6 +140,7 @@ class ClusterStatus(Struct, kw_only=True):
     `last_saved_frame` is null until the gateway knows of a saved map, and can be out of date while
     `serving` is false. `contributor_count` is that of the latest map, and `quorum_margin` is how
     far it exceeds `quorum`. History queries cover the frames up to `last_indexed_frame`.
+    `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
     """
 
     cluster_id: str
@@ -137,6 +152,9 @@ class ClusterStatus(Struct, kw_only=True):
     last_saved_time: str | None
     last_map_status: MapStatus | None
     last_indexed_frame: int | None
+    awaiting_recovery: FrameRanges
+    awaiting_recovery_count: int
+    uncovered_regions: list[str]
     active_coordinator: int | None
     connected_aggregator_count: int
     connected_receiver_count: int
@@ -194,6 +212,22 @@ class Interval(Struct):
     to_time: str
 
 
+class Observation(Struct):
+    """How much of an interval the maps show. A recovered map counts under its own status.
+
+    A region is uncovered in a map if under half of its roster contributed. `partial_count` `ok`
+    maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
+    the latest map, if that is overdue and the query reaches beyond it.
+    """
+
+    frame_counts: dict[MapStatus, int]
+    recovered_count: int
+    awaiting_recovery_count: int
+    partial_count: int
+    uncovered_regions: dict[str, int]
+    stale_s: float | None
+
+
 def describe_interval(band: Band, frames: range) -> Interval:
     start, stop = frames.start, frames.stop
     return Interval(start, stop, band.format_time(start), band.format_time(stop))
@@ -224,14 +258,17 @@ def describe_channels(band: Band, channels: range) -> ChannelRange:
 class Occupancy(Struct, gc=False):
     """Counts of samples, a sample being one channel in one frame.
 
-    A sample is observed if its frame is `ok`, or if its `saturated` frame lists it. `occupancy` is
-    occupied / observed, or null if none was observed; `coverage` is observed / all.
+    A sample is observed if its map is `ok` with every region covered, or `saturated` and lists it.
+    `occupancy` is occupied / observed, or null if none was observed; `coverage` is observed / all.
+    `ok` maps with an uncovered region are counted apart, and `partial_occupancy` is a lower bound.
     """
 
     occupied_count: int
     observed_count: int
     occupancy: float | None
     coverage: float
+    partial_occupied_count: int
+    partial_occupancy: float | None
 
 
 class PeriodOccupancy(Occupancy, gc=False):
@@ -261,13 +298,14 @@ class OccupancyReport(Struct):
     period_minutes: int
     periods: list[PeriodOccupancy]
     channels: list[ChannelOccupancy]
+    observation: Observation
 
 
 class Emission(Struct, gc=False):
-    """Adjacent channels that were first listed together, until an `ok` frame listed none of them.
+    """Adjacent channels with the same first and last listing, and no map that shows one idle.
 
     `id` is `START_FRAME-FIRST_CHANNEL`. `gap_frame_count` frames inside it were not observable.
-    An edge is uncertain if the frame beyond it is not `ok`, or, while `ongoing`, not yet saved.
+    An edge is uncertain if the frame beyond it was not observable, or is not yet saved.
     """
 
     id: str
@@ -294,6 +332,7 @@ class EmissionPage(Struct):
     interval: Interval
     emissions: list[Emission]
     next_cursor: str | None
+    observation: Observation
 
 
 class Licence(Struct, frozen=True):
@@ -315,24 +354,28 @@ class LicenceList(Struct):
 
 
 class Activity(Struct):
-    """`active`: a map lists one of the channels. `idle`: all frames are `ok`, and none lists one.
+    """`active`: a map lists one of the channels. `idle`: none does, and all were observed.
 
-    `emissions` are the first few. `licences` cover a channel at the time asked about.
+    `emissions` are the first few, and `next_cursor` continues them at `/v1/emissions`. `licences`
+    cover a channel at the time asked about.
     """
 
-    verdict: Literal["active", "idle", "unknown"]
+    verdict: Verdict
     interval: Interval
     channel_range: ChannelRange
     frame_counts: dict[MapStatus, int]
     samples: Occupancy
     emissions: list[Emission]
     licences: list[Licence]
+    next_cursor: str | None
+    observation: Observation
 
 
 class Alert(Struct, gc=False):
     """The first frame in which an emission was listed while no licence covered all its channels.
 
-    `id` is `FRAME-FIRST_CHANNEL`, the same on every gateway. `score` is the peak score so far.
+    `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the map is
+    a `recovered` one. `emission_id`, the channels and the peak `score` are as of `frame`.
     """
 
     id: str
@@ -345,14 +388,17 @@ class Alert(Struct, gc=False):
     high_hz: float
     unlicensed_channels: list[int]
     score: float
+    recovered: bool
+    log_frame: int
 
 
 class AlertPage(Struct):
-    """Alerts in order of frame and channel. Only a null `next_cursor` marks the end."""
+    """Alerts in log order. Only a null `next_cursor` marks the end."""
 
     interval: Interval
     alerts: list[Alert]
     next_cursor: str | None
+    observation: Observation
 
 
 class MeasurementSpan(Interval):
@@ -363,7 +409,7 @@ class ReceiverHistory(Struct):
     """What became of one receiver's measurements. `frame_counts` covers the whole `interval`.
 
     `frame_insufficient` means that it answered but too few others did. If `spans` is cut short,
-    repeat the query from `next_frame`.
+    repeat the query from `next_frame`. `recovered_frame_counts` has its fates in recovered maps.
     """
 
     receiver_id: int
@@ -371,6 +417,7 @@ class ReceiverHistory(Struct):
     frame_counts: dict[MeasurementFate, int]
     spans: list[MeasurementSpan]
     next_frame: int | None
+    recovered_frame_counts: dict[MeasurementFate, int]
 
 
 class Waterfall(Struct):
@@ -378,7 +425,7 @@ class Waterfall(Struct):
 
     `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
     times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
-    in the row's `ok` frames.
+    in the row's `ok` frames that are not partial. `Observation` defines the counts.
     """
 
     interval: Interval
@@ -392,6 +439,8 @@ class Waterfall(Struct):
     saturated_counts: list[int]
     insufficient_counts: list[int]
     cells: bytes
+    partial_counts: list[int]
+    recovered_counts: list[int]
 
 
 class RosterChange(Struct, forbid_unknown_fields=True):

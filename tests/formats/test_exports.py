@@ -9,12 +9,13 @@ import sigmf
 
 from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.formats.emissions import EmissionTracker
 from spectrum_watch.formats.evidence import generate_bundle, verify_bundle
+from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.formats.maps_csv import HEADER, generate_rows
-from spectrum_watch.formats.sigmf import FOOTER, encode_header, generate_annotations
+from spectrum_watch.formats.sigmf import FOOTER, encode_header, generate_annotations, list_spans
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status, encode_record, extend_hash
+from tests.formats.test_emissions import REGIONS, track_emissions
 
 BAND = Band(start_hz=100e6, width_hz=128e6, channel_count=128)
 FIRST = 179_938_080_097  # 2027-01-08T04:00:00.970Z
@@ -46,9 +47,10 @@ SEGMENTS = [Segment(0, HASHES[0], ENCODED[:3]), Segment(0, HASHES[2], ENCODED[2:
 
 
 def test_csv_has_one_row_per_frame_of_the_range():
-    text = b"".join([HEADER, *generate_rows(BAND, SEGMENTS, FIRST + 1, FIRST + 5)]).decode()
+    saved = zip(RECORDS[1:4], HASHES[2:5], (FIRST + 9, None, None), strict=True)
+    text = b"".join([HEADER, *generate_rows(BAND, saved)]).decode()
     rows = list(csv.DictReader(io.StringIO(text)))
-    assert [row["time"] for row in rows] == [BAND.format_time(FIRST + i) for i in range(1, 5)]
+    assert [row["time"] for row in rows] == [BAND.format_time(FIRST + i) for i in range(1, 6)]
     assert rows[0] == {
         "frame": str(FIRST + 1),
         "time": "2027-01-08T04:00:00.980Z",
@@ -62,6 +64,7 @@ def test_csv_has_one_row_per_frame_of_the_range():
         "contributors": "0..37",
         "excluded": "late:38..39",
         "hash": HASHES[2].hex(),
+        "log_frame": str(FIRST + 9),
     }
     assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
 
@@ -76,15 +79,15 @@ def test_csv_has_one_row_per_frame_of_the_range():
 )
 def test_incomplete_input_fails_the_export(segments, message):
     with pytest.raises(ProtocolError, match=message):
-        list(generate_rows(BAND, segments, FIRST, END))
+        list(iterate_entries(segments, FIRST, END))
 
 
 def load_annotations(tmp_path, from_frame, to_frame):
     path = tmp_path / "export.sigmf-meta"
-    tracker = EmissionTracker()
-    emissions = [item for record in RECORDS for item in tracker.add_record(record)[0]]
     frames = range(from_frame, to_frame)
-    annotations = b"".join(generate_annotations(BAND, frames, RECORDS, emissions))
+    maps = [item for item in RECORDS if item.frame in frames and item.frame_count == 1]
+    spans = list_spans(REGIONS, frames, maps, [])
+    annotations = b"".join(generate_annotations(BAND, frames, spans, track_emissions(RECORDS)))
     path.write_bytes(encode_header(BAND, frames) + annotations[1:] + FOOTER)
     metadata = json.loads(path.read_text())
     sigmf.validate.validate(metadata)
@@ -104,7 +107,8 @@ def load_annotations(tmp_path, from_frame, to_frame):
 
 def test_sigmf_validates_and_is_sorted_by_start(tmp_path):
     assert load_annotations(tmp_path, FIRST, END) == [
-        ("emission", 1, 6, 103, 105, 3),
+        ("emission", 1, 6, 103, 104, 3),
+        ("emission", 1, 1, 104, 105, None),
         ("emission", 2, 1, 227, 228, None),
         ("insufficient", 3, 3, 100, 228, None),
         ("saturated", 6, 1, 100, 228, None),
@@ -113,7 +117,7 @@ def test_sigmf_validates_and_is_sorted_by_start(tmp_path):
 
 def test_sigmf_clips_spans_to_the_range(tmp_path):
     assert load_annotations(tmp_path, FIRST + 4, FIRST + 5) == [
-        ("emission", 0, 1, 103, 105, 3),
+        ("emission", 0, 1, 103, 104, 3),
         ("insufficient", 0, 1, 100, 228, None),
     ]
     assert load_annotations(tmp_path, FIRST, FIRST + 1) == []

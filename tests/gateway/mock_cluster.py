@@ -68,6 +68,24 @@ def wait_until(condition, timeout_s=30):
     return result
 
 
+def create_record(frame, channels=(), status=Status.OK, frame_count=1, offline_count=0):
+    """An `offline_count` over 5 leaves the region "north" uncovered."""
+    if status is Status.INSUFFICIENT:
+        channels, offline_count = (), 30
+    channels = tuple(sorted(channels))
+    return MapRecord(
+        frame,
+        frame_count,
+        status,
+        ((offline_count, RECEIVER_COUNT - 1),),
+        ((Exclusion.OFFLINE, ((0, offline_count - 1),)),) if offline_count else (),
+        channels,
+        tuple(100 + channel for channel in channels),
+        tuple(20 for _ in channels),
+        iterations=3,
+    )
+
+
 class MemoryLog:
     def __init__(self, configuration, block_size=100):
         self.configuration = configuration
@@ -76,22 +94,20 @@ class MemoryLog:
         self.hashes = [compute_genesis_hash(configuration)]
         self.end_frame = configuration.first_frame
 
-    def append(self, channels=(), status=Status.OK, frame_count=1, attachments=(), offline_count=0):
-        if status is Status.INSUFFICIENT:
-            channels, offline_count = (), 30
-        channels = tuple(sorted(channels))
-        record = MapRecord(
-            self.end_frame,
-            frame_count,
-            status,
-            ((offline_count, RECEIVER_COUNT - 1),),
-            ((Exclusion.OFFLINE, ((0, offline_count - 1),)),) if offline_count else (),
-            channels,
-            tuple(100 + channel for channel in channels),
-            tuple(20 for _ in channels),
-            iterations=3,
-            attachments=tuple(attachments),
-        )
+    def append(
+        self,
+        channels=(),
+        status=Status.OK,
+        frame_count=1,
+        attachments=(),
+        offline_count=0,
+        **fields,
+    ):
+        record = create_record(self.end_frame, channels, status, frame_count, offline_count)
+        fields["attachments"] = tuple(attachments)
+        return self.append_record(msgspec.structs.replace(record, **fields))
+
+    def append_record(self, record):
         self.encoded.append(encode_record(record))
         self.hashes.append(extend_hash(self.hashes[-1], self.encoded[-1]))
         self.end_frame = record.end_frame

@@ -14,7 +14,6 @@ from hypothesis import strategies as st
 
 from spectrum_watch import api
 from spectrum_watch.api import Licence
-from spectrum_watch.formats.emissions import EmissionTracker
 from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.exports import generate_sigmf_part, split_frames
 from spectrum_watch.gateway.history import (
@@ -32,7 +31,8 @@ from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import BAND, MemoryLog, create_configuration
+from tests.formats.test_emissions import track_emissions
+from tests.gateway.mock_cluster import BAND, MemoryLog, create_configuration, create_record
 
 CHANNEL_COUNT = BAND.channel_count
 RARE_CHANNEL, CARRIER_CHANNEL = 63, 40
@@ -61,41 +61,57 @@ def build_index(log, directory, seed=0):
 
 
 class History:
-    """A log with bursts, a carrier, saturation and outages, and the same as dense arrays."""
+    """A log with bursts, carriers, saturation, outages and recovery; also as dense arrays."""
 
     def __init__(self, frame_period_ms, directory):
         self.band = band = msgspec.structs.replace(BAND, frame_period_ms=frame_period_ms)
         self.first_frame = 1_799_380_801_234 // frame_period_ms
         self.log = log = MemoryLog(create_configuration(band=band, first_frame=self.first_frame))
         generator = random.Random(frame_period_ms)
-        bursts = set()
-        for index in range(12_000):
+        bursts, pending = set(), []
+
+        def draw_map(frame, index):
+            nonlocal bursts
             bursts ^= {generator.randrange(12)} if generator.random() < 0.3 else set()
             channels = bursts | {generator.randrange(20, 30)}
-            channels |= {CARRIER_CHANNEL} if index % 5000 > 300 else set()
-            channels |= {RARE_CHANNEL} if index == 7777 else set()
+            channels |= {CARRIER_CHANNEL, CARRIER_CHANNEL + 1} if index % 5000 > 300 else set()
+            channels -= {CARRIER_CHANNEL} if generator.random() < 0.0003 else set()
+            channels |= {RARE_CHANNEL} if (index, frame) == (7777, log.end_frame) else set()
+            if index % 900 < 20:
+                return create_record(frame, generator.sample(sorted(channels), 1), Status.SATURATED)
+            offline_count = 10 if index % 2100 > 1950 else 2 * (index // 1500 % 3 == 1)
+            scores = tuple(generator.randrange(10**5) for _ in channels)
+            record = create_record(frame, channels, offline_count=offline_count)
+            return msgspec.structs.replace(record, score_tenths=scores)
+
+        for index in range(12_000):
+            recovered = []
+            while pending and index % 4000 > 3000 and generator.random() < 0.7:
+                frame = pending.pop(generator.randrange(min(len(pending), 3)))
+                recovered.append(draw_map(frame, index))
             if index % 3000 == 2000 or generator.random() < 0.002:
                 count = 150_000 if index == 5000 else generator.choice([1, 3, 250, 2500])
-                log.append(status=Status.INSUFFICIENT, frame_count=count)
-            elif index % 900 < 20:
-                log.append(generator.sample(sorted(channels), 1), Status.SATURATED)
+                record = create_record(log.end_frame, (), Status.INSUFFICIENT, count)
+                frames = range(record.frame, record.end_frame)
+                pending += frames[generator.choice([0, 0, count // 2]) :][:1100]
             else:
-                log.append(channels, offline_count=2 * (index // 1500 % 3 == 1))
+                record = draw_map(log.end_frame, index)
+            log.append_record(msgspec.structs.replace(record, recovered=tuple(recovered)))
         self.frame_count = log.end_frame - self.first_frame
         self.status = np.full(self.frame_count, Status.INSUFFICIENT)
         self.listed = np.zeros((self.frame_count, CHANNEL_COUNT), bool)
-        self.is_offline = np.zeros(self.frame_count, bool)
+        self.is_offline, self.is_partial, self.is_recovered = np.zeros((3, self.frame_count), bool)
         for record in log.records:
+            self.select(self.is_offline, record.frame, record.end_frame)[:] = bool(record.excluded)
+        recovered = [item for record in log.records for item in record.recovered]
+        self.is_recovered[[item.frame - self.first_frame for item in recovered]] = True
+        records = sorted(log.records + recovered, key=lambda record: record.frame)
+        for record in records:
             offset = record.frame - self.first_frame
             self.status[offset], self.listed[offset, list(record.channels)] = record.status, True
-            self.is_offline[offset : offset + record.frame_count] = bool(record.excluded)
+            self.is_partial[offset] = record.contributors[0][0] == 10
         self.observed = self.listed | (self.status == Status.OK)[:, None]
-        tracker = EmissionTracker()
-        ended = [item for record in log.records for item in tracker.add_record(record)[1]]
-        self.emissions = sorted(
-            ended + tracker.get_open_emissions(),
-            key=lambda item: (item.start_frame, item.first_channel),
-        )
+        self.emissions = track_emissions(records)
         self.reader = build_index(log, directory)
 
     def draw_query(self, data):
@@ -119,6 +135,9 @@ class History:
     def check_counts(self, item, from_frame, to_frame, channels):
         listed = self.select(self.listed, from_frame, to_frame, channels)
         observed = self.select(self.observed, from_frame, to_frame, channels)
+        is_partial = self.select(self.is_partial, from_frame, to_frame)[:, None]
+        assert item.partial_occupied_count == (listed & is_partial).sum()
+        listed, observed = listed & ~is_partial, observed & ~is_partial
         assert (item.occupied_count, item.observed_count) == (listed.sum(), observed.sum())
         assert item.occupancy == (listed.sum() / observed.sum() if observed.any() else None)
         assert item.coverage == observed.sum() / observed.size
@@ -142,6 +161,12 @@ def test_occupancy_equals_brute_force(history, data):
         history.check_counts(item, frames.start, frames.stop, range(item.channel, item.channel + 1))
     statuses = np.bincount(history.select(history.status, frames.start, frames.stop), minlength=3)
     assert list(report.frame_counts.values()) == statuses.tolist()
+    recovered_count, partial_count = (
+        history.select(flags, frames.start, frames.stop).sum()
+        for flags in (history.is_recovered, history.is_partial)
+    )
+    assert report.observation.recovered_count == recovered_count
+    assert report.observation.uncovered_regions == +Counter(north=partial_count)
 
     period_ms = history.band.frame_period_ms
     frame_minutes = np.arange(frames.start - 1, frames.stop + 1) * period_ms // 60_000
@@ -152,7 +177,8 @@ def test_occupancy_equals_brute_force(history, data):
         history.check_counts(item, item.from_frame, item.to_frame, channels)
 
     minute_starts = np.flatnonzero(np.diff(frame_minutes))
-    per_frame = history.select(history.listed, frames.start, frames.stop, channels).sum(axis=1)
+    listed = history.listed & ~history.is_partial[:, None]
+    per_frame = history.select(listed, frames.start, frames.stop, channels).sum(axis=1)
     running = np.concatenate([[0], per_frame.cumsum()])[minute_starts]
     hourly = running[60:] - running[:-60]
     if hourly.any():
@@ -181,6 +207,8 @@ def test_waterfall_equals_brute_force(history, data):
         statuses = np.bincount(history.select(history.status, *edges), minlength=3).tolist()
         counts = grid.ok_counts, grid.saturated_counts, grid.insufficient_counts
         assert [item[row] for item in counts] == statuses
+        assert grid.recovered_counts[row] == history.select(history.is_recovered, *edges).sum()
+        assert grid.partial_counts[row] == history.select(history.is_partial, *edges).sum()
         listed = history.select(history.listed, *edges, channels).sum(axis=0)
         observed = history.select(history.observed, *edges, channels).sum(axis=0)
         shares = -(-255 * listed // np.maximum(observed, 1))
@@ -200,7 +228,7 @@ def test_minute_totals_span_strips(tmp_path):
         for first, end in combinations([0, 1, 63, 64, 65, 130, 192, 200], 2):
             totals = total_minutes(database, band, range(100, 350), range(first, end))
             expected = listed[:, first:end].reshape(250, -1).sum(axis=1)
-            assert totals.tolist() == [[6, 0, count, 0] for count in expected]
+            assert totals.tolist() == [[6, 0, 0, count, 0, 0] for count in expected]
 
 
 def test_single_burst_is_visible_fully_zoomed_out(history):
@@ -253,14 +281,19 @@ def test_sigmf_export_equals_one_pass(history, data):
     assert starts == sorted(starts)
     frame_samples = history.band.width_hz * history.band.frame_period_ms / 1000
     found, statuses = [], np.full(len(frames), Status.OK)
+    flags = {label: np.zeros(len(frames), bool) for label in ("partial", "recovered")}
     for item in annotations:
         start = round(item["core:sample_start"] / frame_samples)
         end = start + round(item["core:sample_count"] / frame_samples)
         if item["core:label"] == "emission":
             found.append((start, end, item["core:freq_lower_edge"] / 1e6 - 100))
+        elif item["core:label"] in flags:
+            flags[item["core:label"]][start:end] = True
         else:
             statuses[start:end] = Status[item["core:label"].upper()]
     assert (statuses == history.select(history.status, frames.start, frames.stop)).all()
+    for label, expected in (("partial", history.is_partial), ("recovered", history.is_recovered)):
+        assert (flags[label] == history.select(expected, frames.start, frames.stop)).all()
     assert found == [
         (
             max(item.start_frame, frames.start) - frames.start,
@@ -280,13 +313,16 @@ def test_receiver_history_equals_brute_force(history, data):
     if receiver_id == 1:
         fates = np.where(history.is_offline, "offline", "used")
     elif receiver_id == 39:
-        fates = np.where(history.status == Status.INSUFFICIENT, "frame_insufficient", "used")
+        was_insufficient = (history.status == Status.INSUFFICIENT) | history.is_recovered
+        fates = np.where(was_insufficient, "frame_insufficient", "used")
     else:
         fates = np.full(history.frame_count, "not_on_roster")
     expected = history.select(fates, frames.start, frames.stop).tolist()
     encoded = receivers.read_receiver_history(history.reader, receiver_id, frames, 20)
     result = msgspec.json.decode(encoded, type=api.ReceiverHistory)
     assert +Counter(result.frame_counts) == Counter(expected)
+    recovered_count = history.select(history.is_recovered, frames.start, frames.stop).sum()
+    assert sum(result.recovered_frame_counts.values()) == recovered_count * (receiver_id < 40)
     runs = [(fate, len(list(group))) for fate, group in groupby(expected)]
     assert [(item.fate, item.to_frame - item.from_frame) for item in result.spans] == runs[:20]
     assert result.next_frame == (result.spans[-1].to_frame if len(runs) > 20 else None)

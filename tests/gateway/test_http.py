@@ -346,7 +346,7 @@ def test_damaged_index_is_rebuilt_and_lost_holders_give_503(tmp_path):
         with closing(sqlite3.connect(path)) as database, database:
             database.execute("UPDATE cells SET counts = CAST(substr(counts, 1, 20) AS BLOB)")
         assert client.get("/v1/occupancy").status_code == 503
-        assert get_when_available(client, "/v1/occupancy") == report
+        assert get_when_available(client, "/v1/occupancy")["channels"] == report["channels"]
 
         for holder in mock.holders:
             holder.is_frozen = True

@@ -2,12 +2,12 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
-from itertools import islice
+from itertools import chain, islice
 from typing import Annotated, Any
 
 import typer
 
-from spectrum_watch.api import Activity, Emission, EmissionPage, OccupancyReport
+from spectrum_watch.api import Activity, Emission, EmissionPage, Occupancy, OccupancyReport
 from spectrum_watch.cli import queries, tables
 from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import (
@@ -26,7 +26,7 @@ from spectrum_watch.errors import InputError
 _VERDICT_REASONS = {
     "active": "a map lists it",
     "idle": "every frame was observed, and no map lists it",
-    "unknown": "no map lists it, but some frames are insufficient, saturated or not saved",
+    "unknown": "the maps do not cover all of that time in every region",
 }
 
 
@@ -54,14 +54,18 @@ def activity(
         print_json(answer)
         return
     print(f"{answer.verdict.upper()}: {_VERDICT_REASONS[answer.verdict]}.")
+    for caveat in tables.list_caveats(answer.observation):
+        print(caveat)
     print(f"Frequency  {tables.format_channels(answer.channel_range)}")
     print(f"Interval   {tables.format_interval(answer.interval)}")
     print(f"Frames     {tables.format_counts(answer.frame_counts.items())}")
-    print(f"Occupancy  {format_percent(answer.samples.occupancy)}")
+    print(f"Occupancy  {_format_occupancy(answer.samples)}")
     print(f"Licences   {len(answer.licences) or 'none'}")
     if answer.emissions:
         print()
         _print_emissions(answer.emissions)
+    if answer.next_cursor:
+        print(f"Only the first {len(answer.emissions)} are shown; `emissions` lists all.")
     if answer.licences:
         print()
         tables.print_licences(answer.licences)
@@ -83,13 +87,15 @@ def emissions(
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
     limit = queries.resolve_limit(limit)
     pages = queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters, limit)
-    items = (item for page in pages for item in page.emissions)
+    first_page = next(pages)
+    items = (item for page in chain([first_page], pages) for item in page.emissions)
     if as_json:
         tables.print_lines(map(format_json, islice(items, limit)))
     elif not _print_emissions(islice(items, limit)):
-        print("No emission matches.")
+        print("No emission matches in the available maps.")
     if limit and next(items, None):
         tables.print_limit_notice(limit)
+    tables.print_caveats(first_page.observation)
 
 
 @inject_subscriber()
@@ -145,10 +151,17 @@ def _print_reports(
         print_table(
             ("Period start", ">Occupancy", ">Coverage"),
             (
-                (item.from_time, format_percent(item.occupancy), format_percent(item.coverage))
+                (item.from_time, _format_occupancy(item), format_percent(item.coverage))
                 for item in reports[0].periods
             ),
         )
+
+
+def _format_occupancy(item: Occupancy) -> str:
+    text = format_percent(item.occupancy)
+    if item.partial_occupancy is None:
+        return text
+    return f"{text} ({format_percent(item.partial_occupancy)} in partial maps)"
 
 
 def _print_emissions(items: Iterable[Emission]) -> int:
@@ -186,7 +199,7 @@ def _print_totals(reports: list[OccupancyReport]) -> None:
             report.interval.to_time,
             tables.format_counts(report.frame_counts.items()),
             format_percent(report.band.coverage),
-            format_percent(report.band.occupancy),
+            _format_occupancy(report.band),
             f"{hour.from_time}, {format_percent(hour.occupancy)}"
             if (hour := report.busy_hour)
             else "needs an hour with activity",
@@ -197,6 +210,9 @@ def _print_totals(reports: list[OccupancyReport]) -> None:
     print_table(
         ("", "Interval", "Comparison")[: 1 + len(reports)], zip(labels, *columns, strict=True)
     )
+    for prefix, report in zip(("", "Comparison: "), reports, strict=False):
+        for caveat in tables.list_caveats(report.observation):
+            print(prefix + caveat)
     print(f"\nDetection rule: {reports[0].detection_rule}\n")
 
 
@@ -204,14 +220,14 @@ def _print_busiest_channels(reports: list[OccupancyReport], count: int) -> None:
     """A channel ranks by its higher occupancy, so one that has gone quiet is listed too."""
     pairs = sorted(
         zip(*(report.channels for report in reports), strict=True),
-        key=lambda pair: -max(item.occupancy or 0 for item in pair),
+        key=lambda pair: -max(item.occupancy or item.partial_occupancy or 0 for item in pair),
     )
     rows = []
     for item, *others in pairs[:count]:
-        if not any(each.occupied_count for each in (item, *others)):
+        if not any(each.occupied_count + each.partial_occupied_count for each in (item, *others)):
             break
         row = [item.channel, format_megahertz(item.centre_hz)]
-        row += [format_percent(item.coverage), format_percent(item.occupancy)]
+        row += [format_percent(item.coverage), _format_occupancy(item)]
         for other in others:
             change = "unknown"
             if item.occupancy is not None and other.occupancy is not None:

@@ -1,7 +1,7 @@
 """Licences, and alerts for the emissions that they do not cover."""
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import Annotated
 
@@ -89,12 +89,14 @@ def alerts(
     limit = queries.resolve_limit(limit)
     parameters = queries.parse_interval(start or "-1m", end)
     pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters, limit)
-    items = (alert for page in pages for alert in page.alerts)
+    first_page = next(pages)
+    items = (alert for page in chain([first_page], pages) for alert in page.alerts)
     alert_count = tables.print_lines(map(format_alert, islice(items, limit)))
     if limit and next(items, None):
         tables.print_limit_notice(limit)
     elif not alert_count and not as_json:
         print("No alert in this interval. Alerts start once licences are loaded.")
+    tables.print_caveats(first_page.observation)
 
 
 def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> Iterator[Alert]:
@@ -115,4 +117,5 @@ def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> 
 def _format_alert(alert: Alert) -> str:
     centre = tables.format_megahertz((alert.low_hz + alert.high_hz) / 2)
     width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
-    return f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}"
+    suffix = "  recovered" if alert.recovered else ""
+    return f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}{suffix}"

@@ -57,6 +57,7 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
             f"frame {report.last_saved_frame}, {report.last_saved_time}, {report.last_map_status}, "
             f"{report.contributor_count} contributors"
         )
+    rows["Awaiting recovery"] = f"{report.awaiting_recovery_count:,} frames"
     rows["Receivers"] = (
         f"{report.connected_receiver_count} of {report.roster_size} connected; "
         f"a map needs {report.quorum}"

@@ -6,7 +6,7 @@ from itertools import islice, repeat
 
 from rich.cells import cell_len
 
-from spectrum_watch.api import ChannelRange, Interval, Licence
+from spectrum_watch.api import ChannelRange, Interval, Licence, Observation
 from spectrum_watch.cli.options import console
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 
@@ -119,3 +119,25 @@ def _replace_unprintable(text: str) -> str:
     if text.isprintable():
         return text
     return "".join(character if character.isprintable() else " " for character in text)
+
+
+def list_caveats(observation: Observation) -> Iterator[str]:
+    """Yield what limits an answer about an interval, and whether it uses recovered maps."""
+    if observation.stale_s is not None:
+        yield f"The log is stale: its latest map is {observation.stale_s:,.0f} s old."
+    if count := observation.frame_counts["insufficient"]:
+        awaiting_count = observation.awaiting_recovery_count
+        yield f"{count:,} frames have no map; {awaiting_count:,} of them await recovery."
+    if count := observation.frame_counts["saturated"]:
+        yield f"{count:,} maps are saturated, and list only some of the occupied channels."
+    for name, count in observation.uncovered_regions.items():
+        yield f"Under half of region {_replace_unprintable(name)} contributed to {count:,} maps."
+    if observation.recovered_count:
+        yield f"{observation.recovered_count:,} maps were recovered after an outage."
+
+
+def print_caveats(observation: Observation) -> None:
+    """Print to stderr, so that a list on stdout stays machine-readable."""
+    sys.stdout.flush()
+    for caveat in list_caveats(observation):
+        print(caveat, file=sys.stderr)

@@ -1,92 +1,137 @@
 """Emission detection: the one rule that turns a sequence of maps into emissions.
 
-An emission starts when adjacent channels outside every open emission are listed in the same
-frame, so its bandwidth is fixed from its first frame, and a burst beside a carrier stays separate.
-It ends at the first `ok` frame that lists none of its channels. An `insufficient` or `saturated`
-frame cannot show that a channel is idle, so it never ends an emission: it is counted as a gap.
+Each channel is tracked separately, as a run from its first listing to its last. Adjacent runs with
+the same start and end are one emission, so an emission covers no sample that a map shows idle.
+
+A run ends at the first map that shows its channel idle. Other frames that do not list it are gaps:
+`insufficient` and `saturated` frames, and maps with an uncovered region that has lost a receiver
+since the channel was last listed.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from operator import attrgetter
 
 import msgspec
+from msgspec.structs import replace
 
+from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap, convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status
 
 
-class Emission(msgspec.Struct, gc=False):
+class Emission(msgspec.Struct, array_like=True, gc=False):
     """Frames `[start_frame, end_frame)` of channels `first_channel` to `last_channel`."""
 
     start_frame: int
     end_frame: int
-    """One past the last frame that listed any of the channels."""
+    """One past the last frame that listed the channels."""
     first_channel: int
     last_channel: int
     start_uncertain: bool
-    """The frame before `start_frame` was not seen as `ok`, so it may have started earlier."""
+    """The frame before `start_frame` does not show the channels idle."""
     peak_score_tenths: int = 0
     gap_frame_count: int = 0
-    """Frames inside the emission in which its channels were not observable."""
+    """Frames inside the emission in which a channel was not observable."""
     end_uncertain: bool = False
-    """`end_frame` was not seen as `ok`, so it may have ended later."""
+    """`end_frame` does not show the channels idle."""
+
+
+get_key: Callable[[Emission], tuple[int, int]] = attrgetter("start_frame", "first_channel")
+
+
+class TrackerState(msgspec.Struct, array_like=True):
+    runs: list[Emission] = []
+    """The open runs, by channel."""
+    suspended: dict[int, Ranges] = {}
+    """For each run that the previous map did not list, the contributors of its last listing."""
+    previous_contributors: Ranges = ()
+    previous_missing: Ranges = ()
+    ok_end_frame: int = -1
+    """One past the latest `ok` frame."""
 
 
 class EmissionTracker:
-    """Follows consecutive records. It holds at most one open emission per channel.
+    """Follows maps in frame order. A frame that is skipped counts as `insufficient`."""
 
-    To resume, pass an earlier tracker's `get_open_emissions()` and `previous_frame_ok`.
-    """
+    def __init__(self, regions: Regions, state: TrackerState) -> None:
+        self.runs = {run.first_channel: replace(run) for run in state.runs}
+        self._regions = regions
+        self._suspended = dict(state.suspended)
+        self._previous_contributors = state.previous_contributors
+        self._previous_missing = convert_to_bitmap(state.previous_missing)
+        self._ok_end_frame = state.ok_end_frame
 
-    def __init__(self, open_emissions: Iterable[Emission] = (), previous_frame_ok: bool = False):
-        self.previous_frame_ok = previous_frame_ok
-        self.open_emissions = {emission.first_channel: emission for emission in open_emissions}
-        self._by_channel = {
-            channel: emission
-            for emission in self.open_emissions.values()
-            for channel in range(emission.first_channel, emission.last_channel + 1)
-        }
+    def get_state(self) -> TrackerState:
+        return TrackerState(
+            [replace(self.runs[channel], end_uncertain=True) for channel in sorted(self.runs)],
+            dict(self._suspended),
+            self._previous_contributors,
+            convert_to_ranges(self._previous_missing),
+            self._ok_end_frame,
+        )
 
     def add_record(self, record: MapRecord) -> tuple[list[Emission], list[Emission]]:
-        """Return the emissions that `record` starts and those that it ends.
-
-        A started emission is updated in place until it is returned as ended.
-        """
-        frame, by_channel, open_emissions = record.frame, self._by_channel, self.open_emissions
-        end_frame, start_uncertain = frame + 1, not self.previous_frame_ok
-        started: list[Emission] = []
-        adjacent_channel = -1  # The one that would widen `started[-1]`.
+        """Return the runs that `record` starts and those that it ends."""
+        if record.status is Status.INSUFFICIENT:
+            return [], []
+        frame, end_frame, runs = record.frame, record.frame + 1, self.runs
+        start_uncertain = self._ok_end_frame != frame or bool(
+            self._previous_missing
+            and self._previous_missing & convert_to_bitmap(record.contributors)
+        )
+        started = []
         for channel, score in zip(record.channels, record.score_tenths, strict=True):
-            if channel in by_channel:
-                emission = by_channel[channel]
-                if emission.end_frame < frame:
-                    emission.gap_frame_count += frame - emission.end_frame
-                emission.end_frame = end_frame
-            elif channel == adjacent_channel:
-                emission = by_channel[channel] = started[-1]
-                emission.last_channel, adjacent_channel = channel, channel + 1
+            if channel in runs:
+                run = runs[channel]
+                if run.end_frame < frame:
+                    run.gap_frame_count += frame - run.end_frame
+                    self._suspended.pop(channel, None)
+                run.end_frame = end_frame
+                if score > run.peak_score_tenths:
+                    run.peak_score_tenths = score
             else:
-                emission = Emission(frame, end_frame, channel, channel, start_uncertain)
-                by_channel[channel] = open_emissions[channel] = emission
-                started.append(emission)
-                adjacent_channel = channel + 1
-            if score > emission.peak_score_tenths:
-                emission.peak_score_tenths = score
-
-        self.previous_frame_ok = record.status is Status.OK
-        if not self.previous_frame_ok:
-            return started, []
-        ended = [emission for emission in open_emissions.values() if emission.end_frame <= frame]
-        for emission in ended:
-            emission.end_uncertain = emission.end_frame < frame
-            channel = emission.first_channel
-            del open_emissions[channel], by_channel[channel]
-            while channel < emission.last_channel:  # A `range` would cost more than the rest.
-                channel += 1
-                del by_channel[channel]
+                runs[channel] = Emission(frame, end_frame, channel, channel, start_uncertain, score)
+                started.append(runs[channel])
+        missing = self._regions.get_coverage(record).missing_receivers
+        ended = self._end_unlisted(record, missing) if len(runs) > len(record.channels) else []
+        self._previous_contributors, self._previous_missing = record.contributors, missing
+        if record.status is Status.OK:
+            self._ok_end_frame = end_frame
         return started, ended
 
-    def get_open_emissions(self) -> list[Emission]:
-        """Return copies of the emissions that have not ended, in order of start."""
-        return [
-            msgspec.structs.replace(emission, end_uncertain=True)
-            for emission in self.open_emissions.values()
-        ]
+    def _end_unlisted(self, record: MapRecord, missing: int) -> list[Emission]:
+        frame, suspended, ended = record.frame, self._suspended, []
+        is_saturated = record.status is Status.SATURATED
+        for run in [run for run in self.runs.values() if run.end_frame <= frame]:
+            channel = run.first_channel
+            if is_saturated or missing:
+                contributors = suspended.setdefault(channel, self._previous_contributors)
+                if is_saturated or missing & convert_to_bitmap(contributors):
+                    continue
+            if suspended:
+                suspended.pop(channel, None)
+            run.end_uncertain = run.end_frame < frame
+            ended.append(self.runs.pop(channel))
+        return ended
+
+
+def merge_runs(runs: Iterable[Emission]) -> list[Emission]:
+    """Return the emissions that `runs` form, in key order."""
+    emissions: list[Emission] = []
+    adjacent_channel = -1
+    for run in sorted(runs, key=get_key):
+        if (
+            run.first_channel == adjacent_channel
+            and (last := emissions[-1]).start_frame == run.start_frame
+            and last.end_frame == run.end_frame
+        ):
+            emissions[-1] = replace(
+                last,
+                last_channel=run.last_channel,
+                peak_score_tenths=max(last.peak_score_tenths, run.peak_score_tenths),
+                gap_frame_count=max(last.gap_frame_count, run.gap_frame_count),
+            )
+        else:
+            emissions.append(run)
+        adjacent_channel = run.last_channel + 1
+    return emissions

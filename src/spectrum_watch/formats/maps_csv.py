@@ -5,28 +5,27 @@ from functools import cache, lru_cache
 
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids
 from spectrum_watch.configuration import Band
-from spectrum_watch.formats.log_range import iterate_entries, join_chunks
+from spectrum_watch.formats.log_range import join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
-from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import Exclusion, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 HEADER = (
     b"frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
-    b"contributor_count,roster_size,contributors,excluded,hash\r\n"
+    b"contributor_count,roster_size,contributors,excluded,hash,log_frame\r\n"
 )
 
 
-def generate_rows(
-    band: Band, segments: Iterable[Segment], from_frame: int, to_frame: int
-) -> Iterator[bytes]:
-    return join_chunks(_format_rows(band, segments, from_frame, to_frame))
+Row = tuple[MapRecord, bytes, int | None]
+"""A record, the hash of the log record that holds it, and that one's frame if it is another."""
 
 
-def _format_rows(
-    band: Band, segments: Iterable[Segment], from_frame: int, to_frame: int
-) -> Iterator[bytes]:
+def generate_rows(band: Band, rows: Iterable[Row]) -> Iterator[bytes]:
+    return join_chunks(_format_rows(band, rows))
+
+
+def _format_rows(band: Band, rows: Iterable[Row]) -> Iterator[bytes]:
     channel_texts, frequency_texts = _format_channels(band)
-    for record, _, _, record_hash in iterate_entries(segments, from_frame, to_frame):
+    for record, record_hash, log_frame in rows:
         channels = record.channels
         # An empty count, unlike 0, keeps an unobserved frame out of a spreadsheet's averages.
         count = "" if record.status is Status.INSUFFICIENT else len(channels)
@@ -35,9 +34,10 @@ def _format_rows(
             f"{' '.join([channel_texts[channel] for channel in channels])},"
             f"{' '.join([frequency_texts[channel] for channel in channels])},"
             f"{' '.join(map(_format_score, record.score_tenths))},"
-            f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()}"
+            f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()},"
+            f"{log_frame or ''}"
         )
-        for frame in range(max(record.frame, from_frame), min(record.end_frame, to_frame)):
+        for frame in range(record.frame, record.end_frame):
             yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()
 
 

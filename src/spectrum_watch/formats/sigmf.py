@@ -5,15 +5,16 @@ outlasts. So the caller supplies finished emissions, and the file is written in 
 """
 
 from bisect import insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import attrgetter
 
 import msgspec
 
-from spectrum_watch.api import STATUS_NAMES, compute_edges_hz
+from spectrum_watch.api import compute_edges_hz
 from spectrum_watch.configuration import Band
+from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import Emission
 from spectrum_watch.protocol.records import MapRecord, Status
 
@@ -61,10 +62,27 @@ def encode_header(band: Band, frames: range) -> bytes:
     return _encode(metadata).removesuffix(b"}") + b',"annotations":['
 
 
+def list_spans(
+    regions: Regions, frames: range, maps: list[MapRecord], recovered: Iterable[MapRecord]
+) -> list[tuple[range, str]]:
+    """Return the labelled runs of `frames`, given all their `maps` and the `recovered` ones."""
+    edges = pairwise([frames.start - 1, *(record.frame for record in maps), frames.stop])
+    spans = [(range(last + 1, frame), "insufficient") for last, frame in edges if frame > last + 1]
+    for label, members in (
+        ("saturated", (record for record in maps if record.status is Status.SATURATED)),
+        ("partial", (record for record in maps if regions.get_coverage(record).uncovered_regions)),
+        ("recovered", recovered),
+    ):
+        for _, group in groupby(enumerate(members), lambda item: item[1].frame - item[0]):
+            run = [record.frame for _, record in group]
+            spans.append((range(run[0], run[-1] + 1), label))
+    return spans
+
+
 def generate_annotations(
-    band: Band, frames: range, records: list[MapRecord], emissions: list[Emission]
+    band: Band, frames: range, spans: list[tuple[range, str]], emissions: list[Emission]
 ) -> Iterator[bytes]:
-    """Annotate consecutive records and the emissions that start in them, cut to `frames`.
+    """Annotate labelled `spans` of the whole band, and `emissions` cut to `frames`.
 
     Each annotation follows a comma, and the caller removes the file's first.
     """
@@ -89,13 +107,10 @@ def generate_annotations(
             if item.start_frame < end and item.end_frame > first
         ]
     ]
-    for status, group in groupby(records, attrgetter("status")):
-        run = list(group)
-        span = range(max(run[0].frame, first), min(run[-1].end_frame, end))
-        if span and status is not Status.OK:
-            samples = count_samples(span.start - first), count_samples(len(span))
-            annotation = _Annotation(*samples, edges_hz[0], edges_hz[-1], STATUS_NAMES[status])
-            insort(annotations, annotation, key=attrgetter("sample_start"))
+    for span, label in spans:
+        samples = count_samples(span.start - first), count_samples(len(span))
+        annotation = _Annotation(*samples, edges_hz[0], edges_hz[-1], label)
+        insort(annotations, annotation, key=attrgetter("sample_start"))
     for index in range(0, len(annotations), CHUNK_ANNOTATION_COUNT):
         yield b",\n" + _encode(annotations[index : index + CHUNK_ANNOTATION_COUNT])[1:-1]
 

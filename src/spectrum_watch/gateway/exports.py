@@ -7,15 +7,18 @@ running checksum, so one worker streams all of it.
 import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
+from functools import partial
 from itertools import islice
 
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.formats import evidence, maps_csv, sigmf
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES
-from spectrum_watch.gateway.history.emissions import iterate_blocks
+from spectrum_watch.gateway.history import recovered
+from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
+from spectrum_watch.gateway.history.database import open_snapshot, read_regions
+from spectrum_watch.gateway.history.emissions import EmissionSearch
 from spectrum_watch.gateway.maps import generate_json_lines
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.worker import LogReader
@@ -35,14 +38,17 @@ class Exporter:
         self._slots = asyncio.Semaphore(MAX_EXPORT_COUNT)
 
     async def generate_file(
-        self, configuration: Configuration, name: ExportFormat, frames: range
+        self, configuration: Configuration, name: ExportFormat, frames: range, use_recovered: bool
     ) -> AsyncGenerator[bytes]:
         if self._slots.locked():
             raise UnavailableError(f"this gateway is serving {MAX_EXPORT_COUNT} exports already")
         if name == "evidence":
             chunks = self._pool.iterate(generate_evidence, configuration, frames)
+        elif name == "sigmf":
+            chunks = self._generate_parts(generate_sigmf_part, frames)
         else:
-            chunks = self._generate_parts(PART_JOBS[name], frames)
+            job = partial(generate_maps_part, name=name, use_recovered=use_recovered)
+            chunks = self._generate_parts(job, frames)
         has_extra_comma = name == "sigmf"  # No part knows that its annotation is the first.
         async with self._slots, aclosing(chunks):
             async for chunk in chunks:
@@ -75,23 +81,34 @@ def split_frames(frames: range) -> Iterator[range]:
         yield range(max(start, frames.start), min(start + PART_FRAMES, frames.stop))
 
 
-def generate_csv_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
-    if part.start == frames.start:
-        yield maps_csv.HEADER
-    segments = reader.iterate_segments(part.start, part.stop)
-    yield from maps_csv.generate_rows(reader.configuration.band, segments, part.start, part.stop)
-
-
-def generate_jsonl_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
-    yield from generate_json_lines(reader, part.start, part.stop)
+def generate_maps_part(
+    reader: LogReader, frames: range, part: range, *, name: ExportFormat, use_recovered: bool
+) -> Iterator[bytes]:
+    band = reader.configuration.band
+    with open_snapshot(reader, part.stop) if use_recovered else nullcontext() as database:
+        saved = recovered.iterate_saved(reader, database, part)
+        if name == "jsonl":
+            maps = (each for item in saved for each in recovered.describe_maps(band, item))
+            yield from generate_json_lines(maps)
+            return
+        if part.start == frames.start:
+            yield maps_csv.HEADER
+        yield from maps_csv.generate_rows(band, saved)
 
 
 def generate_sigmf_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
     band, is_first = reader.configuration.band, part.start == frames.start
     # The space keeps the download of an idle band from timing out.
     yield sigmf.encode_header(band, frames) if is_first else b" "
-    for records, emissions in iterate_blocks(reader, part, includes_earlier=is_first):
-        yield from sigmf.generate_annotations(band, frames, records, emissions)
+    with open_snapshot(reader, part.stop) as database:
+        search, maps = EmissionSearch(reader, database), []
+        emissions = search.list_open(get_block_start(part.start)) if is_first else []
+        for block_maps, block_emissions in search.replay_blocks(part):
+            maps += [record for record in block_maps if record.frame in part]
+            emissions += block_emissions
+        recovered_maps = (item.record for item in recovered.read_maps(database, part))
+        spans = sigmf.list_spans(read_regions(database), part, maps, recovered_maps)
+    yield from sigmf.generate_annotations(band, frames, spans, emissions)
     if part.stop == frames.stop:
         yield sigmf.FOOTER
 
@@ -102,10 +119,3 @@ def generate_evidence(
     """`configuration` may list more receivers than the reader's."""
     segments = reader.iterate_segments(frames.start, frames.stop)
     yield from evidence.generate_bundle(configuration, segments, frames.start, frames.stop)
-
-
-PART_JOBS: dict[ExportFormat, PartJob] = {
-    "csv": generate_csv_part,
-    "jsonl": generate_jsonl_part,
-    "sigmf": generate_sigmf_part,
-}

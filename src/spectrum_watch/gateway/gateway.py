@@ -8,10 +8,11 @@ import msgspec
 from spectrum_watch.configuration import Cluster, Configuration, NodeId
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway import exports
-from spectrum_watch.gateway.alerts import AlertFeed
+from spectrum_watch.gateway.history import alerts, recovered
 from spectrum_watch.gateway.index import Index
+from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.stream import MapFeed
 
 logger = logging.getLogger(__name__)
@@ -23,15 +24,16 @@ class Gateway:
         self.node = node
         self.log = MapLog(cluster, node)
         self.subscriber_count = 0
-        directory = cluster.get_data_directory(node)
-        self.index = Index(self.log, directory)
+        context = WorkerContext(self.log, cluster.get_data_directory(node), self.load_configuration)
+        self.index = Index(context)
         # Separate pools, so that an export cannot block a report, nor a report a stream.
-        self.stream_pool = WorkerPool(self.log, directory, size=3)
-        self.report_pool = WorkerPool(self.log, directory, size=4)
-        self.export_pool = WorkerPool(self.log, directory, size=exports.WORKER_COUNT)
+        self.stream_pool = WorkerPool(context, size=3)
+        self.report_pool = WorkerPool(context, size=4)
+        self.export_pool = WorkerPool(context, size=exports.WORKER_COUNT)
         self.exporter = exports.Exporter(self.export_pool)
         self.maps = MapFeed(self.log, self.stream_pool)
-        self.alerts = AlertFeed(self.index, self.stream_pool)
+        self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
+        self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
 

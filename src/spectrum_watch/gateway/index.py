@@ -4,14 +4,14 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.history.indexer import follow_log
-from spectrum_watch.gateway.log import LAG_TIMEOUT_S, MapLog, Signal
-from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
+from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import FrameRanges
 
 RESTART_DELAY_S = 1.0
 
@@ -22,13 +22,14 @@ logger = logging.getLogger(__name__)
 
 
 class Index:
-    def __init__(self, log: MapLog, data_directory: Path) -> None:
+    def __init__(self, context: WorkerContext) -> None:
         self.end_frame = 0
         """Zero until the indexer has checked the stored index against the log."""
         self.problem: str | None = None
         self.changed = Signal()
-        self._log = log
-        self._indexer_pool = WorkerPool(log, data_directory, size=1)
+        self._unrecovered: FrameRanges = ()
+        self._log = context.log
+        self._indexer_pool = WorkerPool(context, size=1)
         self._task: asyncio.Task[None] | None = None
 
     def start(self, must_rebuild: bool = False) -> None:
@@ -41,12 +42,17 @@ class Index:
         self._indexer_pool.close()
 
     async def wait_for_end(self, end_frame: int) -> None:
+        """Wait for the frames before `end_frame`, and for their recovered maps saved so far."""
+        saved_end_frame = max(end_frame, self._log.follower.saved_end_frame)
         with suppress(TimeoutError):
             async with asyncio.timeout(LAG_TIMEOUT_S):
-                while self.end_frame < end_frame:
+                while self.end_frame < end_frame or (
+                    self.end_frame < saved_end_frame
+                    and any(start < end_frame for start, _ in self._unrecovered)
+                ):
                     await self.changed.wait()
                 return
-        missing_count = end_frame - max(self.end_frame, self._log.configuration.first_frame)
+        missing_count = saved_end_frame - max(self.end_frame, self._log.configuration.first_frame)
         cause = self.problem or "it is catching up"
         raise UnavailableError(f"this gateway's index is {missing_count} frames short: {cause}")
 
@@ -74,8 +80,9 @@ class Index:
         logged_problem = None
         while True:
             try:
-                async for end_frame in self._indexer_pool.iterate(follow_log, must_rebuild):
-                    self.end_frame, self.problem, must_rebuild = end_frame, None, False
+                async for progress in self._indexer_pool.iterate(follow_log, must_rebuild):
+                    self.end_frame, self._unrecovered = progress
+                    self.problem, must_rebuild = None, False
                     self.changed.notify()
             except (UnavailableError, OSError) as error:
                 if str(error) != logged_problem:

@@ -20,6 +20,10 @@ def iterate_maps(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[
         yield from expand_record(band, record, record_hash, from_frame, to_frame)
 
 
+def encode_event(event_id: str, item: msgspec.Struct) -> bytes:
+    return b"id: %b\ndata: %b\n\n" % (event_id.encode(), encode_json(item))
+
+
 def encode_events(maps: Iterable[OccupancyMap]) -> bytes:
     return b"".join([b"id: %d\ndata: %b\n\n" % (item.frame, encode_json(item)) for item in maps])
 
@@ -28,8 +32,7 @@ def read_events(reader: LogReader, from_frame: int, to_frame: int) -> bytes:
     return encode_events(iterate_maps(reader, from_frame, to_frame))
 
 
-def generate_json_lines(reader: LogReader, from_frame: int, to_frame: int) -> Iterator[bytes]:
-    maps = iterate_maps(reader, from_frame, to_frame)
+def generate_json_lines(maps: Iterator[OccupancyMap]) -> Iterator[bytes]:
     while batch := list(islice(maps, 128)):
         yield _encoder.encode_lines(batch)
 

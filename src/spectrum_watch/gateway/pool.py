@@ -11,9 +11,11 @@ import subprocess
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
+from spectrum_watch.configuration import Configuration
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module
@@ -27,12 +29,20 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
+@dataclass(frozen=True)
+class WorkerContext:
+    """What the gateway serves to a job's `LogReader`."""
+
+    log: MapLog
+    data_directory: Path
+    load_configuration: Callable[[], Configuration]
+
+
 class _Worker:
     """The parent's end of a worker. Messages use the framing of `multiprocessing.connection`."""
 
-    def __init__(self, log: MapLog, data_directory: Path) -> None:
-        self._log = log
-        self._data_directory = data_directory
+    def __init__(self, context: WorkerContext) -> None:
+        self._context, self._log = context, context.log
         self._socket, child_socket = socket.socketpair()
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._read_ahead: dict[int, asyncio.Task[Segment]] = {}
@@ -48,7 +58,7 @@ class _Worker:
     async def submit(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
         if self._streams is None:
             self._streams = await asyncio.open_connection(sock=self._socket)
-            self._send((self._log.configuration, self._data_directory))
+            self._send((self._log.configuration, self._context.data_directory))
         self._send((job, arguments))
 
     async def receive(self) -> tuple[Reply, Any]:
@@ -63,6 +73,9 @@ class _Worker:
                 raise UnavailableError("a worker process failed; see the gateway's log") from None
             if kind is Reply.GET_END:
                 self._send(self._log.follower.saved_end_frame)
+            elif kind is Reply.GET_ADDED_RECEIVERS:
+                known_count = len(self._log.configuration.receivers)
+                self._send(self._context.load_configuration().receivers[known_count:])
             elif kind is Reply.READ:
                 try:
                     await self._serve_read(*value)
@@ -98,9 +111,8 @@ class _Worker:
 
 
 class WorkerPool:
-    def __init__(self, log: MapLog, data_directory: Path, size: int) -> None:
-        self._log = log
-        self._data_directory = data_directory
+    def __init__(self, context: WorkerContext, size: int) -> None:
+        self._context = context
         self._slots = asyncio.Semaphore(size)
         self._idle: list[_Worker] = []
 
@@ -149,7 +161,7 @@ class WorkerPool:
         try:
             while self._idle and self._idle[-1].process.poll() is not None:
                 self._idle.pop().kill()
-            worker = self._idle.pop() if self._idle else _Worker(self._log, self._data_directory)
+            worker = self._idle.pop() if self._idle else _Worker(self._context)
             yield worker
         except BaseException:
             if worker is not None:

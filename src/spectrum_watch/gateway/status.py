@@ -7,6 +7,7 @@ from statistics import median
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.follower import Follower, HolderView
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -30,6 +31,9 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
     active_number, active = _get_active(follower, now)
     reachable = follower.get_coordinators(now)
+    unrecovered = record.unrecovered if record else ()
+    regions = Regions([site.region for site in gateway.load_configuration().receivers])
+    uncovered = regions.get_coverage(record).uncovered_regions if record else ()
     status = api.ClusterStatus(
         cluster_id=configuration.cluster_id,
         gateway=gateway.node.number,
@@ -40,6 +44,9 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
         last_map_status=api.STATUS_NAMES[record.status] if record else None,
         last_indexed_frame=_get_last_frame(configuration, gateway.index.end_frame),
+        awaiting_recovery=unrecovered,
+        awaiting_recovery_count=sum(stop - start for start, stop in unrecovered),
+        uncovered_regions=sorted(regions.names[index] for index in uncovered),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
         connected_receiver_count=api.count_ids(active.connected),
@@ -164,10 +171,17 @@ def describe_map_age(configuration: Configuration, frame: int, unix_time: float)
             f"the latest map, of {band.format_time(frame)}, is {-age_s:.0f} s ahead of this "
             "gateway's clock; no map is saved until the cluster's clocks pass that time"
         )
-    expected_age_s = (configuration.timing.insufficient_timeout_ms + band.frame_period_ms) / 1000
-    if age_s > expected_age_s + MAP_AGE_MARGIN_S:
+    if get_stale_age(configuration, frame, unix_time) is not None:
         return f"the latest map is {age_s:.0f} s old by this gateway's clock"
     return None
+
+
+def get_stale_age(configuration: Configuration, frame: int, unix_time: float) -> float | None:
+    """Return the age in seconds of the latest saved `frame`, if its successor is overdue."""
+    band = configuration.band
+    age_s = unix_time - band.get_start_time(frame + 1)
+    expected_age_s = (configuration.timing.insufficient_timeout_ms + band.frame_period_ms) / 1000
+    return round(age_s, 1) if age_s > expected_age_s + MAP_AGE_MARGIN_S else None
 
 
 def _list_problems(
@@ -183,6 +197,10 @@ def _list_problems(
         problems += [f"aggregator-{number} is unreachable" for number in missing]
     if record is not None and record.status is Status.INSUFFICIENT:
         problems.append(f"{status.contributor_count} receivers contribute, {status.quorum} needed")
+    else:
+        problems += [
+            f"under half of region {name} contributes" for name in status.uncovered_regions
+        ]
     if record is not None and record.status is Status.SATURATED:
         problems.append(
             f"the band is saturated: more than the {len(record.channels)} listed channels are "

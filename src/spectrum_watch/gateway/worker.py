@@ -21,7 +21,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from spectrum_watch.configuration import Configuration
+from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.logs import configure_logging
@@ -34,6 +34,7 @@ NICENESS = 10
 class Reply(Enum):
     READ = auto()
     GET_END = auto()
+    GET_ADDED_RECEIVERS = auto()
     CHUNK = auto()
     RETURN = auto()
     RAISE = auto()
@@ -48,6 +49,11 @@ class LogReader:
     read_segment: Callable[[int, int], Segment]
     """Returns a segment that holds the first frame, and may read ahead up to the second."""
     get_end_frame: Callable[[], int]
+    get_added_receivers: Callable[[], tuple[ReceiverSite, ...]] = tuple
+    """Returns the receivers that `cluster.toml` has gained since `configuration` was loaded."""
+
+    def list_receivers(self) -> tuple[ReceiverSite, ...]:
+        return self.configuration.receivers + self.get_added_receivers()
 
     def iterate_segments(self, from_frame: int, to_frame: int) -> Iterator[Segment]:
         """Yield exactly the records that overlap `[from_frame, to_frame)`."""
@@ -88,6 +94,7 @@ def serve_jobs(connection: Connection) -> None:
         data_directory,
         partial(ask_parent, Reply.READ),
         partial(ask_parent, Reply.GET_END),
+        partial(ask_parent, Reply.GET_ADDED_RECEIVERS),
     )
     while True:
         job, arguments = connection.recv()

@@ -1,72 +1,128 @@
-"""Alert queries, answered by replaying the blocks that have alerts."""
+"""Alert queries, answered by replaying the blocks that have alerts.
 
+An alert's key is its log position: the frame of the record that holds its map, then its first
+channel, plus `RECOVERED_KEY_STEP` times the map's 1-based index if the record carries it.
+"""
+
+import sqlite3
+from collections.abc import Iterator
 from functools import cache
+from heapq import merge
+from itertools import dropwhile, islice
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import blocks
 from spectrum_watch.gateway.history.blocks import Key, format_key
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.database import (
+    decode_blob,
+    decompress,
+    fetch_blob,
+    open_snapshot,
+    read_regions,
+)
 from spectrum_watch.gateway.history.detector import Detector, Violation
-from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.history.observation import read_observation
+from spectrum_watch.gateway.maps import encode_event, encode_json
 from spectrum_watch.gateway.worker import LogReader
 
 STREAM_BATCH_SIZE = 5000
+RECOVERED_KEY_STEP = 100_000
+
+KeyedViolation = tuple[Key, Violation]
 
 
-def read_alerts(reader: LogReader, frames: range, cursor: Key | None, limit: int) -> bytes:
+def read_alerts(
+    reader: LogReader, frames: range, cursor: Key | None, limit: int, stale_s: float | None = None
+) -> bytes:
+    """List the alerts whose frame or log position is in `frames`."""
     cursor = max((frames.start, 0), cursor or (0, 0))
     band = reader.configuration.band
-    violations, next_key = _find_violations(reader, cursor, frames.stop, limit)
-    interval, alerts = api.describe_interval(band, frames), _describe_alerts(band, violations)
-    next_cursor = format_key(next_key) if next_key[0] < frames.stop else None
-    return encode_json(api.AlertPage(interval, alerts, next_cursor))
+    with open_snapshot(reader, frames.stop) as database:
+        found, next_key = _find_violations(reader, database, cursor, frames.stop, frames, limit)
+        page = api.AlertPage(
+            api.describe_interval(band, frames),
+            _describe_alerts(band, found),
+            format_key(next_key) if next_key else None,
+            read_observation(reader, database, frames, stale_s),
+        )
+    return encode_json(page)
 
 
 def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[bytes, Key]:
     """Return the next server-sent events from `cursor`, and the cursor after them."""
-    violations, next_key = _find_violations(reader, cursor, end_frame, STREAM_BATCH_SIZE)
-    alerts = _describe_alerts(reader.configuration.band, violations)
-    events = [b"id: %b\ndata: %b\n\n" % (item.id.encode(), encode_json(item)) for item in alerts]
-    return b"".join(events), next_key
+    with open_snapshot(reader, end_frame) as database:
+        arguments = cursor, end_frame, range(0), STREAM_BATCH_SIZE
+        found, next_key = _find_violations(reader, database, *arguments)
+        alerts = _describe_alerts(reader.configuration.band, found)
+    return b"".join([encode_event(item.id, item) for item in alerts]), next_key or (end_frame, 0)
+
+
+def get_recovered_key(map_key: Key, violation: Violation) -> Key:
+    return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
 
 
 def _find_violations(
-    reader: LogReader, cursor: Key, end_frame: int, limit: int
-) -> tuple[list[Violation], Key]:
-    band = reader.configuration.band
-    found: list[Violation] = []
-    with open_snapshot(reader, end_frame) as database:
-        query = "SELECT frame FROM blocks WHERE frame >= ? AND frame < ? AND has_alerts ORDER BY 1"
-        rows = database.execute(query, (blocks.find_block(database, cursor[0]), end_frame))
-        runs, next_frame = blocks.select_runs(frame for (frame,) in rows)
-        for run in runs:
-            checkpoint = blocks.read_checkpoint(database, run.start)
-            detector = Detector(database, band, run.start, checkpoint)
-            for record in reader.iterate_records(run.start, min(run.stop, end_frame)):
-                violations = detector.add_record(record)[2]
-                if record.frame <= cursor[0]:
-                    violations = [item for item in violations if item[:2] >= cursor]
-                found += violations
-                if len(found) > limit:
-                    return found[:limit], found[limit][:2]
-    return found, (end_frame if next_frame is None else next_frame, 0)
+    reader: LogReader,
+    database: sqlite3.Connection,
+    cursor: Key,
+    end_frame: int,
+    map_frames: range,
+    limit: int,
+) -> tuple[list[KeyedViolation], Key | None]:
+    """Search from `cursor` to log position `end_frame`, and beyond it for `map_frames`."""
+    query = "SELECT frame FROM alert_blocks WHERE frame >= ? AND frame < ? ORDER BY frame"
+    rows = database.execute(query, (blocks.get_block_start(cursor[0]), end_frame))
+    runs, unsearched_frame = blocks.select_runs(frame for (frame,) in rows)
+    if unsearched_frame is not None:
+        end_frame, map_frames = unsearched_frame, range(0)
+    rows = database.execute(
+        "SELECT log_frame, number, violations FROM recovered_alerts WHERE log_frame >= ? "
+        "AND (log_frame < ? OR frame >= ? AND frame < ?) ORDER BY log_frame, number",
+        (cursor[0], end_frame, map_frames.start, map_frames.stop),
+    )
+    recovered = (
+        (get_recovered_key(row[:2], violation), violation)
+        for row in rows
+        for violation in decode_blob(row[2], list[Violation])
+    )
+    merged = merge(_replay_live(reader, database, runs, end_frame), recovered)
+    found = list(islice(dropwhile(lambda item: item[0] < cursor, merged), limit + 1))
+    if len(found) > limit:
+        return found[:limit], found[limit][0]
+    return found, None if unsearched_frame is None else (unsearched_frame, 0)
 
 
-def _describe_alerts(band: Band, violations: list[Violation]) -> list[api.Alert]:
+def _replay_live(
+    reader: LogReader, database: sqlite3.Connection, runs: list[range], end_frame: int
+) -> Iterator[KeyedViolation]:
+    band, regions = reader.configuration.band, read_regions(database)
+    for run in runs:
+        query = "SELECT state FROM alert_checkpoints WHERE frame = ?"
+        checkpoint = decompress(fetch_blob(database, query, run.start))
+        detector = Detector(database, band, regions, checkpoint)
+        from_frame = max(detector.end_frame, reader.configuration.first_frame)
+        for record in reader.iterate_records(from_frame, min(run.stop, end_frame)):
+            for violation in detector.add_record(record):
+                yield violation[:2], violation
+
+
+def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.Alert]:
     format_time, edges_hz = cache(band.format_time), api.compute_edges_hz(band)
     return [
         api.Alert(
-            id=format_key((frame, first_channel)),
-            frame=frame,
-            time=format_time(frame),
-            emission_id=format_key((start_frame, first_channel)),
-            first_channel=first_channel,
-            last_channel=last_channel,
-            low_hz=edges_hz[first_channel],
-            high_hz=edges_hz[last_channel + 1],
-            unlicensed_channels=unlicensed,
-            score=score_tenths / 10,
+            id=format_key(key),
+            frame=item.frame,
+            time=format_time(item.frame),
+            emission_id=format_key((item.start_frame, item.first_channel)),
+            first_channel=item.first_channel,
+            last_channel=item.last_channel,
+            low_hz=edges_hz[item.first_channel],
+            high_hz=edges_hz[item.last_channel + 1],
+            unlicensed_channels=item.unlicensed_channels,
+            score=item.score_tenths / 10,
+            recovered=key[0] != item.frame,
+            log_frame=key[0],
         )
-        for frame, first_channel, last_channel, start_frame, score_tenths, unlicensed in violations
+        for key, item in violations
     ]

@@ -1,24 +1,21 @@
-"""The index's blocks: runs of records that are replayed from a checkpoint, or skipped.
+"""Blocks: aligned runs of frames that are replayed from a checkpoint, or skipped.
 
 Replay yields emissions and alerts in `Key` order. A cursor is the first key not yet returned.
 """
 
-import sqlite3
 from collections.abc import Iterator
 from itertools import islice
-from typing import TypeVar
 
-from spectrum_watch.gateway.errors import CorruptIndexError
-from spectrum_watch.gateway.history.database import decompress
+from spectrum_watch.protocol.records import MapRecord
 
 BLOCK_FRAMES = 1000
-"""A block is the records that start in one aligned run of this many frames."""
 MAX_REPLAYED_BLOCKS = 30
 """Bounds the time for one page, which may therefore be short or empty."""
+KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,7}$"
+MAX_KEY_NUMBER = 9_999_999
 
-T = TypeVar("T")
 Key = tuple[int, int]
-"""(frame, first channel)."""
+"""(frame, number within the frame)."""
 
 
 def format_key(key: Key) -> str:
@@ -26,12 +23,16 @@ def format_key(key: Key) -> str:
 
 
 def parse_key(text: str) -> Key:
-    frame, channel = text.split("-")
-    return int(frame), int(channel)
+    frame, number = text.split("-")
+    return int(frame), int(number)
 
 
-def get_block_end(frame: int) -> int:
-    return frame - frame % BLOCK_FRAMES + BLOCK_FRAMES
+def get_block_start(frame: int) -> int:
+    return frame - frame % BLOCK_FRAMES
+
+
+def get_record_block(record: MapRecord) -> int:
+    return get_block_start(record.frame)
 
 
 def select_runs(block_frames: Iterator[int]) -> tuple[list[range], int | None]:
@@ -42,23 +43,5 @@ def select_runs(block_frames: Iterator[int]) -> tuple[list[range], int | None]:
     runs: list[range] = []
     for frame in islice(block_frames, MAX_REPLAYED_BLOCKS):
         start = runs.pop().start if runs and runs[-1].stop == frame else frame
-        runs.append(range(start, get_block_end(frame)))
+        runs.append(range(start, frame + BLOCK_FRAMES))
     return runs, next(block_frames, None)
-
-
-def find_block(database: sqlite3.Connection, frame: int) -> int:
-    """Return the first frame of the block that holds `frame`."""
-    query = "SELECT frame FROM blocks WHERE frame <= ? ORDER BY frame DESC LIMIT 1"
-    return fetch_value(database, int, query, frame)
-
-
-def read_checkpoint(database: sqlite3.Connection, block_frame: int) -> bytes:
-    query = "SELECT state FROM checkpoints WHERE frame = ?"
-    return decompress(fetch_value(database, bytes, query, block_frame))
-
-
-def fetch_value(database: sqlite3.Connection, value_type: type[T], query: str, *key: int) -> T:
-    (value,) = database.execute(query, key).fetchone() or (None,)
-    if not isinstance(value, value_type):
-        raise CorruptIndexError(f"the index lacks the row for {key}")
-    return value

@@ -7,7 +7,7 @@ edges. Cells that count nothing are not stored, and vectors omit their trailing 
 
 import sqlite3
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
@@ -15,7 +15,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.configuration import Band
-from spectrum_watch.gateway.history.database import compress, decompress
+from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.gateway.history.database import compress, decompress, read_regions
+from spectrum_watch.gateway.history.recovered import iterate_maps, read_maps
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
@@ -23,6 +25,10 @@ Vector = NDArray[np.int64]
 
 MINUTE_MS = 60_000
 DURATIONS_MS = (1000, 10_000, MINUTE_MS, 10 * MINUTE_MS, 60 * MINUTE_MS, 360 * MINUTE_MS)
+
+COVERED, SATURATED, PARTIAL = range(GROUP_COUNT := 3)
+"""The groups of maps: `ok` with every region covered, `saturated`, and the other `ok` ones."""
+HEADER_SIZE = GROUP_COUNT + 1
 
 USED, FRAME_INSUFFICIENT = len(Exclusion), len(Exclusion) + 1
 FATE_COUNT = len(Exclusion) + 2
@@ -47,29 +53,44 @@ def get_inner_cells(band: Band, frames: range, duration_ms: int) -> tuple[range,
     return range(first, end), range(*edges)
 
 
-def count_channels(band: Band, records: Iterable[MapRecord]) -> Vector:
-    """Return `[ok frames, saturated frames, *listings in ok, *listings in saturated]`."""
-    listings: dict[Status, list[tuple[int, ...]]] = {status: [] for status in Status}
-    for record in records:
-        listings[record.status].append(record.channels)
-    groups = listings[Status.OK], listings[Status.SATURATED]
-    counts = (
-        np.bincount(np.fromiter(chain.from_iterable(group), np.intp), minlength=band.channel_count)
-        for group in groups
-    )
-    return np.concatenate([[len(group) for group in groups], *counts])
+def get_vector_size(band: Band) -> int:
+    """Return the length of `count_channels` without its regions."""
+    return HEADER_SIZE + GROUP_COUNT * band.channel_count
 
 
-def split_listings(band: Band, counts: Vector, channels: range) -> tuple[Vector, Vector]:
-    """Return the listings of `channels` in `ok` frames, and in `saturated` frames."""
-    ok, saturated = counts[2:].reshape(2, band.channel_count)[:, channels.start : channels.stop]
-    return ok, saturated
+def count_channels(
+    band: Band, regions: Regions, maps: Iterable[MapRecord], recovered_count: int
+) -> Vector:
+    """Return the counts of `maps`, of which `recovered_count` are recovered ones.
+
+    In order: each group's frames, `recovered_count`, each group's listings per channel, and each
+    region's uncovered frames.
+    """
+    groups: list[list[tuple[int, ...]]] = [[] for _ in range(GROUP_COUNT)]
+    uncovered: list[tuple[int, ...]] = []
+    for record in maps:
+        uncovered.append(regions.get_coverage(record).uncovered_regions)
+        group = PARTIAL if uncovered[-1] else COVERED
+        groups[group if record.status is Status.OK else SATURATED].append(record.channels)
+    listings = (_count_values(group, band.channel_count) for group in groups)
+    header = [*map(len, groups), recovered_count]
+    return np.concatenate([header, *listings, _count_values(uncovered, 0)])
+
+
+def _count_values(rows: list[tuple[int, ...]], min_length: int) -> Vector:
+    return np.bincount(np.fromiter(chain.from_iterable(rows), np.intp), minlength=min_length)
+
+
+def split_listings(band: Band, counts: Vector, channels: range) -> Vector:
+    """Return the listings of `channels`, with a row per group."""
+    listings = counts[HEADER_SIZE : get_vector_size(band)].reshape(GROUP_COUNT, -1)
+    return listings[:, channels.start : channels.stop]
 
 
 def total_channels(band: Band, counts: NDArray[np.integer], channels: range) -> list[int]:
-    """Reduce `count_channels` to its four totals over `channels`. Accepts a trimmed vector."""
-    totals = [*counts[:2].tolist(), 0, 0][:2]
-    for offset in (2, 2 + band.channel_count):
+    """Return each group's frames, then its listings of `channels`. Accepts a trimmed vector."""
+    totals = [*counts[:GROUP_COUNT].tolist(), *[0] * GROUP_COUNT][:GROUP_COUNT]
+    for offset in range(HEADER_SIZE, get_vector_size(band), band.channel_count):
         listings = counts[offset + channels.start : offset + channels.stop]
         totals.append(int(listings.sum()) if len(listings) else 0)
     return totals
@@ -177,25 +198,47 @@ _DATA_TYPES: dict[int, np.dtype[np.integer]] = {
 
 CHANNEL_SERIES = Series(0, DURATIONS_MS)
 FATE_SERIES = Series(1, DURATIONS_MS[1:])
+RECOVERED_FATE_SERIES = Series(2, DURATIONS_MS[1:])
 
 
 def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range) -> Vector:
-    size = 2 + 2 * reader.configuration.band.channel_count
-    return _sum_range(reader, database, CHANNEL_SERIES, frames, size)
+    band = reader.configuration.band
+
+    def count_edge(edge: range) -> Vector:
+        maps, recovered_count = (
+            iterate_maps(reader, database, edge),
+            count_recovered(database, edge),
+        )
+        return count_channels(band, read_regions(database), maps, recovered_count)
+
+    return _sum_range(band, database, CHANNEL_SERIES, frames, get_vector_size(band), count_edge)
+
+
+def count_recovered(database: sqlite3.Connection, frames: range) -> int:
+    query = "SELECT count(*) FROM recovered_maps WHERE frame >= ? AND frame < ?"
+    return int(database.execute(query, (frames.start, frames.stop)).fetchone()[0])
 
 
 def sum_fates(
-    reader: LogReader, database: sqlite3.Connection, frames: range, receiver_id: int
+    reader: LogReader, database: sqlite3.Connection, series: Series, frames: range, receiver_id: int
 ) -> Vector:
-    size = (receiver_id + 1) * FATE_COUNT
-    return _sum_range(reader, database, FATE_SERIES, frames, size)[size - FATE_COUNT : size]
+    def count_edge(edge: range) -> Vector:
+        if series is FATE_SERIES:
+            return count_fates(reader.iterate_records(edge.start, edge.stop), edge)
+        return count_fates((item.record for item in read_maps(database, edge)), edge)
+
+    band, size = reader.configuration.band, (receiver_id + 1) * FATE_COUNT
+    return _sum_range(band, database, series, frames, size, count_edge)[size - FATE_COUNT : size]
 
 
 def _sum_range(
-    reader: LogReader, database: sqlite3.Connection, series: Series, frames: range, size: int
+    band: Band,
+    database: sqlite3.Connection,
+    series: Series,
+    frames: range,
+    size: int,
+    count_edge: Callable[[range], Vector],
 ) -> Vector:
-    band = reader.configuration.band
-    is_fates = series is FATE_SERIES
     total, remaining, unindexed = np.zeros(size, np.int64), [frames], []
     for duration_ms in reversed(series.durations_ms):
         parts, remaining = remaining, []
@@ -210,8 +253,6 @@ def _sum_range(
             edges = range(part.start, inner.start), range(inner.stop, part.stop)
             remaining += filter(None, edges)
     # An unwritten cell lies inside one `insufficient` record, which has fates but no channels.
-    for part in filter(None, remaining + unindexed if is_fates else remaining):
-        records = reader.iterate_records(part.start, part.stop)
-        edge = count_fates(records, part) if is_fates else count_channels(band, records)
-        total = add_vectors(total, edge)
+    for part in filter(None, remaining + unindexed if series is FATE_SERIES else remaining):
+        total = add_vectors(total, count_edge(part))
     return total

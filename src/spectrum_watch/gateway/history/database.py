@@ -1,20 +1,25 @@
-"""The index file (version 1): one SQLite database, which can be deleted at any time.
+"""The index file (version 2): one SQLite database, which can be deleted at any time.
 
-Invariant: its contents are a function of the log before `Position.end_frame`, and of nothing else.
+Invariant: its contents are a function of the log before `Position.end_frame`, and of the
+receivers' regions.
 """
 
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from functools import lru_cache
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import zstandard
 
+from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAME = "index.sqlite3"
 
 _SCHEMA = f"""
@@ -23,12 +28,23 @@ BEGIN;
 CREATE TABLE position (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
 CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
-CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
-CREATE TABLE blocks (frame INTEGER PRIMARY KEY, has_alerts INTEGER NOT NULL, starts BLOB NOT NULL);
+CREATE TABLE regions (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL, summary BLOB NOT NULL);
+CREATE TABLE blocks (frame INTEGER PRIMARY KEY, starts BLOB NOT NULL);
 CREATE TABLE long_emissions (
-    start_frame INTEGER, first_channel INTEGER, last_channel INTEGER, end_frame INTEGER, data BLOB,
-    PRIMARY KEY (start_frame, first_channel)
+    start_frame INTEGER, first_channel INTEGER, last_channel INTEGER, end_frame INTEGER,
+    end_block INTEGER, data BLOB, PRIMARY KEY (start_frame, first_channel)
 ) WITHOUT ROWID;
+CREATE INDEX long_emissions_by_end ON long_emissions (end_block);
+CREATE TABLE recovered_maps (
+    frame INTEGER PRIMARY KEY, log_frame INTEGER, number INTEGER, hash BLOB, data BLOB
+);
+CREATE INDEX recovered_maps_by_position ON recovered_maps (log_frame, number);
+CREATE TABLE maps_before_outages (frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE alert_checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
+CREATE TABLE alert_blocks (frame INTEGER PRIMARY KEY);
+CREATE TABLE recovered_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violations BLOB);
+CREATE INDEX recovered_alerts_by_position ON recovered_alerts (log_frame, number, frame);
 CREATE TABLE changes (id BLOB UNIQUE, frame INTEGER, licence_count INTEGER, attachment BLOB);
 CREATE INDEX licence_changes ON changes (frame) WHERE licence_count IS NOT NULL;
 PRAGMA user_version = {FORMAT_VERSION};
@@ -41,26 +57,63 @@ _DAMAGE_CODES = (
     sqlite3.SQLITE_ERROR,
 )
 
+T = TypeVar("T")
+
 compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
 decompress = zstandard.ZstdDecompressor().decompress
 
 
 class Position(msgspec.Struct, array_like=True):
-    """How far the index has read, and the detector's checkpoint there."""
+    """How far the index has read, and the alert indexer's checkpoint there."""
 
     end_frame: int
     hash: bytes
     checkpoint: bytes
+    unrecovered: FrameRanges = ()
+
+
+def encode_blob(value: object) -> bytes:
+    return compress(msgspec.msgpack.encode(value))
+
+
+def decode_blob(data: bytes, value_type: type[T]) -> T:
+    return msgspec.msgpack.decode(decompress(data), type=value_type)
+
+
+def fetch_blob(database: sqlite3.Connection, query: str, *key: int) -> bytes:
+    (value,) = database.execute(query, key).fetchone() or (None,)
+    if not isinstance(value, bytes):
+        raise CorruptIndexError(f"the index lacks the row for {key}")
+    return value
 
 
 def read_position(database: sqlite3.Connection) -> Position | None:
     row = database.execute("SELECT data FROM position").fetchone()
-    return row and msgspec.msgpack.decode(decompress(row[0]), type=Position)
+    return decode_blob(row[0], Position) if row else None
 
 
 def write_position(database: sqlite3.Connection, position: Position) -> None:
-    data = compress(msgspec.msgpack.encode(position))
-    database.execute("INSERT OR REPLACE INTO position VALUES (0, ?)", (data,))
+    database.execute("REPLACE INTO position VALUES (0, ?)", (encode_blob(position),))
+
+
+def read_regions(database: sqlite3.Connection) -> Regions:
+    return _decode_regions(fetch_blob(database, "SELECT data FROM regions"))
+
+
+@lru_cache(maxsize=1)
+def _decode_regions(data: bytes) -> Regions:
+    return Regions(decode_blob(data, list[str]))
+
+
+def write_regions(database: sqlite3.Connection, receiver_regions: list[str]) -> None:
+    """Accept added receivers and renamed regions. A receiver that moves invalidates the index."""
+    for (data,) in database.execute("SELECT data FROM regions").fetchall():
+        if (stored := decode_blob(data, list[str])) == receiver_regions:
+            return
+        pairs = set(zip(stored, receiver_regions, strict=False))
+        if not len(pairs) == len(set(stored)) == len(set(receiver_regions[: len(stored)])):
+            raise CorruptIndexError("cluster.toml assigns receivers to other regions than before")
+    database.execute("REPLACE INTO regions VALUES (0, ?)", (encode_blob(receiver_regions),))
 
 
 def delete_index(directory: Path) -> None:

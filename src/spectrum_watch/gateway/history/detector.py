@@ -1,8 +1,8 @@
-"""Emissions and alerts as a deterministic function of the log, resumable from a checkpoint.
+"""Alerts as a deterministic function of the log, resumable from a checkpoint.
 
-An emission raises one alert: in the first frame that lists it while one of its channels has no
-licence. That is usually its first frame, but a carrier also alerts when its licence expires or
-when the first table is loaded. Before that table, nothing alerts.
+A channel's run raises one alert: in the first frame that lists it without a licence. That is
+usually its first frame, but a carrier also alerts when its licence expires or when the first table
+is loaded. Before that table, nothing alerts. Adjacent runs that started together share an alert.
 """
 
 import sqlite3
@@ -11,9 +11,10 @@ from typing import NamedTuple
 import msgspec
 
 from spectrum_watch.configuration import Band
-from spectrum_watch.formats.emissions import Emission, EmissionTracker
+from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.formats.emissions import EmissionTracker, TrackerState, merge_runs
 from spectrum_watch.gateway.history.changes import load_licensing
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord
 
 
 class Violation(NamedTuple):
@@ -26,67 +27,62 @@ class Violation(NamedTuple):
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
-    open_emissions: list[Emission] = []
-    previous_frame_ok: bool = False
-    alerted_channels: list[int] = []
+    end_frame: int
+    tracker: TrackerState
+    alerted_channels: list[int]
 
 
-INITIAL_CHECKPOINT = msgspec.msgpack.encode(_Checkpoint())
-
-
-def restore_tracker(checkpoint: bytes) -> EmissionTracker:
-    state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
-    return EmissionTracker(state.open_emissions, state.previous_frame_ok)
+def create_checkpoint(frame: int) -> bytes:
+    """Return the checkpoint of a detector that knows no map before `frame`."""
+    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), []))
 
 
 class Detector:
     """`database` must hold the attachments of each record before that record is added."""
 
     def __init__(
-        self, database: sqlite3.Connection, band: Band, frame: int, checkpoint: bytes
+        self, database: sqlite3.Connection, band: Band, regions: Regions, checkpoint: bytes
     ) -> None:
         state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
-        self.tracker = restore_tracker(checkpoint)
+        self.end_frame = state.end_frame
+        self.alerted_channels = set(state.alerted_channels)
+        """The channels whose open run has alerted."""
+        self._tracker = EmissionTracker(regions, state.tracker)
         self._database = database
         self._band = band
-        self._alerted_channels = set(state.alerted_channels)
-        """The first channel of each open emission that has alerted."""
-        self._licensing = load_licensing(database, band, frame)
+        self.load_licences(state.end_frame)
+
+    def encode_checkpoint(self) -> bytes:
+        alerted = sorted(self.alerted_channels)
+        return msgspec.msgpack.encode(
+            _Checkpoint(self.end_frame, self._tracker.get_state(), alerted)
+        )
+
+    def load_licences(self, frame: int) -> None:
+        self._licensing = load_licensing(self._database, self._band, frame)
         self._period: int | None = None
         self._must_recheck = True
 
-    def encode_checkpoint(self) -> bytes:
-        tracker, alerted = self.tracker, sorted(self._alerted_channels)
-        state = _Checkpoint(tracker.get_open_emissions(), tracker.previous_frame_ok, alerted)
-        return msgspec.msgpack.encode(state)
-
-    def add_record(
-        self, record: MapRecord
-    ) -> tuple[list[Emission], list[Emission], list[Violation]]:
-        """Return the emissions that `record` starts, those that it ends, and its alerts."""
-        started, ended = self.tracker.add_record(record)
-        frame = record.frame
+    def add_record(self, record: MapRecord) -> list[Violation]:
+        candidates, ended = self._tracker.add_record(record)
+        frame, self.end_frame, alerted = record.frame, record.end_frame, self.alerted_channels
         if record.attachments:
-            self._licensing, self._period = load_licensing(self._database, self._band, frame), None
+            self.load_licences(frame)
         if self._licensing is None:
-            return started, ended, []
-        for emission in ended:
-            self._alerted_channels.discard(emission.first_channel)
+            return []
+        for run in ended:
+            alerted.discard(run.first_channel)
         if (period := self._licensing.get_period(frame)) != self._period:
             self._period, self._must_recheck = period, True
-        candidates = started
         if self._must_recheck:
-            # Only an `ok` frame is sure to list every emission that stays open.
-            self._must_recheck = record.status is not Status.OK
-            listed = (item for item in self.tracker.get_open_emissions() if item.end_frame > frame)
-            candidates = sorted(listed, key=lambda emission: emission.first_channel)
+            candidates = [self._tracker.runs[channel] for channel in record.channels]
+            self._must_recheck = len(candidates) < len(self._tracker.runs)
         violations = []
-        for item in candidates:
+        for item in merge_runs(candidates):
             first, last = item.first_channel, item.last_channel
-            if first not in self._alerted_channels and (
-                channels := self._licensing.list_unlicensed(range(first, last + 1), frame, period)
-            ):
-                self._alerted_channels.add(first)
+            channels = self._licensing.list_unlicensed(range(first, last + 1), frame, period)
+            if not alerted.issuperset(channels):
+                alerted.update(channels)
                 start_frame, score = item.start_frame, item.peak_score_tenths
                 violations.append(Violation(frame, first, last, start_frame, score, channels))
-        return started, ended, violations
+        return sorted(violations)

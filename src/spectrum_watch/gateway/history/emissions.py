@@ -1,31 +1,33 @@
 """Emission queries, answered by replaying blocks of the log from their checkpoints."""
 
 import sqlite3
-from bisect import bisect_left
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Container, Iterator
 from functools import cache
 from heapq import merge
 from itertools import chain, groupby, islice
-from operator import attrgetter
 
 import msgspec
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
-from spectrum_watch.formats.emissions import Emission
+from spectrum_watch.formats.emissions import Emission, EmissionTracker, get_key, merge_runs
 from spectrum_watch.gateway.history import blocks
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, Key, format_key
-from spectrum_watch.gateway.history.database import decompress, open_snapshot, read_position
-from spectrum_watch.gateway.history.detector import restore_tracker
+from spectrum_watch.gateway.history.database import (
+    decompress,
+    open_snapshot,
+    read_position,
+    read_regions,
+)
+from spectrum_watch.gateway.history.observation import read_observation
+from spectrum_watch.gateway.history.recovered import iterate_maps
+from spectrum_watch.gateway.history.timeline import read_state
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, decode_bitmap
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
-Block = tuple[list[MapRecord], list[Emission]]
-"""A block's records, and the emissions that start in them."""
-
-_get_key: Callable[[Emission], Key] = attrgetter("start_frame", "first_channel")
+_decode_emission = msgspec.msgpack.Decoder(Emission).decode
 
 
 def read_emissions(
@@ -35,9 +37,14 @@ def read_emissions(
     min_frame_count: int,
     cursor: Key | None,
     limit: int,
+    stale_s: float | None = None,
 ) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
-        page = find_emissions(reader, database, frames, channels, min_frame_count, cursor, limit)
+        page = api.EmissionPage(
+            api.describe_interval(reader.configuration.band, frames),
+            *find_emissions(reader, database, frames, channels, min_frame_count, cursor, limit),
+            read_observation(reader, database, frames, stale_s),
+        )
     return encode_json(page)
 
 
@@ -49,10 +56,11 @@ def find_emissions(
     min_frame_count: int,
     cursor: Key | None,
     limit: int,
-) -> api.EmissionPage:
-    band, search = reader.configuration.band, _Search(reader, database)
+) -> tuple[list[api.Emission], str | None]:
+    """Return a page of emissions, and the cursor of the next."""
+    band, search = reader.configuration.band, EmissionSearch(reader, database)
     cursor = cursor or (0, 0)
-    block_frame = blocks.find_block(database, max(frames.start, cursor[0]))
+    block_frame = blocks.get_block_start(max(frames.start, cursor[0]))
     remaining = range(block_frame, frames.stop)
     candidates = chain(
         search.list_open(block_frame),
@@ -68,32 +76,15 @@ def find_emissions(
         and item.last_channel >= channels.start
         and item.start_frame < frames.stop
         and item.end_frame > frames.start
-        and _get_key(item) >= cursor
+        and get_key(item) >= cursor
     )
     found = list(islice(matches, limit + 1))
-    next_key = _get_key(found.pop()) if len(found) > limit else search.unsearched_key
-    return api.EmissionPage(
-        api.describe_interval(band, frames),
-        list(_describe_emissions(band, found, search.ongoing)),
-        format_key(next_key) if next_key else None,
-    )
+    next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
+    emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
+    return emissions, format_key(next_key) if next_key else None
 
 
-def iterate_blocks(reader: LogReader, frames: range, includes_earlier: bool) -> Iterator[Block]:
-    """Yield the blocks that start in `frames`, and optionally what reaches in from before."""
-    with open_snapshot(reader, frames.stop) as database:
-        search = _Search(reader, database)
-        if includes_earlier:
-            block_frame = blocks.find_block(database, frames.start)
-            yield [], search.list_open(block_frame)
-        else:
-            query = "SELECT min(frame) FROM blocks WHERE frame >= ? AND frame < ?"
-            (block_frame,) = database.execute(query, (frames.start, frames.stop)).fetchone()
-        if block_frame is not None:
-            yield from search.replay_blocks(block_frame, frames[-1])
-
-
-class _Search:
+class EmissionSearch:
     """Finds emissions in key order, each in its state at the index's end."""
 
     def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
@@ -101,25 +92,37 @@ class _Search:
         position = read_position(database)
         assert position is not None
         self._end_frame = position.end_frame
-        open_emissions = restore_tracker(position.checkpoint).get_open_emissions()
-        self.ongoing = {_get_key(item): item for item in open_emissions}
+        self._all_channels = range(reader.configuration.band.channel_count)
+        self.ongoing = merge_runs(read_state(database, FRAME_LIMIT).runs)
         self.unsearched_key: Key | None = None
 
     def list_open(self, block_frame: int) -> list[Emission]:
         """Return the emissions that began before a block and had not ended."""
-        tracker = restore_tracker(blocks.read_checkpoint(self._database, block_frame))
-        return [self._complete(item) for item in tracker.open_emissions.values()]
+        return [
+            emission
+            for item in merge_runs(read_state(self._database, block_frame).runs)
+            for emission in self.iterate_long(
+                range(item.start_frame, item.start_frame + 1),
+                range(item.first_channel, item.last_channel + 1),
+                1,
+            )
+            if emission.first_channel >= item.first_channel
+        ]
 
     def iterate_long(self, frames: range, channels: range, frame_count: int) -> Iterator[Emission]:
-        """An emission longer than a block is stored or ongoing, so nothing needs replaying."""
+        """Yield the stored and ongoing emissions, which include all longer than a block."""
         rows = self._database.execute(
             "SELECT data FROM long_emissions WHERE start_frame >= ? AND start_frame < ? "
             "AND first_channel < ? AND last_channel >= ? AND end_frame - start_frame >= ? "
             "ORDER BY start_frame, first_channel",
             (frames.start, frames.stop, channels.stop, channels.start, frame_count),
         )
-        ongoing = (item for item in self.ongoing.values() if item.start_frame in frames)
-        return merge((_decode_emission(data) for (data,) in rows), ongoing, key=_get_key)
+        ongoing = (
+            item
+            for item in self.ongoing
+            if item.start_frame in frames and item.first_channel < channels.stop
+        )
+        return merge((_decode_emission(data) for (data,) in rows), ongoing, key=get_key)
 
     def iterate_replayed(self, frames: range, channels: range) -> Iterator[Emission]:
         """Replay the blocks in which an emission starts on one of `channels`."""
@@ -130,35 +133,22 @@ class _Search:
         runs, next_frame = blocks.select_runs(matches)
         self.unsearched_key = None if next_frame is None else (next_frame, 0)
         for run in runs:
-            for _, emissions in self.replay_blocks(run.start, run[-1]):
+            for _, emissions in self.replay_blocks(run):
                 yield from emissions
 
-    def replay_blocks(self, block_frame: int, last_frame: int) -> Iterator[Block]:
-        tracker = restore_tracker(blocks.read_checkpoint(self._database, block_frame))
-        end_frame = min(blocks.get_block_end(last_frame), self._end_frame)
-        stream = self._reader.iterate_records(block_frame, end_frame)
-        for _, group in groupby(stream, lambda record: record.frame // BLOCK_FRAMES):
-            records, started = list(group), []
-            for record in records:
-                started += tracker.add_record(record)[0]
-            for item in tracker.open_emissions.values():
-                if item.start_frame >= records[0].frame:
-                    started[bisect_left(started, _get_key(item), key=_get_key)] = self._complete(
-                        item
-                    )
-            yield records, started
-
-    def _complete(self, emission: Emission) -> Emission:
-        """Return the latest state of an emission that was open at the edge of a block."""
-        key = _get_key(emission)
-        if key in self.ongoing:
-            return self.ongoing[key]
-        query = "SELECT data FROM long_emissions WHERE start_frame = ? AND first_channel = ?"
-        return _decode_emission(blocks.fetch_value(self._database, bytes, query, *key))
-
-
-def _decode_emission(data: bytes) -> Emission:
-    return Emission(*msgspec.msgpack.decode(data))
+    def replay_blocks(self, frames: range) -> Iterator[tuple[list[MapRecord], list[Emission]]]:
+        """Yield the maps of each block that overlaps `frames`, and the emissions starting in it."""
+        reader, database = self._reader, self._database
+        first_block, last_block = (blocks.get_block_start(frames[index]) for index in (0, -1))
+        tracker = EmissionTracker(read_regions(database), read_state(database, first_block))
+        end_frame = min(last_block + BLOCK_FRAMES, self._end_frame)
+        stream = iterate_maps(reader, database, range(first_block, end_frame))
+        for block_frame, group in groupby(stream, blocks.get_record_block):
+            maps, block = list(group), range(block_frame, block_frame + BLOCK_FRAMES)
+            ended = (run for record in maps for run in tracker.add_record(record)[1])
+            emissions = merge_runs(run for run in ended if run.start_frame >= block_frame)
+            emissions += self.iterate_long(block, self._all_channels, 1)
+            yield maps, sorted(emissions, key=get_key)
 
 
 def _describe_emissions(
@@ -166,7 +156,7 @@ def _describe_emissions(
 ) -> Iterator[api.Emission]:
     format_time, edges_hz = cache(band.format_time), api.compute_edges_hz(band)
     for item in emissions:
-        key, start_frame, end_frame = _get_key(item), item.start_frame, item.end_frame
+        key, start_frame, end_frame = get_key(item), item.start_frame, item.end_frame
         low_hz, high_hz = edges_hz[item.first_channel], edges_hz[item.last_channel + 1]
         yield api.Emission(
             id=format_key(key),

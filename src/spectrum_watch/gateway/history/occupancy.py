@@ -11,28 +11,37 @@ from spectrum_watch.gateway.history.changes import load_licensing
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.emissions import find_emissions
+from spectrum_watch.gateway.history.observation import describe_observation
 from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 
 ACTIVITY_EMISSION_COUNT = 20
 DETECTION_RULE = (
-    "A channel is occupied in a frame if the frame's map lists it. Insufficient frames, and the "
-    "unlisted channels of saturated frames, are unobserved and leave the denominator."
+    "A channel is occupied in a frame if the frame's live or recovered map lists it. Frames "
+    "without a map, maps with an uncovered region, and the unlisted channels of saturated maps "
+    "are unobserved and leave the ratio."
 )
 
 
-def read_occupancy(reader: LogReader, frames: range, channels: range, period_minutes: int) -> bytes:
+def read_occupancy(
+    reader: LogReader,
+    frames: range,
+    channels: range,
+    period_minutes: int,
+    stale_s: float | None = None,
+) -> bytes:
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         vector = counts.sum_channels(reader, database, frames)
+        observation = describe_observation(reader, database, frames, stale_s, vector)
         minutes = _Minutes(reader, database, frames, channels)
-    ok, saturated = (item.tolist() for item in counts.split_listings(band, vector, channels))
-    ok_frame_count = int(vector[0])
+    listings = counts.split_listings(band, vector, channels).T.tolist()
+    frame_counts = vector[: counts.GROUP_COUNT].tolist()
     report = api.OccupancyReport(
         api.describe_interval(band, frames),
         api.describe_channels(band, channels),
-        _count_statuses(vector, frames),
+        observation.frame_counts,
         DETECTION_RULE,
         _describe_total(band, vector, frames, channels),
         minutes.find_busy_hour(),
@@ -40,24 +49,35 @@ def read_occupancy(reader: LogReader, frames: range, channels: range, period_min
         minutes.list_periods(period_minutes),
         [
             api.ChannelOccupancy(
-                *_compute_shares(in_ok + in_saturated, ok_frame_count + in_saturated, len(frames)),
+                *_compute_shares(frame_counts + channel_listings, len(frames), 1),
                 channel,
                 band.start_hz + (channel + 0.5) * band.channel_width_hz,
             )
-            for channel, in_ok, in_saturated in zip(channels, ok, saturated, strict=True)
+            for channel, channel_listings in zip(channels, listings, strict=True)
         ],
+        observation,
     )
     return encode_json(report)
 
 
 def read_activity(
-    reader: LogReader, requested: range, frames: range, channels: range, frame: int
+    reader: LogReader,
+    requested: range | None,
+    frames: range,
+    channels: range,
+    frame: int,
+    stale_s: float | None = None,
 ) -> bytes:
-    """`frames` is the saved part of `requested`. The licences are those in force at `frame`."""
+    """`frames` is the saved part of `requested`, or the latest frames if that is None.
+
+    The licences are those in force at `frame`.
+    """
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         vector = counts.sum_channels(reader, database, frames)
-        page = find_emissions(reader, database, frames, channels, 1, None, ACTIVITY_EMISSION_COUNT)
+        observation = describe_observation(reader, database, frames, stale_s, vector)
+        arguments = frames, channels, 1, None, ACTIVITY_EMISSION_COUNT
+        emissions, next_cursor = find_emissions(reader, database, *arguments)
         licensing = load_licensing(database, band, frame)
     samples = _describe_total(band, vector, frames, channels)
     licences = dict.fromkeys(
@@ -65,15 +85,22 @@ def read_activity(
         for channel in channels
         for licence in (licensing.table.find_licences(channel, frame) if licensing else ())
     )
-    is_observed = vector[0] == len(requested)
+    verdict: api.Verdict = "unknown"
+    if requested is not None or stale_s is None:  # A stale log does not describe the present.
+        if samples.occupied_count or samples.partial_occupied_count:
+            verdict = "active"
+        elif vector[counts.COVERED] == len(requested or frames):
+            verdict = "idle"
     activity = api.Activity(
-        "active" if samples.occupied_count else "idle" if is_observed else "unknown",
+        verdict,
         api.describe_interval(band, frames),
         api.describe_channels(band, channels),
-        _count_statuses(vector, frames),
+        observation.frame_counts,
         samples,
-        page.emissions,
+        emissions,
         list(licences),
+        next_cursor,
+        observation,
     )
     return encode_json(activity)
 
@@ -89,16 +116,16 @@ class _Minutes:
         self._first = counts.get_cell(band, frames.start, MINUTE_MS)
         self._end = counts.get_cell(band, frames.stop - 1, MINUTE_MS) + 1
         self._whole, _ = counts.get_inner_cells(band, frames, MINUTE_MS)
-        totals = np.zeros((self._end - self._first + 1, 4), np.int64)
+        totals = np.zeros((self._end - self._first + 1, 2 * counts.GROUP_COUNT), np.int64)
         whole_totals = total_minutes(database, band, self._whole, channels)
         totals[self._whole.start - self._first + 1 :][: len(self._whole)] = whole_totals
         for minute in {self._first, self._end - 1}:
             if minute not in self._whole:
                 vector = counts.sum_channels(reader, database, self._get_frames(minute, minute + 1))
                 totals[minute - self._first + 1] = counts.total_channels(band, vector, channels)
-        ok_frames, _, in_ok, in_saturated = totals.cumsum(axis=0).T
-        self._occupied = in_ok + in_saturated
-        self._observed = ok_frames * len(channels) + in_saturated
+        self._totals = totals.cumsum(axis=0)
+        listings = self._totals[:, counts.GROUP_COUNT :]
+        self._occupied = listings[:, counts.COVERED] + listings[:, counts.SATURATED]
 
     def list_periods(self, period_minutes: int) -> list[api.PeriodOccupancy]:
         starts = range(self._first - self._first % period_minutes, self._end, period_minutes)
@@ -125,29 +152,29 @@ class _Minutes:
     def _describe_period(self, first_minute: int, end_minute: int) -> api.PeriodOccupancy:
         frames = self._get_frames(first_minute, end_minute)
         first, end = first_minute - self._first, end_minute - self._first
-        shares = _compute_shares(
-            int(self._occupied[end] - self._occupied[first]),
-            int(self._observed[end] - self._observed[first]),
-            len(frames) * self._channel_count,
-        )
+        totals = (self._totals[end] - self._totals[first]).tolist()
+        shares = _compute_shares(totals, len(frames), self._channel_count)
         start_time = self._band.format_time(frames.start)
         return api.PeriodOccupancy(*shares, frames.start, frames.stop, start_time)
 
 
 def _compute_shares(
-    occupied_count: int, observed_count: int, sample_count: int
-) -> tuple[int, int, float | None, float]:
-    occupancy = occupied_count / observed_count if observed_count else None
-    return occupied_count, observed_count, occupancy, observed_count / sample_count
+    totals: list[int], frame_count: int, channel_count: int
+) -> tuple[int, int, float | None, float, int, float | None]:
+    """Convert `total_channels` to the fields of `api.Occupancy`."""
+    covered_frames, _, partial_frames, in_covered, in_saturated, in_partial = totals
+    occupied_count = in_covered + in_saturated
+    observed_count = covered_frames * channel_count + in_saturated
+    return (
+        occupied_count,
+        observed_count,
+        occupied_count / observed_count if observed_count else None,
+        observed_count / (frame_count * channel_count),
+        in_partial,
+        in_partial / (partial_frames * channel_count) if partial_frames else None,
+    )
 
 
 def _describe_total(band: Band, vector: Vector, frames: range, channels: range) -> api.Occupancy:
-    ok_frames, _, in_ok, in_saturated = counts.total_channels(band, vector, channels)
-    observed_count = ok_frames * len(channels) + in_saturated
-    sample_count = len(frames) * len(channels)
-    return api.Occupancy(*_compute_shares(in_ok + in_saturated, observed_count, sample_count))
-
-
-def _count_statuses(vector: Vector, frames: range) -> dict[api.MapStatus, int]:
-    ok, saturated = vector[:2].tolist()
-    return {"ok": ok, "saturated": saturated, "insufficient": len(frames) - ok - saturated}
+    totals = counts.total_channels(band, vector, channels)
+    return api.Occupancy(*_compute_shares(totals, len(frames), len(channels)))

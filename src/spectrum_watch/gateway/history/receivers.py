@@ -22,6 +22,8 @@ def read_receiver_history(reader: LogReader, receiver_id: int, frames: range, li
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         frame_counts = _count_fates(reader, database, receiver_id, frames)
+        series = counts.RECOVERED_FATE_SERIES
+        recovered = counts.sum_fates(reader, database, series, frames, receiver_id).tolist()
         _, inner = counts.get_inner_cells(band, frames, counts.FATE_SERIES.durations_ms[0])
         parts = range(frames.start, inner.start), inner, range(inner.stop, frames.stop)
         runs = (run for part in parts for run in _iterate_runs(reader, database, receiver_id, part))
@@ -33,13 +35,18 @@ def read_receiver_history(reader: LogReader, receiver_id: int, frames: range, li
         ]
     next_frame = spans[-1].to_frame if spans[-1].to_frame < frames.stop else None
     interval = api.describe_interval(band, frames)
-    return encode_json(api.ReceiverHistory(receiver_id, interval, frame_counts, spans, next_frame))
+    recovered_counts = dict(zip(FATES, recovered, strict=True))
+    return encode_json(
+        api.ReceiverHistory(
+            receiver_id, interval, frame_counts, spans, next_frame, recovered_counts
+        )
+    )
 
 
 def _count_fates(
     reader: LogReader, database: sqlite3.Connection, receiver_id: int, frames: range
 ) -> dict[api.MeasurementFate, int]:
-    totals = counts.sum_fates(reader, database, frames, receiver_id).tolist()
+    totals = counts.sum_fates(reader, database, counts.FATE_SERIES, frames, receiver_id).tolist()
     return {**dict(zip(FATES, totals, strict=True)), "not_on_roster": len(frames) - sum(totals)}
 
 

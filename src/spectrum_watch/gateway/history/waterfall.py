@@ -9,7 +9,8 @@ import numpy as np
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import counts
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.database import open_snapshot, read_regions
+from spectrum_watch.gateway.history.recovered import iterate_maps
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 
@@ -34,12 +35,15 @@ def read_waterfall(
     column_width = -(-len(channels) // max_columns)
     column_starts = np.arange(0, len(channels), column_width)
     cells = np.zeros((len(edges) - 1, len(column_starts)), np.uint8)
-    statuses = np.zeros((len(edges) - 1, 2), np.int64)
+    headers = np.zeros((len(edges) - 1, counts.HEADER_SIZE), np.int64)
     with open_snapshot(reader, edges[-1]) as database:
         for row, vector in _count_rows(reader, database, edges, duration_ms):
-            in_ok, in_saturated = counts.split_listings(band, vector, channels)
-            shares = np.ceil(255 * (in_ok + in_saturated) / np.maximum(vector[0] + in_saturated, 1))
-            cells[row], statuses[row] = np.maximum.reduceat(shares, column_starts), vector[:2]
+            listings = counts.split_listings(band, vector, channels)
+            samples = vector[counts.COVERED] + vector[counts.PARTIAL] + listings[counts.SATURATED]
+            shares = np.ceil(255 * listings.sum(axis=0) / np.maximum(samples, 1))
+            cells[row] = np.maximum.reduceat(shares, column_starts)
+            headers[row] = vector[: counts.HEADER_SIZE]
+    covered, saturated, partial, recovered = headers.T
     waterfall = api.Waterfall(
         api.describe_interval(band, range(edges[0], edges[-1])),
         api.describe_channels(band, channels),
@@ -48,10 +52,12 @@ def read_waterfall(
         len(cells),
         len(column_starts),
         edges,
-        statuses[:, 0].tolist(),
-        statuses[:, 1].tolist(),
-        (np.diff(edges) - statuses.sum(axis=1)).tolist(),
+        (covered + partial).tolist(),
+        saturated.tolist(),
+        (np.diff(edges) - covered - partial - saturated).tolist(),
         cells.tobytes(),
+        partial.tolist(),
+        recovered.tolist(),
     )
     return encode_json(waterfall)
 
@@ -75,8 +81,9 @@ def _count_rows(
         for row, (start, stop) in enumerate(pairwise(edges)):
             yield row, counts.sum_channels(reader, database, range(start, stop))
         return
-    first_row = counts.get_cell(band, edges[0], duration_ms)
-    records = reader.iterate_records(edges[0], edges[-1])
-    for row, group in groupby(records, lambda item: counts.get_cell(band, item.frame, duration_ms)):
-        if row >= first_row:  # Otherwise an `insufficient` run that began earlier.
-            yield row - first_row, counts.count_channels(band, group)
+    first_row, regions = counts.get_cell(band, edges[0], duration_ms), read_regions(database)
+    maps = iterate_maps(reader, database, range(edges[0], edges[-1]))
+    for cell, group in groupby(maps, lambda item: counts.get_cell(band, item.frame, duration_ms)):
+        row = cell - first_row
+        recovered_count = counts.count_recovered(database, range(edges[row], edges[row + 1]))
+        yield row, counts.count_channels(band, regions, group, recovered_count)

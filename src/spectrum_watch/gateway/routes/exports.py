@@ -3,8 +3,10 @@
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Response
+from pydantic import Field
 
 from spectrum_watch.api import ExportFormat
+from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.routes.parameters import END_OF_LOG, IntervalParameters, refuse_future
 from spectrum_watch.gateway.routes.responses import ChunkedResponse
@@ -19,6 +21,12 @@ FILE_TYPES: dict[ExportFormat, tuple[str, str]] = {
 router = APIRouter(tags=["exports"])
 
 
+class ExportParameters(IntervalParameters):
+    recovered: bool = Field(
+        True, description="False gives csv and jsonl the frames as /v1/maps has them."
+    )
+
+
 @router.get(
     "/v1/exports/{export_format}",
     responses={200: {"content": {media_type: {} for media_type, _ in FILE_TYPES.values()}}},
@@ -26,18 +34,22 @@ router = APIRouter(tags=["exports"])
 async def export_maps(
     gateway: CurrentGateway,
     export_format: ExportFormat,
-    query: Annotated[IntervalParameters, Query()],
+    query: Annotated[ExportParameters, Query()],
 ) -> Response:
     """Download an interval. It is never cut short: a failure aborts the connection."""
     log = gateway.log
+    if not query.recovered and export_format not in ("csv", "jsonl"):
+        raise InputError(f"recovered=false applies to csv and jsonl, not to {export_format}")
     if (end_frame := query.get_frames(log.configuration.band).stop) != END_OF_LOG:
         refuse_future(log, end_frame)
         await log.wait_for_frame(end_frame - 1)
     frames = await query.get_saved_frames(log)
-    if export_format == "sigmf":
+    if query.recovered and export_format != "evidence":
         await gateway.index.wait_for_end(frames.stop)
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
-    chunks = gateway.exporter.generate_file(gateway.load_configuration(), export_format, frames)
+    chunks = gateway.exporter.generate_file(
+        gateway.load_configuration(), export_format, frames, query.recovered
+    )
     return ChunkedResponse(chunks, media_type, headers)

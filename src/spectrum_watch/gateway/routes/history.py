@@ -1,28 +1,26 @@
 """Questions about saved maps, and the alerts and changes that derive from them."""
 
-import math
-from collections.abc import Callable
-from typing import Annotated, Concatenate, ParamSpec
+from typing import Annotated
 
-from fastapi import APIRouter, Depends, Header, Path, Query, Response
+from fastapi import APIRouter, Depends, Path, Query, Response
 from pydantic import Field
 
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
-from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import (
     alerts,
     changes,
     emissions,
     occupancy,
     receivers,
+    recovered,
     waterfall,
 )
-from spectrum_watch.gateway.history.blocks import parse_key
+from spectrum_watch.gateway.history.blocks import KEY_PATTERN, parse_key
+from spectrum_watch.gateway.routes.maps import PageParameters
 from spectrum_watch.gateway.routes.parameters import (
-    KEY_PATTERN,
-    MAP_HORIZON_S,
+    END_OF_LOG,
     Frame,
     Hertz,
     IntervalParameters,
@@ -33,21 +31,25 @@ from spectrum_watch.gateway.routes.parameters import (
     clip_to_log,
     convert_to_channels,
     convert_to_frame,
-    refuse_future,
     refuse_parameters,
+)
+from spectrum_watch.gateway.routes.queries import (
+    LastEventId,
+    count_frames,
+    get_staleness,
+    open_feed,
+    run_query,
+    select_frames,
 )
 from spectrum_watch.gateway.routes.responses import (
     EVENT_STREAM,
-    EventResponse,
     JsonResponse,
     describe_responses,
 )
-from spectrum_watch.gateway.worker import LogReader
 
 PERIODS_MINUTES = (1, 5, 15, 60, 1440)
 MAX_PERIOD_COUNT = 50_000
 
-P = ParamSpec("P")
 Cursor = Annotated[
     str | None, Field(pattern=KEY_PATTERN, description="The previous page's next_cursor.")
 ]
@@ -98,15 +100,16 @@ async def get_activity(
     edges_hz = query.frequency_hz - half_width_hz, query.frequency_hz + half_width_hz
     channels = convert_to_channels(band, *edges_hz)
     frame = convert_to_frame(band, query.time) if query.time else query.frame
-    margin = _count_frames(gateway, query.tolerance_s)
+    margin = count_frames(gateway, query.tolerance_s)
     if frame is None:
-        frame = (await IntervalParameters.model_validate({}).get_saved_frames(log))[-1]
-        requested = range(frame - margin, frame + 1)
+        frames = (await clip_to_log(log, range(END_OF_LOG)))[-margin - 1 :]
+        frame, requested = frames[-1], None
     else:
         requested = range(frame - margin, frame + margin + 1)
-    frames = await clip_to_log(log, requested)
-    job = occupancy.read_activity
-    return await _answer(gateway, frames.stop, job, requested, frames, channels, frame)
+        frames = await clip_to_log(log, requested)
+    stale_s = get_staleness(gateway, requested.stop if requested else END_OF_LOG, frames.stop)
+    arguments = requested, frames, channels, frame, stale_s
+    return await run_query(gateway, frames.stop, occupancy.read_activity, *arguments)
 
 
 @router.get("/v1/occupancy", responses=describe_responses(api.OccupancyReport))
@@ -117,10 +120,12 @@ async def get_occupancy(
     band, minutes = gateway.log.configuration.band, query.period_minutes
     if minutes not in PERIODS_MINUTES:
         raise InputError(f"period_minutes is {minutes}, expected one of {PERIODS_MINUTES}")
-    channels, frames = query.get_channels(band), await query.get_saved_frames(gateway.log)
+    channels = query.get_channels(band)
+    frames, stale_s = await select_frames(gateway, query)
     if len(frames) * band.frame_period_ms > MAX_PERIOD_COUNT * minutes * 60_000:
         raise InputError(f"the interval has over {MAX_PERIOD_COUNT} periods; raise period_minutes")
-    return await _answer(gateway, frames.stop, occupancy.read_occupancy, frames, channels, minutes)
+    arguments = frames, channels, minutes, stale_s
+    return await run_query(gateway, frames.stop, occupancy.read_occupancy, *arguments)
 
 
 @router.get("/v1/emissions", responses=describe_responses(api.EmissionPage))
@@ -129,11 +134,11 @@ async def get_emissions(
 ) -> Response:
     """List the emissions that overlap an interval and a channel range, each in full."""
     channels = query.get_channels(gateway.log.configuration.band)
-    frames = await query.get_saved_frames(gateway.log)
+    frames, stale_s = await select_frames(gateway, query)
     cursor = parse_key(query.cursor) if query.cursor else None
-    min_frame_count = _count_frames(gateway, query.min_duration_s)
-    arguments = frames, channels, min_frame_count, cursor, query.limit
-    return await _answer(gateway, frames.stop, emissions.read_emissions, *arguments)
+    min_frame_count = count_frames(gateway, query.min_duration_s)
+    arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
+    return await run_query(gateway, frames.stop, emissions.read_emissions, *arguments)
 
 
 @router.get("/v1/waterfall", responses=describe_responses(api.Waterfall))
@@ -145,7 +150,7 @@ async def get_waterfall(
     frames = await query.get_saved_frames(gateway.log)
     await gateway.index.wait_for_end(frames.stop)
     arguments = frames, channels, query.max_rows, query.max_columns, gateway.index.end_frame
-    return await _answer(gateway, frames.stop, waterfall.read_waterfall, *arguments)
+    return await run_query(gateway, frames.stop, waterfall.read_waterfall, *arguments)
 
 
 @router.get("/v1/receivers/{receiver_id}", responses=describe_responses(api.ReceiverHistory))
@@ -159,37 +164,60 @@ async def get_receiver_history(
         raise InputError(f"no receiver {receiver_id}: the configuration has {count} receivers")
     frames = await query.get_saved_frames(gateway.log)
     job = receivers.read_receiver_history
-    return await _answer(gateway, frames.stop, job, receiver_id, frames, query.limit)
+    return await run_query(gateway, frames.stop, job, receiver_id, frames, query.limit)
 
 
 @router.get("/v1/alerts", responses=describe_responses(api.AlertPage))
 async def get_alerts(
     gateway: CurrentGateway, query: Annotated[AlertParameters, Query()]
 ) -> Response:
-    """List the alerts raised in an interval."""
-    frames = await query.get_saved_frames(gateway.log)
+    """List the alerts whose `frame` or `log_frame` is in an interval."""
+    frames, stale_s = await select_frames(gateway, query)
     cursor = parse_key(query.cursor) if query.cursor else None
-    return await _answer(gateway, frames.stop, alerts.read_alerts, frames, cursor, query.limit)
+    arguments = frames, cursor, query.limit, stale_s
+    return await run_query(gateway, frames.stop, alerts.read_alerts, *arguments)
 
 
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))
 async def stream_alerts(
     gateway: CurrentGateway,
     query: Annotated[StreamParameters, Query()],
-    last_event_id: Annotated[str | None, Header(pattern=KEY_PATTERN)] = None,
+    last_event_id: LastEventId = None,
 ) -> Response:
     """Send one server-sent event per alert.
 
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next frame that is saved.
     """
+    return open_feed(gateway, gateway.alerts, query.from_frame, last_event_id)
+
+
+@router.get("/v1/recovered-maps", responses=describe_responses(api.RecoveredMapPage))
+async def get_recovered_maps(
+    gateway: CurrentGateway, query: Annotated[PageParameters, Query()]
+) -> Response:
+    """Return the first recovered maps of `[from_frame, to_frame)`. Continue from `next_frame`."""
     log = gateway.log
-    log.require_holder()
-    frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
-    frame, channel = parse_key(last_event_id) if last_event_id else (frame, -1)
-    cursor = max((frame, channel + 1), (log.configuration.first_frame, 0))
-    refuse_future(log, cursor[0], MAP_HORIZON_S)
-    alert_events = gateway.alerts.generate_events(cursor)
-    return EventResponse(gateway, alert_events, {api.FROM_FRAME_HEADER: str(cursor[0])})
+    frames = query.get_frames(log.configuration.band)
+    if (from_frame := max(frames.start, log.configuration.first_frame)) >= frames.stop:
+        return JsonResponse(api.RecoveredMapPage([], from_frame))
+    log.require_holder()  # Any later record can hold one.
+    frames = await clip_to_log(log, frames)
+    return await run_query(gateway, frames.stop, recovered.read_page, frames, query.limit)
+
+
+@router.get(
+    "/v1/recovered-maps/stream", responses=describe_responses(api.RecoveredMap, EVENT_STREAM)
+)
+async def stream_recovered_maps(
+    gateway: CurrentGateway,
+    query: Annotated[StreamParameters, Query()],
+    last_event_id: LastEventId = None,
+) -> Response:
+    """Send one server-sent event per recovered map, in the order in which they were saved.
+
+    Starts after `Last-Event-ID`, else at log position `from_frame`, else at the log's end.
+    """
+    return open_feed(gateway, gateway.recovered_maps, query.from_frame, last_event_id)
 
 
 @router.get(
@@ -201,7 +229,7 @@ async def get_licences(gateway: CurrentGateway) -> Response:
     """Return the licence table that was loaded last."""
     gateway.log.require_holder()
     end_frame = gateway.log.follower.saved_end_frame
-    return await _answer(gateway, end_frame, changes.read_licences, end_frame)
+    return await run_query(gateway, end_frame, changes.read_licences, end_frame)
 
 
 @router.get(
@@ -213,19 +241,4 @@ async def get_changes(gateway: CurrentGateway) -> Response:
     """List the latest 1,000 roster and licence changes."""
     gateway.log.require_holder()
     end_frame = gateway.log.follower.saved_end_frame
-    return await _answer(gateway, end_frame, changes.read_changes, end_frame)
-
-
-def _count_frames(gateway: Gateway, duration_s: float) -> int:
-    return math.ceil(round(duration_s * 1000 / gateway.log.configuration.band.frame_period_ms, 6))
-
-
-async def _answer(
-    gateway: Gateway,
-    end_frame: int,
-    job: Callable[Concatenate[LogReader, P], bytes],
-    *arguments: P.args,
-    **keywords: P.kwargs,
-) -> Response:
-    pool = gateway.report_pool
-    return JsonResponse(await gateway.index.query(pool, end_frame, job, *arguments, **keywords))
+    return await run_query(gateway, end_frame, changes.read_changes, end_frame)

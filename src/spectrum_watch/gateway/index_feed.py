@@ -1,27 +1,35 @@
-"""The alert stream. Like the map stream, a subscriber is a cursor; those at one share a job."""
+"""Streams read from the index. A subscriber is a log position; those at one share a job."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.alerts import read_alert_events
-from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.gateway.history.blocks import MAX_KEY_NUMBER, Key, format_key
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.stream import HEARTBEAT
+from spectrum_watch.gateway.worker import LogReader
 
 PROGRESS_TIMEOUT_S = 10.0
 """Longer than the default `insufficient_timeout_ms`, during which no frame is saved."""
 
 
-class AlertFeed:
-    def __init__(self, index: Index, pool: WorkerPool) -> None:
+EventJob = Callable[[LogReader, Key, int], tuple[bytes, Key]]
+"""Takes a cursor and an end frame, and returns events and the cursor after them."""
+
+
+class IndexFeed:
+    def __init__(self, index: Index, pool: WorkerPool, read_events: EventJob) -> None:
+        self._read_events = read_events
         self._index = index
         self._pool = pool
         self._jobs: dict[Key, asyncio.Task[tuple[bytes, Key]]] = {}
 
     async def generate_events(self, cursor: Key) -> AsyncGenerator[bytes]:
         """Yield events from `cursor`, or a comment for progress. Ends if the index stalls."""
+        # An id without data dispatches no event, but sets an EventSource's `Last-Event-ID`.
+        previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
+        yield f"id: {format_key(max(previous_key, (0, 0)))}\n\n".encode()
         try:
             while True:
                 async with asyncio.timeout(PROGRESS_TIMEOUT_S):
@@ -35,7 +43,7 @@ class AlertFeed:
     def _get_job(self, cursor: Key) -> asyncio.Task[tuple[bytes, Key]]:
         if cursor not in self._jobs:
             end_frame = self._index.end_frame
-            job = self._index.query(self._pool, end_frame, read_alert_events, cursor, end_frame)
+            job = self._index.query(self._pool, end_frame, self._read_events, cursor, end_frame)
             self._jobs[cursor] = asyncio.create_task(job)
             self._jobs[cursor].add_done_callback(lambda _: self._jobs.pop(cursor))
         return self._jobs[cursor]

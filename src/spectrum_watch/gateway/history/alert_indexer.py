@@ -1,0 +1,98 @@
+"""Runs the detectors over the log in log order, so that an alert never changes or moves.
+
+One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Another
+follows the recovered maps, and its alerts are stored.
+"""
+
+import sqlite3
+
+import msgspec
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.gateway.history.changes import index_attachments
+from spectrum_watch.gateway.history.database import compress, decompress, encode_blob
+from spectrum_watch.gateway.history.detector import Detector, create_checkpoint
+from spectrum_watch.gateway.history.recovered import store_map
+from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
+
+
+class _Checkpoint(msgspec.Struct, array_like=True):
+    live: bytes
+    recovered: bytes
+    previous_map: MapRecord | None
+    """The latest record, unless it is `insufficient`."""
+
+
+INITIAL_CHECKPOINT = msgspec.msgpack.encode(
+    _Checkpoint(create_checkpoint(0), create_checkpoint(0), None)
+)
+
+
+class AlertIndexer:
+    def __init__(
+        self, database: sqlite3.Connection, band: Band, regions: Regions, checkpoint: bytes
+    ) -> None:
+        state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        self._database, self._band, self._regions = database, band, regions
+        self._live = Detector(database, band, regions, state.live)
+        self._recovered = Detector(database, band, regions, state.recovered)
+        self._previous_map = state.previous_map
+
+    def encode_checkpoint(self) -> bytes:
+        detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
+        previous_map = self._previous_map and _remove_payloads(self._previous_map)
+        return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_map))
+
+    def add_block(
+        self, block_frame: int, records: list[MapRecord], hashes: dict[int, bytes]
+    ) -> None:
+        """Add records that start in one block. `hashes` has each record's hash, by frame."""
+        database, has_alerts = self._database, False
+        row = block_frame, compress(self._live.encode_checkpoint())
+        database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
+        for record in records:
+            if record.attachments:
+                index_attachments(database, record)
+            has_alerts |= bool(self._live.add_record(record))
+            if record.status is not Status.INSUFFICIENT:
+                self._previous_map = record
+            elif previous_map := self._previous_map:
+                row = previous_map.frame, compress(encode_record(_remove_payloads(previous_map)))
+                database.execute("INSERT INTO maps_before_outages VALUES (?, ?)", row)
+                self._previous_map = None
+            for number, recovered_map in enumerate(record.recovered):
+                self._add_recovered((record.frame, number), recovered_map, hashes[record.frame])
+        if has_alerts:
+            database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
+
+    def _add_recovered(self, key: Key, record: MapRecord, log_hash: bytes) -> None:
+        self._seek_recovered(record.frame)
+        if violations := self._recovered.add_record(record):
+            row = *key, record.frame, encode_blob(violations)
+            self._database.execute("INSERT INTO recovered_alerts VALUES (?, ?, ?, ?)", row)
+        store_map(self._database, key, record, log_hash)
+
+    def _seek_recovered(self, frame: int) -> None:
+        """Continue from the nearest earlier map, whose unlicensed channels have alerted."""
+        database = self._database
+        if frame != self._recovered.end_frame:
+            row = database.execute(
+                "SELECT frame, data FROM recovered_maps WHERE frame < :frame UNION ALL "
+                "SELECT frame, data FROM maps_before_outages WHERE frame < :frame "
+                "ORDER BY frame DESC LIMIT 1",
+                {"frame": frame},
+            ).fetchone()
+            if row is None or row[0] + 1 != self._recovered.end_frame:
+                checkpoint = create_checkpoint(row[0] if row else frame)
+                self._recovered = Detector(database, self._band, self._regions, checkpoint)
+                if row:
+                    self._recovered.add_record(decode_record(decompress(row[1])))
+        query = "SELECT 1 FROM changes WHERE licence_count IS NOT NULL AND frame BETWEEN ? AND ?"
+        if database.execute(query, (self._recovered.end_frame, frame)).fetchone():
+            self._recovered.load_licences(frame)
+
+
+def _remove_payloads(record: MapRecord) -> MapRecord:
+    return msgspec.structs.replace(record, attachments=(), recovered=())

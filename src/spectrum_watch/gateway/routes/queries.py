@@ -1,0 +1,66 @@
+"""What the routes that read the index share."""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Annotated, Concatenate, ParamSpec
+
+from fastapi import Header, Response
+
+from spectrum_watch.api import FROM_FRAME_HEADER
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.history.blocks import KEY_PATTERN, MAX_KEY_NUMBER, parse_key
+from spectrum_watch.gateway.index_feed import IndexFeed
+from spectrum_watch.gateway.routes.parameters import (
+    MAP_HORIZON_S,
+    IntervalParameters,
+    refuse_future,
+)
+from spectrum_watch.gateway.routes.responses import EventResponse, JsonResponse
+from spectrum_watch.gateway.status import get_stale_age
+from spectrum_watch.gateway.worker import LogReader
+
+P = ParamSpec("P")
+LastEventId = Annotated[str | None, Header(pattern=KEY_PATTERN)]
+
+
+def count_frames(gateway: Gateway, duration_s: float) -> int:
+    return math.ceil(round(duration_s * 1000 / gateway.log.configuration.band.frame_period_ms, 6))
+
+
+async def select_frames(gateway: Gateway, query: IntervalParameters) -> tuple[range, float | None]:
+    """Return the saved frames of `query`, and `Observation.stale_s`."""
+    frames = await query.get_saved_frames(gateway.log)
+    requested = query.get_frames(gateway.log.configuration.band)
+    return frames, get_staleness(gateway, requested.stop, frames.stop)
+
+
+def get_staleness(gateway: Gateway, requested_end_frame: int, end_frame: int) -> float | None:
+    if requested_end_frame <= end_frame:
+        return None
+    return get_stale_age(gateway.log.configuration, end_frame - 1, time.time())
+
+
+async def run_query(
+    gateway: Gateway,
+    end_frame: int,
+    job: Callable[Concatenate[LogReader, P], object],
+    *arguments: P.args,
+    **keywords: P.kwargs,
+) -> Response:
+    pool = gateway.report_pool
+    return JsonResponse(await gateway.index.query(pool, end_frame, job, *arguments, **keywords))
+
+
+def open_feed(
+    gateway: Gateway, feed: IndexFeed, from_frame: int | None, last_event_id: str | None
+) -> Response:
+    log = gateway.log
+    log.require_holder()
+    cursor = log.follower.saved_end_frame if from_frame is None else from_frame, 0
+    if last_event_id:
+        frame, number = parse_key(last_event_id)
+        cursor = (frame + 1, 0) if number == MAX_KEY_NUMBER else (frame, number + 1)
+    cursor = max(cursor, (log.configuration.first_frame, 0))
+    refuse_future(log, cursor[0], MAP_HORIZON_S)
+    return EventResponse(gateway, feed.generate_events(cursor), {FROM_FRAME_HEADER: str(cursor[0])})
