@@ -5,6 +5,7 @@ import stat
 
 import pytest
 
+from spectrum_watch.cluster import provisioning
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -49,6 +50,30 @@ def test_file_saved_on_windows_gives_the_same_configuration(cluster):
     path = cluster.directory / "cluster.toml"
     path.write_text(f"# Edited.\n{path.read_text()}", encoding="utf-8-sig", newline="\r\n")
     assert Cluster.load(cluster.directory) == cluster
+
+
+def test_directory_may_be_a_string(cluster):
+    assert Cluster.load(str(cluster.directory)) == cluster
+
+
+@pytest.mark.parametrize(
+    ("ephemeral_range", "expected_ports"),
+    [
+        ("16000\t65535", range(10_000, 16_000)),
+        ("1024\t60999", range(61_000, 65_536)),
+        ("2000\t65535", range(1024, 2000)),
+        ("1024\t65535", range(10_000, 65_536)),
+    ],
+)
+def test_ports_avoid_the_ephemeral_range(
+    tmp_path, monkeypatch, caplog, ephemeral_range, expected_ports
+):
+    (tmp_path / "range").write_text(ephemeral_range)
+    monkeypatch.setattr(provisioning, "EPHEMERAL_RANGE_PATH", tmp_path / "range")
+    configuration = create_cluster(tmp_path, Layout(LOCATIONS, BAND)).configuration
+    assert configuration.gateways[0].port in expected_ports
+    assert configuration.receivers[-1].port in expected_ports
+    assert ("ip_local_reserved_ports" in caplog.text) == (ephemeral_range == "1024\t65535")
 
 
 def test_client_token_skips_comments(cluster):

@@ -199,7 +199,7 @@ def test_saved_variants_give_the_same_locations(tmp_path, text):
 @pytest.mark.parametrize(
     ("data", "cause"),
     [
-        (b"", "no header row that names each of latitude, longitude, region"),
+        (b"", "no header row with one latitude, one longitude"),
         (b"lat,latitude,longitude,region\n1,1,2,a", "no header row"),
         (b"Sites\nlatitude,longitude,region\n1,2,a\nTotal,,", "line 4: latitude 'Total'"),
         (b"latitude,longitude,region\n53,35,-6,26,east", "line 2: the row has 5 cells"),
@@ -213,6 +213,12 @@ def test_unreadable_locations_name_the_cause(tmp_path, data, cause):
     (tmp_path / "sites.csv").write_bytes(data)
     with pytest.raises(InputError, match=cause):
         read_locations(tmp_path / "sites.csv")
+
+
+def test_region_is_optional_and_ignored_columns_are_named(tmp_path, caplog):
+    (tmp_path / "sites.csv").write_text('"Lat","Lon","District"\n-41.5,"174.25","North"\n')
+    assert read_locations(tmp_path / "sites.csv") == [(-41.5, 174.25, "default")]
+    assert "ignored columns ['district']" in caplog.text
 
 
 def test_init_takes_the_roster_from_the_locations(tmp_path):

@@ -95,12 +95,14 @@ def test_restart_takes_up_an_edit_and_survives_a_malformed_one(cluster):
             wait_until(lambda: is_listening((host, new_port)), 30)
 
 
-def test_node_that_cannot_start_stops_the_cluster_with_the_cause(cluster):
+def test_node_that_cannot_start_is_retried_while_the_others_run(cluster):
     address = get_address(cluster, RECEIVER)
-    with socket.create_server(address):
-        result = run_command("up", cluster.directory, check=False)
-    assert result.returncode == 2
-    assert f"cannot listen on 127.0.0.1:{address[1]}" in result.stderr
+    with socket.create_server(address) as blocker, run_supervisor(cluster) as process:
+        pid = read_pid(cluster)
+        wait_until(lambda: read_pid(cluster) != pid)
+        blocker.close()
+        wait_until(lambda: is_listening(address))
+        assert process.poll() is None
 
 
 SUPERVISE_ONE_NODE = """

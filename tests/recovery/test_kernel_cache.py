@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 SOURCES = {
     "__init__.py": "",
     "limits.py": "STEP = 1\n",
@@ -24,19 +26,46 @@ SOURCES = {
 PROGRAM = "from sample.caller import run; print(run(10), len(run.stats.cache_hits))"
 
 
-def run_kernel(directory):
+def run_kernel(directory, preamble=""):
     """Return the kernel's result and its count of cache hits, from a new process."""
-    environment = os.environ | {"NUMBA_CACHE_DIR": str(directory / "cache")}
-    command = [sys.executable, "-B", "-c", PROGRAM]
+    environment = os.environ | dict.fromkeys(
+        ("NUMBA_CACHE_DIR", "XDG_CACHE_HOME"), str(directory / "cache")
+    )
+    command = [sys.executable, "-B", "-c", preamble + PROGRAM]
     output = subprocess.check_output(command, cwd=directory, env=environment)
     return tuple(map(int, output.split()))
 
 
-def test_only_an_edit_to_a_dependency_invalidates_the_cache(tmp_path):
+@pytest.fixture(autouse=True)
+def package(tmp_path):
     package = tmp_path / "sample"
     package.mkdir()
     for name, source in SOURCES.items():
         (package / name).write_text(source)
+    return package
+
+
+def test_truncated_cache_file_is_replaced(tmp_path):
+    run_kernel(tmp_path)
+    for pattern in ("*.nbi", "*.nbc"):
+        (path,) = tmp_path.rglob(pattern)
+        os.truncate(path, path.stat().st_size // 2)
+        assert run_kernel(tmp_path) == (11, 0)
+    assert run_kernel(tmp_path) == (11, 1)
+
+
+def test_kernel_runs_on_a_full_disk(tmp_path):
+    preamble = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100)); "
+    assert run_kernel(tmp_path, preamble) == (11, 0)
+
+
+def test_kernel_runs_without_a_writable_cache_directory(tmp_path, package):
+    for path in (tmp_path / "cache", package / "__pycache__"):
+        path.touch()
+    assert run_kernel(tmp_path) == (11, 0)
+
+
+def test_only_an_edit_to_a_dependency_invalidates_the_cache(tmp_path, package):
     assert run_kernel(tmp_path) == (11, 0)
     (package / "unrelated.py").write_text("STEP = 5\n")
     assert run_kernel(tmp_path) == (11, 1)

@@ -32,8 +32,8 @@ LocationsOption = Annotated[
     Path | None,
     typer.Option(
         "--locations",
-        help="A CSV with latitude, longitude and region, one row per receiver. Default: "
-        "simulated locations.",
+        help="A CSV with latitude, longitude and optionally region, one row per receiver. "
+        "Default: simulated locations.",
     ),
 ]
 
@@ -165,13 +165,14 @@ def up(
     directory: ClusterArgument,
     host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
 ) -> None:
-    """Start every node, and restart any that dies, until interrupted."""
+    """Start every node, and restart any that dies or cannot start, until interrupted."""
     from spectrum_watch.cluster.supervisor import Supervisor
 
     cluster = Cluster.load(directory)
     nodes = _select_nodes(cluster, host)
     console.print(f"Starting {len(nodes)} nodes. The first run also compiles their kernels.")
-    with Supervisor(cluster, nodes) as supervisor, suppress(KeyboardInterrupt):
+    supervisor = Supervisor(cluster, nodes, requires_all_nodes=False)
+    with supervisor, suppress(KeyboardInterrupt):
         console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")
         while True:
             supervisor.check_health()

@@ -8,7 +8,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import NameOID
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -17,6 +17,14 @@ from spectrum_watch.errors import InputError
 VALIDITY = timedelta(days=3653)
 BACKDATING = timedelta(days=1)
 """A node whose clock is behind must still accept a new certificate."""
+
+GATEWAY_VALIDITY = timedelta(days=820)
+GATEWAY_USAGE = x509.ExtendedKeyUsage(
+    [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+)
+"""Apple's HTTPS clients require `serverAuth`, and a validity of at most 825 days."""
+
+RENEWAL_PERIOD = timedelta(days=90)
 
 
 def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> list[NodeId]:
@@ -33,14 +41,18 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
     issued = []
     for node in configuration.list_nodes() + radios:
         names: list[x509.GeneralName] = [x509.DNSName(str(node))]
+        extensions: list[x509.ExtensionType] = [key_id]
+        validity = VALIDITY
         if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
             names.append(_describe_host(configuration.get_endpoint(node).host))
-        extensions = x509.SubjectAlternativeName(names), key_id
+            extensions.append(GATEWAY_USAGE)
+            validity = GATEWAY_VALIDITY
+        extensions.append(x509.SubjectAlternativeName(names))
         path = cluster.get_certificate_path(node)
         if node not in replaced and _is_current(path, extensions):
             continue
         key = ec.generate_private_key(ec.SECP256R1())
-        builder = _start_certificate(_create_name(str(node)), authority.subject, key)
+        builder = _start_certificate(_create_name(str(node)), authority.subject, key, validity)
         for extension in extensions:
             builder = builder.add_extension(extension, critical=False)
         certificate = builder.sign(authority_key, hashes.SHA256())
@@ -51,10 +63,12 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
 
 
 def _is_current(path: Path, extensions: Iterable[x509.ExtensionType]) -> bool:
-    """Return whether `path` has a certificate with these names and this issuer."""
+    """Return whether `path` has a certificate with `extensions` that outlasts `RENEWAL_PERIOD`."""
     try:
         certificate = x509.load_pem_x509_certificate(path.read_bytes())
     except (FileNotFoundError, ValueError):
+        return False
+    if certificate.not_valid_after_utc < datetime.now(UTC) + RENEWAL_PERIOD:
         return False
     return {extension.value for extension in certificate.extensions}.issuperset(extensions)
 
@@ -74,7 +88,7 @@ def _create_authority(cluster: Cluster) -> None:
         decipher_only=False,
     )
     certificate = (
-        _start_certificate(name, name, key)
+        _start_certificate(name, name, key, VALIDITY)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
         .sign(key, hashes.SHA256())
@@ -100,7 +114,7 @@ def _get_authority_key_path(cluster: Cluster) -> Path:
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, validity: timedelta
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     builder = x509.CertificateBuilder(
@@ -109,7 +123,7 @@ def _start_certificate(
         key.public_key(),
         x509.random_serial_number(),
         now - BACKDATING,
-        now + VALIDITY,
+        now + validity,
     )
     key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key())
     return builder.add_extension(key_id, critical=False)

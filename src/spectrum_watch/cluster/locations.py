@@ -4,6 +4,7 @@ A row's index is its receiver's id, so a row that cannot be read refuses the fil
 """
 
 import csv
+import logging
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -11,11 +12,13 @@ from pathlib import Path
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.errors import InputError
 
-COLUMNS = ("latitude", "longitude", "region")
+COLUMNS = ["id", "latitude", "longitude", "region"]
 MAX_TITLE_ROW_COUNT = 50
 
 _COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "long": "longitude", "lng": "longitude"}
 _DEGREE_UNIT = re.compile(r"[ _(\[]{0,2}(?:°|deg|degrees)[)\]]?$")
+
+logger = logging.getLogger(__name__)
 
 
 def read_locations(path: Path) -> list[Location]:
@@ -25,6 +28,8 @@ def read_locations(path: Path) -> list[Location]:
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8; save the file as 'CSV UTF-8'") from None
     header_line, delimiter, header = _find_header(path, lines)
+    if ignored := [name for name in header if name not in (*COLUMNS, "")]:
+        logger.warning("%s: ignored columns %s; the known ones are %s", path, ignored, COLUMNS)
     reader = csv.reader(
         lines[header_line:], delimiter=delimiter, skipinitialspace=True, strict=True
     )
@@ -48,15 +53,17 @@ def _find_header(path: Path, lines: Sequence[str]) -> tuple[int, str, list[str]]
         cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
         names = [_DEGREE_UNIT.sub("", cell.strip().lower()) for cell in cells]
         header = [_COLUMN_ALIASES.get(name, name) for name in names]
-        if all(header.count(name) == 1 for name in COLUMNS):
+        if header.count("latitude") == header.count("longitude") == 1 >= header.count("region"):
             return number, delimiter, header
-    raise InputError(f"{path} has no header row that names each of {', '.join(COLUMNS)} once")
+    raise InputError(
+        f"{path} has no header row with one latitude, one longitude and at most one region column"
+    )
 
 
 def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
     if "id" in row and not re.fullmatch(rf"0*{receiver_id}([.,]0+)?", row["id"].strip()):
         raise InputError(f"id is {row['id']!r}, expected {receiver_id}: ids count up from 0")
-    region = row["region"].strip() or "default"
+    region = row.get("region", "").strip() or "default"
     return _parse_degrees(row, "latitude", 90), _parse_degrees(row, "longitude", 180), region
 
 

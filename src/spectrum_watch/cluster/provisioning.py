@@ -1,6 +1,6 @@
 """Writes a cluster directory: configuration, tokens, certificates and empty data directories."""
 
-import itertools
+import logging
 import math
 import random
 import secrets
@@ -32,8 +32,10 @@ from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 LOOPBACK = ("127.0.0.1",)
 RECEIVERS_PER_AGGREGATOR = 100
-PORT_RANGE = (10_000, 32_768)
-"""Below Linux's ephemeral ports, so that no outgoing connection takes a stopped node's port."""
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+"""An outgoing connection can take any port in this range, also that of a stopped node."""
+
+logger = logging.getLogger(__name__)
 
 Location = tuple[float, float, str]
 """Latitude, longitude and region."""
@@ -111,7 +113,7 @@ def _create_configuration(layout: Layout) -> Configuration:
         _spread_hosts(layout.aggregator_hosts or layout.hosts, aggregator_count),
         _interleave_hosts(layout.receiver_hosts or layout.hosts, receiver_count),
     ]
-    ports = itertools.count(layout.base_port or _find_free_ports(sum(map(len, hosts_by_role))))
+    ports = iter(_choose_ports(layout.base_port, sum(map(len, hosts_by_role))))
     gateways, coordinators, holders, aggregators, receivers = (
         tuple(Endpoint(host, next(ports)) for host in hosts) for hosts in hosts_by_role
     )
@@ -151,10 +153,34 @@ def _interleave_hosts(hosts: Sequence[str], count: int) -> list[str]:
     return [hosts[number % len(hosts)] for number in range(count)]
 
 
-def _find_free_ports(count: int) -> int:
+def _read_ephemeral_ports() -> range:
+    first, last = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    return range(first, last + 1)
+
+
+def _choose_ports(base_port: int | None, count: int) -> range:
+    ephemeral = _read_ephemeral_ports()
+    first = base_port or _find_free_ports(count, ephemeral)
+    if first < ephemeral.stop and first + count > ephemeral.start:
+        logger.warning(
+            "ports %s overlap this machine's ephemeral ports, so an outgoing connection can delay "
+            "a node's start; add them to the sysctl net.ipv4.ip_local_reserved_ports",
+            f"{first}-{first + count - 1}",
+        )
+    return range(first, first + count)
+
+
+def _find_free_ports(count: int, ephemeral: range) -> int:
     """Return the first of `count` consecutive ports that are free on loopback."""
+    ranges_by_preference = (
+        range(10_000, ephemeral.start),
+        range(ephemeral.stop, 65_536),
+        range(1024, ephemeral.start),
+        range(10_000, 65_536),
+    )
+    ports = next(item for item in ranges_by_preference if len(item) > count)
     for _ in range(100):
-        first = random.SystemRandom().randrange(PORT_RANGE[0], PORT_RANGE[1] - count)
+        first = random.SystemRandom().choice(ports[:-count])
         try:
             for port in range(first, first + count):
                 socket.create_server((LOOPBACK[0], port)).close()

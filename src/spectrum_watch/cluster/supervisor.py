@@ -42,7 +42,8 @@ logger = logging.getLogger(__name__)
 class Supervisor:
     """A context manager. Enter it on the main thread, before any other thread starts.
 
-    `prepare_node` runs first in each node's process, at every start.
+    `prepare_node` runs first in each node's process, at every start. With `requires_all_nodes`, a
+    node whose first start fails is not retried, and `check_health` raises.
     """
 
     def __init__(
@@ -50,7 +51,10 @@ class Supervisor:
         cluster: Cluster,
         nodes: Sequence[NodeId] | None = None,
         prepare_node: Callable[[NodeId], None] | None = None,
+        *,
+        requires_all_nodes: bool = True,
     ) -> None:
+        self._requires_all_nodes = requires_all_nodes
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
@@ -118,7 +122,7 @@ class Supervisor:
                     continue
                 node, code = running.pop(pid), os.waitstatus_to_exitcode(status)
                 is_starting = node not in restarted and time.monotonic() < startup_end
-                if is_starting and code == INPUT_ERROR_STATUS:
+                if self._requires_all_nodes and is_starting and code == INPUT_ERROR_STATUS:
                     return  # It would fail again, whereas a killed or crashed node recovers.
                 logger.warning("%s exited with status %d; restarting it", node, code)
                 restarted.add(node)

@@ -11,6 +11,7 @@ import hashlib
 import inspect
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from typing import Any
 
@@ -20,10 +21,21 @@ from numba.core.runtime import rtsys
 
 
 class _KernelCache(FunctionCache):  # type: ignore[misc]
+    """A damaged or unwritable cache only costs a compilation."""
+
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Load without importing the compiler, which delays a restart. A miss imports it."""
         rtsys.initialize(context)
-        return self._load_overload(signature, context)
+        try:
+            return self._load_overload(signature, context)
+        except Exception:  # Numba does not sync its files, and unpickling damage raises any type.
+            with suppress(OSError):
+                self.flush()
+            return None
+
+    def save_overload(self, signature: Any, result: Any) -> None:
+        with suppress(Exception):  # It also unpickles the index, which `flush` may have left.
+            self._save_overload(signature, result)
 
 
 def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
@@ -32,7 +44,8 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
     def decorate(function: Callable[..., Any]) -> Any:
         function.__qualname__ += f"_{_compute_digest(function.__module__)}"
         kernel = njit(**options)(function)
-        kernel._cache = _KernelCache(function)
+        with suppress(RuntimeError):  # No cache directory is writable.
+            kernel._cache = _KernelCache(function)
         return kernel
 
     return decorate
