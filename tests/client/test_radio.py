@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio, _RadioMachine
+from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio, RadioMachine
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.ingest import Refusal, RefusalReason
 from tests.peers import (
@@ -55,7 +55,7 @@ def test_backlog_of_many_bursts_is_resent_in_order(tmp_path):
 
 def test_backlog_of_closed_frames_is_refused_without_being_resent():
     results = []
-    machine = _RadioMachine(BAND, RECEIVER, generate_matrix(), results.append)
+    machine = RadioMachine(BAND, RECEIVER, generate_matrix(), results.append)
     backlog = [create_measurement(frame) for frame in range(3)]
     for measurement in backlog:
         machine.submit(measurement)

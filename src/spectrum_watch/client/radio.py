@@ -48,7 +48,9 @@ def _convert_array(name: str, values: ArrayLike, shape: tuple[int, ...]) -> NDAr
     return array.astype("<f4", copy=False)
 
 
-class _RadioMachine(StateMachine):
+class RadioMachine(StateMachine):
+    """The protocol logic of `Radio`, without I/O."""
+
     def __init__(
         self, band: Band, receiver: NodeId, matrix: ArrayLike, on_result: ResultHandler | None
     ) -> None:
@@ -131,7 +133,7 @@ class Radio:
         self._receiver = NodeId(Role.RECEIVER, receiver_id)
         cluster.configuration.get_endpoint(self._receiver)
         self._band = cluster.configuration.band
-        self._machine = _RadioMachine(self._band, self._receiver, matrix, on_result)
+        self._machine = RadioMachine(self._band, self._receiver, matrix, on_result)
         node = NodeId(Role.RADIO, receiver_id)
         self._server = Server(cluster, node, self._machine, dial=[self._receiver])
         self._poll_time = 0.0

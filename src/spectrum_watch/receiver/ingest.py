@@ -25,9 +25,11 @@ from spectrum_watch.protocol.ingest import (
     Setup,
     Skip,
 )
+from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import storage
 from spectrum_watch.receiver.clock import ReceiverClock
+from spectrum_watch.receiver.diagnostics import RadioDiagnostics
 from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Files, MeasurementLog, Write
 from spectrum_watch.recovery.matrix import compute_fingerprint
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
@@ -64,7 +66,7 @@ class Ingest:
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
         self.pursuit: LocalPursuit | None = None
         self.fingerprint: bytes | None = None
-        self.radio_condition: str | None = None
+        self._diagnostics = RadioDiagnostics(receiver_id)
         self._band = configuration.band
         self._frame_period_s = self._band.frame_period_ms / 1000
         self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
@@ -109,6 +111,10 @@ class Ingest:
     @property
     def clock_offset_ms(self) -> int | None:
         return self.clock.radio_offset_ms
+
+    @property
+    def radio_condition(self) -> str | None:
+        return self._diagnostics.condition
 
     def describe_setup(self) -> Setup:
         band = self._band
@@ -203,6 +209,8 @@ class Ingest:
             self._log.damaged_count = 0
         batch_size = MAX_COMMIT_FRAME_COUNT + len(self._migrated_frames)
         self._writing = dict(itertools.islice(self._unwritten.items(), batch_size))
+        if self.pursuit:
+            self._diagnostics.inspect_batch(self.pursuit.matrix, self._writing, self._valid, now)
         self._log.discard_frames(min([self.closed_end_frame, *self._writing]))
         writes = self._log.prepare_writes(self._writing, self._valid)
         return self._matrix_writes + writes + self._migration_writes
@@ -245,6 +253,7 @@ class Ingest:
             reason = RefusalReason.FRAME_CLOSED
         elif frame > self._get_latest_frame(now):
             reason = RefusalReason.FUTURE_FRAME
+            self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
         elif not self._reserve_capacity(frame, now):
             reason = RefusalReason.LOG_FULL
             self._skipped_end_frame = max(self._skipped_end_frame, frame)

@@ -4,6 +4,7 @@ import contextlib
 import math
 import mmap
 import re
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -52,6 +53,7 @@ class LocalPursuit:
         )
         exact = columns.view(np.float32).reshape(prepared.columns.shape)
         exact[:] = prepared.columns
+        self.matrix = replace(prepared, columns=exact)
         nibbles = packed.view(np.uint16).reshape(packed_shape)
         whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
         self.kernel_arguments: KernelArguments = (

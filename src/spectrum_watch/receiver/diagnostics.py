@@ -1,0 +1,136 @@
+"""Classifies a radio's output from a sample of its measurements. No I/O.
+
+The result is only reported. It excludes no measurement from a map.
+"""
+
+import math
+from collections.abc import Container, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.protocol.radio_conditions import RadioCondition
+from spectrum_watch.recovery.matrix import PreparedMatrix
+from spectrum_watch.recovery.pursuit import is_valid_measurement
+from spectrum_watch.recovery.statistics import Shape
+
+SAMPLE_FRAME_COUNT = 128
+SAMPLE_STRIDE = 8
+CONFIRMATION_STRIDE = 2
+EVENT_REPORT_S = 5.0
+BLOCK_CHANNEL_COUNT = 128
+"""The terms of one block of channels fit the CPU's cache."""
+
+MIN_OFFSET_POWER_RATIO = 2.0
+"""Squared mean over variance in one direction. Without an offset, its mean is 1 / frame count."""
+
+MAX_TONE_KURTOSIS = 1.8
+"""A sinusoid's amplitude has kurtosis 1.5, a fading or noise-like one 3, and a burst's more."""
+
+MAX_NOISE_DEVIATIONS = 6.0
+MIN_SIGNAL_DEVIATIONS = 12.0
+
+
+def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float32]) -> str | None:
+    """Return the condition of distinct, valid [frames, M] measurements, or None if unclear."""
+    values = measurements.astype(np.float64)
+    frame_count, projection_count = values.shape
+    dc_direction = np.ones(projection_count)
+    if matrix.whitening is not None:
+        values, dc_direction = values @ matrix.whitening, dc_direction @ matrix.whitening
+    values /= np.sqrt(np.mean(values**2))
+    if condition := _classify_mean(matrix.columns, dc_direction, values):
+        return condition
+    directions = (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
+    channel_sums, frame_peaks = [], np.zeros(frame_count, np.float32)
+    for start in range(0, len(matrix.columns), BLOCK_CHANNEL_COUNT):
+        terms = np.square(matrix.columns[start : start + BLOCK_CHANNEL_COUNT] @ directions.T)
+        channel_sums.append(terms.sum(axis=1))
+        np.maximum(frame_peaks, terms.max(axis=0), out=frame_peaks)
+    # A steady channel raises its mean term, and a hopping one each frame's largest term.
+    scores = np.concatenate(channel_sums) * projection_count / frame_count
+    channel = scores.argmax()
+    steady_deviations = (scores[channel] - 1) / math.sqrt(2 / frame_count)
+    if steady_deviations < MIN_SIGNAL_DEVIATIONS:
+        deviations = max(steady_deviations, _standardize_peaks(matrix.shape, frame_peaks))
+        if deviations >= MIN_SIGNAL_DEVIATIONS:
+            return RadioCondition.SIGNAL
+        return RadioCondition.NOISE_ONLY if deviations < MAX_NOISE_DEVIATIONS else None
+    powers = (values @ matrix.columns[channel]) ** 2
+    is_tone = np.mean(powers**2) < MAX_TONE_KURTOSIS * np.mean(powers) ** 2
+    return f"{RadioCondition.SPUR}:{channel}" if is_tone else RadioCondition.SIGNAL
+
+
+def _standardize_peaks(shape: Shape, peaks: NDArray[np.float32]) -> float:
+    """Return how many standard errors the mean of `peaks` is above that of noise.
+
+    A squared cosine with noise is Beta(1/2, k) for k = (M - 1) / 2, with a tail of about
+    (1 - t)^k / sqrt(pi k t). The largest of N follows Gumbel's law.
+    """
+    exponent, mean = (shape.projection_count - 1) / 2, 0.5
+    for _ in range(4):
+        tail = math.exp(-np.euler_gamma) / shape.channel_count
+        mean = 1 - (tail * math.sqrt(math.pi * exponent * mean)) ** (1 / exponent)
+    standard_error = math.pi / math.sqrt(6 * len(peaks)) * (1 - mean) / exponent
+    return float(peaks.mean() - mean) / standard_error
+
+
+def _classify_mean(
+    columns: NDArray[np.float32], dc_direction: NDArray[np.float64], values: NDArray[np.float64]
+) -> str | None:
+    """Return the condition that explains a significant mean of `values`."""
+    mean = values.mean(axis=0)
+    channel = np.abs(columns @ mean.astype(np.float32)).argmax()
+    directions = {
+        RadioCondition.DC_OFFSET: dc_direction / np.linalg.norm(dc_direction),
+        f"{RadioCondition.SPUR}:{channel}": columns[channel],
+    }
+    condition = max(directions, key=lambda key: abs(directions[key] @ mean))
+    amplitudes = values @ directions[condition]
+    if amplitudes.mean() ** 2 <= MIN_OFFSET_POWER_RATIO * amplitudes.var():
+        return None
+    is_explained = amplitudes.mean() ** 2 > mean @ mean / 2
+    return condition if is_explained else RadioCondition.PROJECTION_OFFSETS
+
+
+class RadioDiagnostics:
+    """Reports a condition other than `SIGNAL` only if two samples in a row show it."""
+
+    def __init__(self, receiver_id: int) -> None:
+        self._sample: set[bytes] = set()
+        # Different first sizes keep the receivers of one machine from classifying at the same time.
+        self._sample_size = SAMPLE_FRAME_COUNT // 2 + receiver_id * 37 % SAMPLE_FRAME_COUNT
+        self._skip_count = 0
+        self._confirmed: str | None = None
+        self._latest: str | None = None
+        self._event: RadioCondition | None = None
+        self._event_time = 0.0
+
+    @property
+    def condition(self) -> str | None:
+        return self._event or self._confirmed
+
+    def record_event(self, condition: RadioCondition, now: float) -> None:
+        self._event, self._event_time = condition, now
+
+    def inspect_batch(
+        self, matrix: PreparedMatrix, batch: Mapping[int, bytes], valid: Container[int], now: float
+    ) -> None:
+        if now > self._event_time + EVENT_REPORT_S:
+            self._event = None
+        measurements = [values for frame, values in batch.items() if frame in valid]
+        if len(measurements) < len(batch):
+            values = next(values for frame, values in batch.items() if frame not in valid)
+            is_repeated = is_valid_measurement(values)
+            event = RadioCondition.REPEATED_BUFFER if is_repeated else RadioCondition.INVALID_VALUES
+            self.record_event(event, now)
+        stride = SAMPLE_STRIDE if self._latest == self._confirmed else CONFIRMATION_STRIDE
+        self._sample.update(measurements[self._skip_count :: stride][: self._sample_size])
+        self._skip_count = (self._skip_count - len(measurements)) % stride
+        if len(self._sample) < self._sample_size:
+            return
+        sample = np.frombuffer(b"".join(sorted(self._sample)), "<f4")
+        condition = classify_measurements(matrix, sample.reshape(len(self._sample), -1))
+        if condition in (self._latest, RadioCondition.SIGNAL, None):
+            self._confirmed = condition
+        self._latest, self._sample, self._sample_size = condition, set(), SAMPLE_FRAME_COUNT

@@ -1,0 +1,83 @@
+"""Faulty radios are named, and healthy ones are not."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from spectrum_watch.configuration import ReceiverSite
+from spectrum_watch.coordinator.radio_faults import find_radio_faults
+from spectrum_watch.protocol.ingest import Measurement
+from spectrum_watch.receiver.diagnostics import SAMPLE_FRAME_COUNT, classify_measurements
+from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.simulation.scenarios import SCENARIOS, RadioArray, Scenario
+from tests.peers import generate_matrix
+from tests.receiver.ingest_driver import COMMIT_PERIOD_S, IngestDriver
+
+RECEIVER_COUNT = 16
+SITES = [ReceiverSite("localhost", 1)] * RECEIVER_COUNT
+NOISE = np.random.default_rng(0).standard_normal((SAMPLE_FRAME_COUNT, 64), np.float32)
+SINUSOID = np.cos(np.arange(SAMPLE_FRAME_COUNT))[:, None]
+
+
+@cache
+def simulate_fleet(name):
+    """Return every receiver's condition, and the last one's matrix and measurements."""
+    radios = RadioArray(Scenario(name), range(RECEIVER_COUNT))
+    frames = np.array([radios.generate_measurements(8 * n) for n in range(SAMPLE_FRAME_COUNT)])
+    conditions = {}
+    for number, matrix in enumerate(map(prepare_matrix, radios.matrices)):
+        conditions[number] = classify_measurements(matrix, frames[:, number])
+    return conditions, matrix, frames[:, -1]
+
+
+@pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"faulty"}))
+def test_healthy_fleet_has_no_fault(name):
+    assert find_radio_faults(SITES, simulate_fleet(name)[0]) == {}
+
+
+@pytest.mark.parametrize("name", ["mixed", "hopping"])
+@pytest.mark.parametrize(
+    ("kind", "cause", "apply_fault"),
+    [
+        ("noise_only", "only noise", lambda values, column: NOISE),
+        ("spur", "channel 77", lambda values, column: values + 10 * column),
+        ("spur", "channel 77", lambda values, column: values + 50 * SINUSOID * column),
+        ("dc_offset", "DC offset", lambda values, column: 1e30 * (values + 10 / 8)),
+        ("projection_offsets", "DC offsets", lambda values, column: values + 10 * NOISE[0]),
+    ],
+)
+def test_faulty_radio_is_named_with_the_cause(name, kind, cause, apply_fault):
+    conditions, matrix, values = simulate_fleet(name)
+    condition = classify_measurements(matrix, apply_fault(values, matrix.columns[77]))
+    ((receiver_id, fault),) = find_radio_faults(SITES, conditions | {15: condition}).items()
+    assert (receiver_id, fault.kind) == (15, kind)
+    assert cause in fault.description
+
+
+@pytest.mark.parametrize(
+    ("condition", "fault_count"), [("noise_only", 0), ("spur:5", 0), ("dc_offset", 8)]
+)
+def test_quiet_region_and_regional_carrier_are_no_faults(condition, fault_count):
+    sites = [ReceiverSite("localhost", 1, region=str(number // 8)) for number in range(80)]
+    conditions = {number: condition if number < 8 else "signal" for number in range(80)}
+    assert len(find_radio_faults(sites, conditions)) == fault_count
+
+
+def test_condition_follows_the_radio():
+    driver, generator, frames = IngestDriver(), np.random.default_rng(0), iter(range(10**5))
+    noise = generator.standard_normal((2500, 16))
+    signal = noise + generator.standard_normal((2500, 1)) * generate_matrix()[:, 9]
+    for expected, measurements in [
+        ("signal", signal),
+        ("repeated_buffer", signal[[0] * 50]),
+        ("invalid_values", 0 * signal[:50]),
+        ("dc_offset", signal + 3),
+        ("noise_only", noise),
+        ("signal", signal),
+    ]:
+        for batch in measurements.astype("<f4").reshape(-1, 50, 16):
+            driver.send_messages(*(Measurement(next(frames), row.tobytes()) for row in batch))
+            driver.now += COMMIT_PERIOD_S
+            driver.commit()
+        assert driver.ingest.radio_condition == expected
