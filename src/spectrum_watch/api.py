@@ -180,6 +180,8 @@ class ReceiverReport(Struct):
     connected: bool
     lagging: bool
     problem: str | None
+    radio_fault: str | None = None
+    clock_offset_ms: int | None = None
 
 
 class RegionCoverage(Struct):

@@ -7,7 +7,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from spectrum_watch.api import STATUS_NAMES, ClusterStatus, LatencyReport
+from spectrum_watch.api import STATUS_NAMES, ClusterStatus, LatencyReport, ReceiverReport
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_fleet, build_status
 
@@ -28,8 +28,9 @@ class ClusterCollector(Collector):
         yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
         if latency := status.latency:
             yield _create_latency_summary(latency)
-        regions = build_fleet(self._gateway, now).regions
-        coverage = {item.region: item.coverage for item in regions}
+        fleet = build_fleet(self._gateway, now)
+        yield from _collect_radios(fleet.receivers)
+        coverage = {item.region: item.coverage for item in fleet.regions}
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
@@ -52,6 +53,18 @@ class ClusterCollector(Collector):
             for event, count in events.items():
                 family.add_metric([node, event], count)
         return family
+
+
+def _collect_radios(receivers: list[ReceiverReport]) -> Iterator[Metric]:
+    description = "1 for each faulty radio."
+    faults = GaugeMetricFamily(PREFIX + "radio_fault", description, labels=["receiver", "fault"])
+    for item in receivers:
+        if item.radio_fault:
+            faults.add_metric([str(item.id), item.radio_fault], 1)
+    yield faults
+    offsets = {item.id: item.clock_offset_ms and item.clock_offset_ms / 1000 for item in receivers}
+    description = "A frame's end minus the arrival of its measurement."
+    yield _create_gauge("radio_clock_offset_seconds", description, "receiver", offsets)
 
 
 def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:

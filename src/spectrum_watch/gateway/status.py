@@ -2,8 +2,13 @@
 
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
+from functools import cache
+from pathlib import Path
 from statistics import median
+
+from cryptography import x509
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
@@ -19,6 +24,8 @@ LOW_DISK_DAYS = 7
 MIN_DISK_SAMPLE_COUNT = 12
 MAX_INDEX_LAG = 6000
 MAP_AGE_MARGIN_S = 1.0
+MAX_LISTED_COUNT = 8
+CERTIFICATE_WARNING_DAYS = 60
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
 
@@ -70,6 +77,11 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         problem := describe_map_age(configuration, last_frame, time.time())
     ):
         status.problems.append(problem)
+    certificate_path = gateway.cluster.get_certificate_path(gateway.node)
+    if configuration.tls and (
+        problem := describe_certificate_expiry(certificate_path, time.time())
+    ):
+        status.problems.append(problem)
     if gateway.index.problem:
         status.problems.append(f"{gateway.node}: {gateway.index.problem}")
     elif (
@@ -99,6 +111,8 @@ def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
             number in connected,
             number in lagging,
             active.problems.get(number),
+            active.radio_faults.get(number),
+            active.clock_offsets_ms.get(number),
         )
         for number, site in enumerate(configuration.receivers)
     ]
@@ -218,6 +232,30 @@ def _list_problems(
             problems.append(f"holder-{holder.id}: {holder.problem}")
         if holder.days_until_full is not None and holder.days_until_full < LOW_DISK_DAYS:
             problems.append(f"holder-{holder.id}: disk is full in {holder.days_until_full} days")
-    if active.problems:
-        problems.append(f"{len(active.problems)} receivers report a problem; see /v1/fleet")
-    return problems
+    return problems + describe_receiver_problems(active.problems)
+
+
+def describe_receiver_problems(problems: Mapping[int, str]) -> list[str]:
+    """Return one line for each of the most frequent problems, with its first receivers."""
+    counts = Counter(problems.values()).most_common()
+    lines = []
+    for problem, count in counts[:MAX_LISTED_COUNT]:
+        ids = sorted(number for number, item in problems.items() if item == problem)
+        names = ", ".join(f"receiver-{number}" for number in ids[:MAX_LISTED_COUNT])
+        rest = f" and {count - MAX_LISTED_COUNT} more" if count > MAX_LISTED_COUNT else ""
+        lines.append(f"{names}{rest}: {problem}")
+    if other_count := sum(count for _, count in counts[MAX_LISTED_COUNT:]):
+        lines.append(f"{other_count} more receivers report a problem; see /v1/fleet")
+    return lines
+
+
+def describe_certificate_expiry(path: Path, unix_time: float) -> str | None:
+    expiry = _read_expiry(path)
+    if expiry.timestamp() - unix_time > CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY:
+        return None
+    return f"{path.stem}: its certificate expires on {expiry.date()}; run `spectrum-watch certify`"
+
+
+@cache  # A node keeps its certificate until it restarts.
+def _read_expiry(path: Path) -> datetime:
+    return x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
