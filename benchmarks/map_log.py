@@ -143,11 +143,30 @@ class Benchmark:
     def measure(self, label: str, timeout_s: float, is_done=lambda: False) -> None:
         first, started_at = max(len(self.reader.arrivals) - 1, 0), time.monotonic()
         while (elapsed_s := time.monotonic() - started_at) < timeout_s and not is_done():
-            self.server.step(PERIOD_S)
+            self.server.step(PERIOD_S / 5)
         times, latencies = 1000 * np.array(self.reader.arrivals[first:]).T
         gap_ms = max((later - earlier for earlier, later in pairwise(times)), default=0)
         p50, p99, maximum = np.percentile(latencies, (50, 99, 100))
         print(f"{label:28}{elapsed_s:6.2f}{p50:7.1f}{p99:7.1f}{maximum:7.1f}{gap_ms:7.0f}")
+
+    def measure_throttled(self, label: str, pids: list[int]) -> None:
+        """Suspend `pids` for 60 ms of every 100 ms, and print when the leader changes."""
+        started_at, leader_pid = time.monotonic(), self.reader.leader_pid
+
+        def update_processes() -> bool:
+            nonlocal leader_pid
+            elapsed_s = time.monotonic() - started_at
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP if elapsed_s % 0.1 < 0.06 else signal.SIGCONT)
+            if self.reader.leader_pid != leader_pid:
+                leader_pid = self.reader.leader_pid
+                gap_s = self.reader.arrivals[-1][0] - self.reader.arrivals[-2][0]
+                print(f"  handover after {1000 * elapsed_s:.0f} ms, gap {1000 * gap_s:.0f} ms")
+            return False
+
+        self.measure(label, 3, update_processes)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
     def run(self) -> None:
         reader, holder = self.reader, self.holders[4]
@@ -165,6 +184,12 @@ class Benchmark:
             reader.serving.clear()
             self.start_node(holder)
             self.measure(label, 60, lambda: holder in reader.serving)
+        holder_pid = self.processes[holder].pid
+        self.measure_throttled("slow holder", [holder_pid])
+        pids = [item.pid for node, item in self.processes.items() if node not in self.holders]
+        standby_pid = next(pid for pid in pids if pid != reader.leader_pid)
+        self.measure_throttled("slow server", [reader.leader_pid, standby_pid, holder_pid])
+        self.measure_throttled("all coordinators slow", pids)
         for _ in range(3):
             os.kill(pid := reader.leader_pid, signal.SIGSTOP)
             self.measure("leader frozen", 0.5)

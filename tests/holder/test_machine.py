@@ -1,9 +1,12 @@
 """One holder on a real database, driven by messages. tests/simulator covers the protocol."""
 
+import errno
+import os
 import resource
 import sqlite3
 from contextlib import closing
 from random import Random
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -19,6 +22,7 @@ from spectrum_watch.protocol.replication import (
     Append,
     Commit,
     Prepare,
+    Probe,
     Refused,
     Synchronize,
 )
@@ -52,7 +56,7 @@ class Driver:
         return [item for item in replies if item is not self.status]
 
     def synchronize(self, records=()):
-        promise = self.exchange(LEADER, Prepare(EPOCH, 1, 0, 0.15, False))[0]
+        promise = self.exchange(LEADER, Prepare(EPOCH, 1, 0, 0.15, False, 3))[0]
         return self.exchange(LEADER, Synchronize(EPOCH, promise.nonce, promise.saved, [*records]))
 
 
@@ -88,11 +92,11 @@ def test_restarted_holder_keeps_its_promise_and_waits_for_its_nonce(tmp_path):
     first.synchronize(LOG.records[:2])
     first.store.close()
     driver = Driver(tmp_path, seed=1)
-    assert driver.exchange(LEADER, Prepare((1, 6), 1, 0, 0.15, False)) == [Refused(EPOCH)]
+    assert driver.exchange(LEADER, Prepare((1, 6), 1, 0, 0.15, False, 3)) == [Refused(EPOCH)]
     assert not driver.exchange(
         LEADER,
         Append(EPOCH, LOG.positions[2], LOG.records[2:]),
-        Synchronize(EPOCH, first.holder.nonce, GENESIS, LOG.records),
+        Synchronize(EPOCH, first.holder.acceptor.nonce, GENESIS, LOG.records),
         Commit(LOG.positions[1]),
     )
     assert driver.exchange(GATEWAY, Subscribe(), Read(1, GENESIS.frame)) == [Segment(1, b"", [])]
@@ -117,7 +121,7 @@ def test_file_size_limit_stops_acknowledgements_until_it_is_lifted(tmp_path):
     assert driver.store.load()[1].records == LOG.records
 
 
-def test_truncated_database_is_set_aside_and_fetched_again(tmp_path):
+def test_truncated_database_is_quarantined_and_fetched_again(tmp_path):
     records = create_history(tmp_path, 600)
     path = tmp_path / DATABASE_NAME
     truncated = path.read_bytes()[:20_000]
@@ -167,3 +171,42 @@ def test_damaged_block_is_repaired_without_a_reader(tmp_path):
         assert not driver.exchange(LEADER)
     assert driver.status.counters["completed_scrubs"] == 1
     assert driver.status.problem is None
+
+
+def test_coordinator_with_another_holder_count_is_ignored_and_reported(tmp_path):
+    driver = Driver(tmp_path)
+    assert not driver.exchange(LEADER, Probe(0, True, 5), Prepare(EPOCH, 1, 0, 0.15, False, 5))
+    assert "coordinator-0, whose cluster.toml lists 5 holders instead of 3" in driver.status.problem
+
+
+def test_holder_refuses_to_start_with_another_holder_count(tmp_path):
+    Driver(tmp_path, create_configuration(holder_count=5, coordinator_count=1)).exchange(
+        LEADER, Prepare(EPOCH, 1, 0, 0.15, False, 5)
+    )
+    with pytest.raises(InputError, match=r"lists 3 holders, but .* was created with 5"):
+        Driver(tmp_path)
+
+
+@pytest.mark.parametrize("failed_read_count", [1, 2, 4])
+def test_read_errors_keep_the_database(tmp_path, monkeypatch, failed_read_count):
+    """SQLite reports EIO as "database disk image is malformed"."""
+    records = create_history(tmp_path, 600)
+    driver = Driver(tmp_path)
+    driver.synchronize()
+    failures = iter(range(failed_read_count))
+
+    def inject_failures(function, error):
+        def call_function(*arguments):
+            if next(failures, None) is not None:
+                raise error
+            return function(*arguments)
+
+        return call_function
+
+    execute = inject_failures(driver.store._connection.execute, sqlite3.DatabaseError("malformed"))
+    monkeypatch.setattr(driver.store, "_connection", MagicMock(execute=execute))
+    monkeypatch.setattr(os, "pread", inject_failures(os.pread, OSError(errno.EIO, "I/O error")))
+    replies = driver.exchange(GATEWAY, Read(1, GENESIS.frame), Read(2, GENESIS.frame))
+    assert bool(replies[0].records) == (failed_read_count <= 2)
+    assert replies[1].records == records[:512]
+    assert not list(tmp_path.glob("corrupt-*"))

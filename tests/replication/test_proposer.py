@@ -5,6 +5,7 @@ import pytest
 from spectrum_watch.configuration import Role
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.replication.proposer import MAX_UNSAVED_COUNT
+from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.world import UNIX_OFFSET_S
@@ -34,7 +35,7 @@ class LogCluster(SimulatedCluster):
         self.world.run_for(duration_s)
         return self.saved_maps.end_frame - end_frame
 
-    def disturb(self, process, fault, duration_s):
+    def inject_fault(self, process, fault, duration_s):
         if fault in ("crash", "power loss"):
             process.stop(is_power_loss=fault == "power loss")
             self.world.schedule(self.world.now + duration_s, process.start)
@@ -45,16 +46,25 @@ class LogCluster(SimulatedCluster):
                 pair = process.node, holder.node
                 self.world.stall(*(pair if fault == "output" else pair[::-1]), duration_s)
 
+    def throttle(self, process, duration_s):
+        """Suspend `process` for 60 ms of every 100 ms, from a random phase."""
+        start = self.world.now + self.world.random.uniform(0, 0.1)
+        for index in range(round(10 * duration_s)):
+            self.world.schedule(start + index / 10, process.pause, 0.06)
+
+    def list_standbys(self):
+        return [item for item in self.coordinators if item is not self.get_leader()]
+
 
 FAULTS = "crash", "power loss", "pause", "input", "output"
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("fault", FAULTS)
-def test_failed_leader_is_replaced_and_its_return_disturbs_nothing(fault, seed):
+def test_failed_leader_is_replaced_and_its_return_causes_no_election(fault, seed):
     cluster = LogCluster(seed)
     old_leader = cluster.get_leader()
-    cluster.disturb(old_leader, fault, 1)
+    cluster.inject_fault(old_leader, fault, 1)
     cluster.world.run_for(0.05 if fault == "crash" else 0.22)
     (leader,) = [item for item in cluster.list_leaders() if item is not old_leader]
     epoch = leader.machine.proposer.epoch
@@ -63,10 +73,12 @@ def test_failed_leader_is_replaced_and_its_return_disturbs_nothing(fault, seed):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_failed_standby_disturbs_nothing(fault):
+def test_failed_standby_causes_no_election(fault):
     cluster = LogCluster()
     epoch, leader = cluster.get_epoch(), cluster.get_leader()
-    cluster.disturb(next(item for item in cluster.coordinators if item is not leader), fault, 1)
+    cluster.inject_fault(
+        next(item for item in cluster.coordinators if item is not leader), fault, 1
+    )
     cluster.world.run_for(2)
     assert cluster.get_epoch() == epoch
 
@@ -114,6 +126,61 @@ def test_ineligible_leader_yields_only_to_an_eligible_standby():
     assert cluster.get_leader() is standby
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_slow_leader_yields_to_the_healthy_standby(seed):
+    cluster = LogCluster(seed)
+    slow_standby, healthy_standby = cluster.list_standbys()
+    for process in cluster.get_leader(), slow_standby, cluster.holders[0]:
+        cluster.throttle(process, 2)
+    cluster.world.run_for(0.5)
+    epoch = healthy_standby.machine.proposer.epoch
+    assert cluster.count_saved_frames(3) > 400
+    assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_equally_slow_coordinators_cause_no_election(seed):
+    cluster = LogCluster(seed)
+    epoch = cluster.get_epoch()
+    for process in cluster.coordinators:
+        cluster.throttle(process, 2)
+    cluster.world.run_for(3)
+    assert cluster.get_epoch() == epoch
+
+
+def test_leadership_does_not_circulate_when_every_leader_becomes_slow():
+    cluster, epochs = LogCluster(), set()
+    for _ in range(100):
+        for process in cluster.list_leaders():
+            epochs.add(process.machine.proposer.epoch)
+            process.pause(0.06)
+        cluster.world.run_for(0.1)
+    assert len(epochs) <= len(cluster.coordinators)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_election_prefers_the_healthy_standby(seed):
+    cluster = LogCluster(seed)
+    slow_standby, healthy_standby = cluster.list_standbys()
+    cluster.throttle(slow_standby, 2)
+    cluster.world.run_for(1)
+    election_count = slow_standby.machine.proposer.counters["elections"]
+    cluster.get_leader().stop()
+    cluster.world.run_for(0.2)
+    assert cluster.get_leader() is healthy_standby
+    assert slow_standby.machine.proposer.counters["elections"] == election_count
+
+
+@pytest.mark.parametrize(("cpu_share", "is_slow"), [(1, False), (0.4, True)])
+def test_lateness_from_own_work_is_no_stall(cpu_share, is_slow):
+    now = 0
+    monitor = StallMonitor(lambda: cpu_share * now)
+    for _ in range(20):
+        now += 0.1
+        monitor.add_sample(now - 0.075, now, is_leader=True)
+    assert is_much_slower(monitor.fraction, 0) == is_slow
+
+
 def test_new_leader_knows_the_last_record_of_a_fully_saved_log():
     cluster = LogCluster(append_interval_s=1e9)
     leader = cluster.get_leader()
@@ -141,7 +208,7 @@ def test_restart_with_two_holders_down_stalls_until_they_return():
     for holder in cluster.holders[:2]:
         holder.stop()
     assert cluster.count_saved_frames(0.5) > 50
-    cluster.disturb(cluster.holders[2], "crash", 0.01)
+    cluster.inject_fault(cluster.holders[2], "crash", 0.01)
     cluster.world.run_for(0.05)
     assert cluster.count_saved_frames(1) == 0
     for holder in cluster.holders[:2]:

@@ -57,7 +57,7 @@ class MemoryStore:
         self._check_integrity()
         return self.image.blocks[max(key for key in self.image.blocks if key <= frame)]
 
-    def set_aside(self):
+    def quarantine_database(self):
         self.image, self.is_corrupt = self.empty_image, False
 
     def get_usage(self):

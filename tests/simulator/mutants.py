@@ -20,7 +20,7 @@ from spectrum_watch.replication.proposer import Proposer
 
 def load_without_recovering(holder, original):
     original(holder)
-    holder.recovering = False
+    holder.acceptor.recovering = False
 
 
 def count_first_replies(proposer, original, term, round_number):

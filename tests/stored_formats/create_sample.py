@@ -84,11 +84,10 @@ def create_sample(directory, target):
     finally:
         stop_command(supervisor)
     (target / "expected.json").write_text(json.dumps(expected, indent=2) + "\n")
-    for node in ("holder-0", "receiver-0", "gateway-0"):
-        for path in (directory / "data" / node).glob("*.sqlite*"):
-            if path.suffix in (".sqlite", ".sqlite3"):
-                with closing(sqlite3.connect(path)) as database:
-                    database.execute("VACUUM")  # Closing also merges the write-ahead log.
+    for node in ("holder-0", "receiver-0"):
+        for path in (directory / "data" / node).glob("*.sqlite"):
+            with closing(sqlite3.connect(path)) as database:
+                database.execute("VACUUM")  # Closing also merges the write-ahead log.
         shutil.copytree(directory / "data" / node, target / "data" / node)
 
 

@@ -24,6 +24,7 @@ class HolderLog:
     def __init__(self, store: Store, block_record_count: int = BLOCK_RECORD_COUNT) -> None:
         state, self.window = store.load()
         self.promise, self.log_epoch = state.promise, state.log_epoch
+        self.holder_count = state.holder_count
         self.is_dirty = False
         self._store = store
         self._block_record_count = block_record_count
@@ -81,7 +82,9 @@ class HolderLog:
                 window.positions[first:], window.records[first:], strict=False
             )
         ]
-        state = StoredState(self.promise, self.log_epoch, window.start, window.saved, window.end)
+        state = StoredState(
+            self.promise, self.log_epoch, window.start, window.saved, window.end, self.holder_count
+        )
         self._store.write(state, self._unwritten_blocks, records)
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False

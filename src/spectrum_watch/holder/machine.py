@@ -3,8 +3,7 @@
 Invariants (docs/map-log.md gives the reasons):
 
 - `Promise` and `Accepted` wait in `_replies` until the state that they report is on disk.
-- Any start may be from an old or empty disk. Until a `Synchronize` names this start's nonce, the
-  holder is recovering: it keeps its promise, but accepts no `Append` and serves no gateway.
+- While the acceptor is recovering, the holder serves no gateway.
 - Records before the commit index never change, and no others are served.
 """
 
@@ -12,7 +11,6 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from random import Random
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
@@ -22,23 +20,20 @@ from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, Store, StoreError
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
-    NO_EPOCH,
-    Accepted,
     Append,
     Commit,
-    Epoch,
     Prepare,
     PreVote,
     Probe,
-    Promise,
     Refused,
     Synchronize,
 )
+from spectrum_watch.replication.acceptor import Acceptor
+from spectrum_watch.replication.lease import Lease
 
 STATUS_INTERVAL_S = 0.25
 WRITE_RETRY_INTERVAL_S = 0.1
@@ -48,16 +43,6 @@ SCRUB_BLOCK_INTERVAL_S = 0.02
 SCRUB_PASS_INTERVAL_S = 86_400
 
 logger = logging.getLogger(__name__)
-
-
-@dataclass(slots=True)
-class Lease:
-    """While it lasts, other coordinators get no pre-vote. It affects no promise."""
-
-    owner: NodeId | None = None
-    progress: tuple[Epoch, int] = (NO_EPOCH, 0)
-    expires_at: float = -math.inf
-    yields: bool = False
 
 
 class Holder(StateMachine):
@@ -76,14 +61,14 @@ class Holder(StateMachine):
         self._random = random
         self._first_frame = configuration.first_frame
         self._holders = configuration.list_nodes(Role.HOLDER)
-        self._max_gap_s = configuration.timing.election_timeout_ms / 1000 / 3
         # Holders compact at different times, so that a majority is always free to commit.
         self._retained_count = 1 + node.number * BLOCK_RECORD_COUNT // len(self._holders)
         self._connected: list[NodeId] = []
         self._subscribers: list[NodeId] = []
         self._reads: deque[tuple[NodeId, Read]] = deque()
-        self._lease = Lease()
-        self._active_at = self._status_time = self._retry_time = -math.inf
+        self._lease = Lease(configuration.timing.election_timeout_ms / 1000)
+        self._wrong_holder_counts: dict[NodeId, int] = {}
+        self._status_time = self._retry_time = -math.inf
         self._has_deferred_write = False
         try:
             self._load()
@@ -92,14 +77,23 @@ class Holder(StateMachine):
 
     def _load(self) -> None:
         self.log = HolderLog(self._store, BLOCK_RECORD_COUNT)
-        self.nonce = self._create_nonce()
-        self.recovering = True
-        self._is_synchronized = False
+        if self.log.holder_count not in (None, len(self._holders)):
+            raise InputError(
+                f"cluster.toml lists {len(self._holders)} holders, but the map log of {self._node} "
+                f"was created with {self.log.holder_count}; the number of holders cannot change"
+            )
+        self.log.holder_count = len(self._holders)
+        self.acceptor = Acceptor(self.log, self._create_nonce())
+        self._read_error: str | None = None
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
         self._published_frame = self.log.window.saved.frame
         self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
         self._fetcher = Fetcher(self.log, [peer for peer in self._holders if peer != self._node])
+
+    @property
+    def recovering(self) -> bool:
+        return self.acceptor.recovering
 
     def _create_nonce(self) -> int:
         return self._random.getrandbits(63)
@@ -112,7 +106,7 @@ class Holder(StateMachine):
             )
         logger.error("the database is corrupt (%s); recovering from the other holders", error)
         self.counters["corrupt_databases"] += 1
-        self._store.set_aside()
+        self._store.quarantine_database()
         self._load()
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -125,18 +119,20 @@ class Holder(StateMachine):
         self._subscribers = [item for item in self._subscribers if item != peer]
         self._replies = [reply for reply in self._replies if reply[0] != peer]
         self._reads = deque(read for read in self._reads if read[0] != peer)
-        if peer == self._lease.owner:
-            self._lease.expires_at = -math.inf
+        self._lease.release(peer, now)
+        self._wrong_holder_counts.pop(peer, None)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
-        self._discount_stall(now)
+        self._lease.discount_stall(now)
         if type(message) is Probe:
             self._handle_probe(peer, message, now)
         elif type(message) is Commit:
             if not self.log.window.commit(message.saved):
                 self._fetcher.target_frame = max(self._fetcher.target_frame, message.saved.frame)
         elif type(message) is Append:
-            self._handle_append(peer, message)
+            is_writable = self._write_error is None
+            if accepted := self.acceptor.handle_append(message, is_writable=is_writable):
+                self._replies.append((peer, accepted))
         elif type(message) is Read:
             if len(self._reads) < MAX_QUEUED_READ_COUNT:
                 self._reads.append((peer, message))
@@ -158,7 +154,7 @@ class Holder(StateMachine):
 
     def advance(self, now: float) -> float:
         """Do at most one slow step, because the outbox is released only after this call."""
-        self._discount_stall(now)
+        self._lease.discount_stall(now)
         if now >= self._status_time:
             self._status_time = now + STATUS_INTERVAL_S
             self._send_status()
@@ -215,80 +211,47 @@ class Holder(StateMachine):
         elif records := self._read_saved(self._node, self._scrub_frame)[1]:
             self._scrub_frame = decode_record(records[-1]).end_frame
 
-    # Elections.
+    # Coordinators.
 
-    def _discount_stall(self, now: float) -> None:
-        """Limit how much of the lease one gap between events uses up.
+    def _check_holder_count(self, peer: NodeId, holder_count: int) -> bool:
+        if holder_count == len(self._holders):
+            return True
+        if peer not in self._wrong_holder_counts:
+            self._wrong_holder_counts[peer] = holder_count
+            logger.error(self._describe_wrong_holder_count(peer))
+        return False
 
-        A slow fsync here is no fault of the leader. When only the leader is silent, a standby's
-        probes keep the gaps short.
-        """
-        if self._lease.owner is not None:
-            self._lease.expires_at += max(now - self._active_at - self._max_gap_s, 0)
-        self._active_at = now
+    def _describe_wrong_holder_count(self, peer: NodeId) -> str:
+        return (
+            f"ignoring {peer}, whose cluster.toml lists {self._wrong_holder_counts[peer]} holders "
+            f"instead of {len(self._holders)}"
+        )
 
     def _handle_probe(self, peer: NodeId, probe: Probe, now: float) -> None:
-        lease = self._lease
-        is_vacant = (
-            now > lease.expires_at or peer == lease.owner or (lease.yields and probe.preempts)
-        )
-        granted = is_vacant and self._write_error is None
+        if not self._check_holder_count(peer, probe.holder_count):
+            return
+        granted = self._lease.evaluate_probe(peer, probe, now) and self._write_error is None
         unix_time = self._read_wall_clock()
         self.send(
             peer, PreVote(probe.sent_at, unix_time, granted, self.recovering, self.log.promise)
         )
 
     def _handle_prepare(self, peer: NodeId, prepare: Prepare, now: float) -> None:
-        log, window = self.log, self.log.window
-        if prepare.epoch < log.promise:
-            self.send(peer, Refused(log.promise))
+        if not self._check_holder_count(peer, prepare.holder_count):
             return
-        log.raise_promise(prepare.epoch)
-        if (progress := (prepare.epoch, prepare.confirmed_round)) > self._lease.progress:
-            self._lease = Lease(peer, progress, now + prepare.lease_s, prepare.yields)
-        last_saved_record, records = None, []
-        if prepare.confirmed_round == 0:
-            records = window.records[window.saved_count :]
-            if window.saved_count:
-                last_saved_record = window.records[window.saved_count - 1]
-        promise = Promise(
-            epoch=prepare.epoch,
-            round=prepare.round,
-            nonce=self.nonce,
-            recovering=self.recovering,
-            synchronized=self._is_synchronized and log.log_epoch == prepare.epoch,
-            log_epoch=log.log_epoch,
-            saved=window.saved,
-            end=window.end,
-            last_saved_record=last_saved_record,
-            records=records,
-        )
-        self._replies.append((peer, promise))
-
-    # Replication.
+        reply = self.acceptor.handle_prepare(prepare)
+        if type(reply) is Refused:
+            self.send(peer, reply)
+        else:
+            self._lease.renew(peer, prepare, now)
+            self._replies.append((peer, reply))
 
     def _handle_synchronize(self, peer: NodeId, message: Synchronize) -> None:
-        log = self.log
-        if message.epoch != log.promise or message.nonce != self.nonce:
-            return
-        source = LogWindow(message.previous, message.records)
-        self._is_synchronized = log.replace_unsaved(source, message.epoch)
-        if self._is_synchronized:
-            if self.recovering:
-                logger.info("recovered at frame %d", log.window.end.frame)
-                self._published_frame = max(log.window.saved.frame - 1, self._first_frame)
-            self.recovering = False
-            self._replies.append((peer, Accepted(message.epoch, log.window.end)))
-
-    def _handle_append(self, peer: NodeId, append: Append) -> None:
-        log = self.log
-        if not (self._is_synchronized and append.epoch == log.promise == log.log_epoch):
-            return
-        if append.previous == log.window.end and self._write_error is None:
-            log.append(append.records)
-            self._replies.append((peer, Accepted(append.epoch, log.window.end)))
-        else:
-            self._is_synchronized = False
+        was_recovering = self.recovering
+        if accepted := self.acceptor.handle_synchronize(message):
+            self._replies.append((peer, accepted))
+            if was_recovering:
+                self._published_frame = max(self.log.window.saved.frame - 1, self._first_frame)
 
     # Readers.
 
@@ -319,14 +282,16 @@ class Holder(StateMachine):
         if frame < self._first_frame or (self.recovering and peer.role is not Role.HOLDER):
             return b"", []
         try:
+            self._read_error = None
             return self.log.read_saved(frame)
         except DamagedBlockError as error:
             if self._fetcher.damaged_block is None:
                 logger.error("repairing from the other holders: %s", error)
                 self.counters["damaged_blocks"] += 1
                 self._fetcher.start_repair(error.block)
-        except StoreError:
+        except StoreError as error:
             self.counters["read_errors"] += 1
+            self._read_error = str(error)
         return b"", []
 
     def _send_status(self) -> None:
@@ -338,11 +303,23 @@ class Holder(StateMachine):
             problem = f"cannot write: {self._write_error}"
         elif block := self._fetcher.damaged_block:
             problem = f"the block at frame {block.start.frame} is damaged"
+        elif self._read_error is not None:
+            problem = f"cannot read: {self._read_error}"
+        elif self._wrong_holder_counts:
+            problem = "; ".join(map(self._describe_wrong_holder_count, self._wrong_holder_counts))
         try:
             usage = self._store.get_usage()
         except StoreError as error:
             usage, problem = (0, 0), f"cannot read the data directory: {error}"
         saved_frame = self.log.window.saved.frame
-        status = HolderStatus(self.recovering, saved_frame, *usage, problem, dict(self.counters))
+        status = HolderStatus(
+            self.recovering,
+            saved_frame,
+            *usage,
+            problem,
+            dict(self.counters),
+            len(self._holders),
+            self._read_wall_clock(),
+        )
         for gateway in gateways:
             self.send(gateway, status)

@@ -8,14 +8,15 @@ database raises its `user_version`.
 """
 
 import logging
+import os
 import shutil
 import sqlite3
 import tempfile
 import zlib
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -34,6 +35,9 @@ CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);
 CREATE TABLE records (frame INTEGER PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, header BLOB NOT NULL, data BLOB NOT NULL);
 """
+
+_SCAN_CHUNK_BYTES = 1 << 20
+_Result = TypeVar("_Result")
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +58,8 @@ class StoredState(NamedTuple):
     """Where the blocks end and the single records begin."""
     saved: Position
     end: Position
+    holder_count: int | None = None
+    """None in a new database and in version 1."""
 
 
 class Store(Protocol):
@@ -74,7 +80,7 @@ class Store(Protocol):
     def read_block(self, frame: int) -> Block:
         """Return the block with `frame`, which precedes the stored `start`."""
 
-    def set_aside(self) -> None:
+    def quarantine_database(self) -> None:
         """Move the database out of use, so that `load` starts an empty one."""
 
     def get_usage(self) -> tuple[int, int]:
@@ -91,13 +97,59 @@ class SqliteStore:
         self._genesis = genesis
         self._checkpoint_pages = checkpoint_pages
         self._needs_upgrade = False
+        self._scan_descriptors: dict[Path, int] = {}
+        """They stay open, because closing one would release SQLite's POSIX locks on its file."""
+        self._unreadable_chunk: tuple[int, int] | None = None
         with self._translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None)
 
     def close(self) -> None:
         self._connection.close()
+        for descriptor in self._scan_descriptors.values():
+            os.close(descriptor)
+        self._scan_descriptors, self._unreadable_chunk = {}, None
 
     def load(self) -> tuple[StoredState, LogWindow]:
+        return self._run_operation(self._load)
+
+    def write(
+        self, state: StoredState, blocks: list[Block], records: list[tuple[int, bytes]]
+    ) -> None:
+        self._run_operation(lambda: self._write(state, blocks, records))
+
+    def read_block(self, frame: int) -> Block:
+        return self._run_operation(lambda: self._read_block(frame))
+
+    def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
+        """Raise `CorruptStoreError` only if it repeats while every byte of the files is readable.
+
+        SQLite reports a read that fails with EIO as corruption.
+        """
+        for _ in range(2):
+            with suppress(CorruptStoreError):
+                return operation()
+        with self._translate_errors():
+            self._scan_files()
+        return operation()
+
+    def _scan_files(self) -> None:
+        """Read the database's files, starting with the chunk at which the last scan failed."""
+        chunks = [self._unreadable_chunk] if self._unreadable_chunk else []
+        for path in self._list_files():
+            if path not in self._scan_descriptors:
+                self._scan_descriptors[path] = os.open(path, os.O_RDONLY)
+            offsets = range(0, path.stat().st_size, _SCAN_CHUNK_BYTES)
+            chunks += [(self._scan_descriptors[path], offset) for offset in offsets]
+        for descriptor, offset in chunks:
+            self._unreadable_chunk = descriptor, offset
+            os.pread(descriptor, _SCAN_CHUNK_BYTES, offset)
+        self._unreadable_chunk = None
+
+    def _list_files(self) -> list[Path]:
+        paths = self._path, self._path.with_name(f"{self._path.name}-wal")
+        return [path for path in paths if path.exists()]
+
+    def _load(self) -> tuple[StoredState, LogWindow]:
         execute = self._connection.execute
         with self._translate_errors():
             (version,) = execute("PRAGMA user_version").fetchone()
@@ -116,7 +168,7 @@ class SqliteStore:
             if is_empty:
                 self._create_tables()
             row = execute("SELECT value FROM state").fetchone()
-            genesis, state = _unseal(row and row[0], tuple[Position, StoredState])
+            genesis, state = _decode_with_checksum(row and row[0], tuple[Position, StoredState])
             if genesis != self._genesis:
                 raise InputError(
                     f"{self._path} belongs to another cluster_id, first_frame or band "
@@ -131,7 +183,7 @@ class SqliteStore:
             raise CorruptStoreError(f"wrong chain hash at frame {state.end.frame}")
         return state, log
 
-    def write(
+    def _write(
         self, state: StoredState, blocks: list[Block], records: list[tuple[int, bytes]]
     ) -> None:
         connection = self._connection
@@ -140,29 +192,31 @@ class SqliteStore:
             if self._needs_upgrade:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             for start, end, data in blocks:
-                row = start.frame, _seal((start, end)), data
+                row = start.frame, _encode_with_checksum((start, end)), data
                 connection.execute("REPLACE INTO blocks VALUES (?, ?, ?)", row)
             if blocks:
                 connection.execute("DELETE FROM records WHERE frame < ?", (state.start.frame,))
             first_frame = records[0][0] if records else state.end.frame
             connection.execute("DELETE FROM records WHERE frame >= ?", (first_frame,))
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
-            connection.execute("REPLACE INTO state VALUES (0, ?)", (_seal((self._genesis, state)),))
+            connection.execute(
+                "REPLACE INTO state VALUES (0, ?)", (_encode_with_checksum((self._genesis, state)),)
+            )
         self._needs_upgrade = False
 
-    def read_block(self, frame: int) -> Block:
+    def _read_block(self, frame: int) -> Block:
         with self._translate_errors():
             row = self._connection.execute(
                 "SELECT header, CAST(data AS BLOB) FROM blocks "
                 "WHERE frame <= ? ORDER BY frame DESC LIMIT 1",
                 (frame,),
             ).fetchone()
-        start, end = _unseal(row and row[0], tuple[Position, Position])
+        start, end = _decode_with_checksum(row and row[0], tuple[Position, Position])
         if not start.frame <= frame < end.frame:
             raise CorruptStoreError(f"no block holds frame {frame}")
         return Block(start, end, row[1])
 
-    def set_aside(self) -> None:
+    def quarantine_database(self) -> None:
         self._connection.close()
         with self._translate_errors():
             try:
@@ -176,15 +230,16 @@ class SqliteStore:
 
     def get_usage(self) -> tuple[int, int]:
         with self._translate_errors():
-            paths = self._path, self._path.with_name(f"{self._path.name}-wal")
-            used_bytes = sum(path.stat().st_size for path in paths if path.exists())
+            used_bytes = sum(path.stat().st_size for path in self._list_files())
             return used_bytes, shutil.disk_usage(self._path.parent).free
 
     def _create_tables(self) -> None:
         state = StoredState(NO_EPOCH, NO_EPOCH, self._genesis, self._genesis, self._genesis)
         with self._connection as connection:
             connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION};")
-            connection.execute("INSERT INTO state VALUES (0, ?)", (_seal((self._genesis, state)),))
+            connection.execute(
+                "INSERT INTO state VALUES (0, ?)", (_encode_with_checksum((self._genesis, state)),)
+            )
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -205,12 +260,12 @@ class SqliteStore:
             raise StoreError(str(error)) from None
 
 
-def _seal(value: object) -> bytes:
+def _encode_with_checksum(value: object) -> bytes:
     body = msgspec.msgpack.encode(value)
     return zlib.crc32(body).to_bytes(4) + body
 
 
-def _unseal(data: object, value_type: Any) -> Any:
+def _decode_with_checksum(data: object, value_type: Any) -> Any:
     if (
         not isinstance(data, bytes)
         or len(data) <= 4

@@ -39,6 +39,8 @@ class HolderStatus(Message, frozen=True, tag=43):
     free_bytes: int
     problem: str | None
     counters: dict[str, int]
+    holder_count: int | None = None
+    unix_time: float | None = None
 
 
 GatewayToHolder = Subscribe | Read

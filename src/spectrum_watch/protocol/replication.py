@@ -14,6 +14,8 @@ from spectrum_watch.protocol.records import Frame
 Seconds = Annotated[float, Meta(ge=0, le=1e11)]
 """The bounds also refuse NaN."""
 
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+
 Epoch = tuple[Annotated[int, Meta(ge=0, lt=2**62)], Annotated[int, Meta(ge=0, le=2**63 - 1)]]
 """(counter, random), fresh for each candidacy."""
 
@@ -28,11 +30,14 @@ class Position(NamedTuple):
 
 
 class Probe(Message, frozen=True, tag=30):
-    """Ask for a pre-vote and the holder's clock. It changes nothing at the holder."""
+    """Ask for a pre-vote and the holder's clock. It changes no durable state."""
 
     sent_at: Seconds
     preempts: bool
     """The sender reaches enough receivers to replace a leader that yields."""
+    holder_count: int
+    stall_fraction: Fraction = 0.0
+    """The sender's `StallMonitor.peak_fraction`."""
 
 
 class PreVote(Message, frozen=True, tag=31):
@@ -55,6 +60,10 @@ class Prepare(Message, frozen=True, tag=32):
     """How long to deny pre-votes after `epoch` or `confirmed_round` increases."""
     yields: bool
     """The sender reaches too few receivers."""
+    holder_count: int
+    """A holder ignores any count but its own: majorities of different counts can be disjoint."""
+    stall_fraction: Fraction = 0.0
+    """The sender's `StallMonitor.fraction`."""
 
 
 class Promise(Message, frozen=True, tag=33):

@@ -1,12 +1,18 @@
 """The cluster's time: the median of the holders' wall clocks, as seen by one coordinator."""
 
+import logging
 from statistics import median_low
 from typing import NamedTuple
+
+from spectrum_watch.replication.quorum import compute_majority
 
 MAX_DRIFT = 5e-4
 """Seconds per second. It is the fastest rate at which NTP slews a clock."""
 MAX_SILENCE_S = 2.0
 STEP_TOLERANCE_S = 0.002
+MIN_LOGGED_STEP_S = 0.1
+
+logger = logging.getLogger(__name__)
 
 
 class _Sample(NamedTuple):
@@ -24,7 +30,7 @@ class ClusterClock:
     """
 
     def __init__(self, holder_count: int) -> None:
-        self._majority = holder_count // 2 + 1
+        self._majority = compute_majority(holder_count)
         self._samples: dict[int, _Sample] = {}
         self._reply_times: dict[int, float] = {}
 
@@ -34,6 +40,9 @@ class ClusterClock:
         best_error_s = best.error_s + MAX_DRIFT * (now - best.received_at)
         difference_s = abs(sample.offset_s - best.offset_s)
         has_stepped = difference_s > sample.error_s + best_error_s + STEP_TOLERANCE_S
+        if has_stepped and difference_s > MIN_LOGGED_STEP_S:
+            step_s = sample.offset_s - best.offset_s
+            logger.warning("the clock of holder-%d has stepped by %+.3f s", holder, step_s)
         if has_stepped or sample.error_s <= best_error_s:
             self._samples[holder] = sample
         self._reply_times[holder] = now

@@ -7,7 +7,7 @@ start an election. docs/map-log.md gives the rules and the reason for each.
 
 import logging
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -32,6 +32,8 @@ from spectrum_watch.protocol.replication import (
     Synchronize,
 )
 from spectrum_watch.replication.cluster_clock import ClusterClock
+from spectrum_watch.replication.quorum import compute_majority, is_quorum
+from spectrum_watch.replication.stalls import StallMonitor
 
 HEARTBEATS_PER_TIMEOUT = 6
 RESIGNATION_TIMEOUTS = 4
@@ -73,7 +75,13 @@ class Term:
 
 
 class Proposer(StateMachine):
-    def __init__(self, configuration: Configuration, node: NodeId, random: Random) -> None:
+    def __init__(
+        self,
+        configuration: Configuration,
+        node: NodeId,
+        random: Random,
+        read_cpu_time: Callable[[], float] = lambda: 0.0,
+    ) -> None:
         super().__init__()
         self.eligible = False
         """Set by the coordinator: it reaches 60% of the receivers."""
@@ -83,7 +91,9 @@ class Proposer(StateMachine):
         self._node = node
         self._random = random
         self._holders = configuration.list_nodes(Role.HOLDER)
-        self._majority = len(self._holders) // 2 + 1
+        self._majority = compute_majority(len(self._holders))
+        self._stalls = StallMonitor(read_cpu_time)
+        self._deadline = math.inf
         self._clock = ClusterClock(len(self._holders))
         self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
         self._backoff = 1
@@ -148,6 +158,7 @@ class Proposer(StateMachine):
             self._resign(term, f"{peer} has promised epoch {message.promise}", now)
 
     def advance(self, now: float) -> float:
+        self._stalls.add_sample(self._deadline, now, is_leader=self._log is not None)
         self._update_timers(now)
         if (term := self._term) is None:
             self._check_pre_votes(now)
@@ -160,15 +171,12 @@ class Proposer(StateMachine):
         if now >= self._heartbeat_time:
             self._heartbeat_time = now + self._base_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._send_heartbeat(now)
-        return self._heartbeat_time
+        self._deadline = self._heartbeat_time
+        return self._deadline
 
     def _broadcast(self, message: Message) -> None:
         for holder in self._holders:
             self.send(holder, message)
-
-    def _is_quorum(self, replies: Iterable[PreVote | Promise]) -> bool:
-        recovering = [reply.recovering for reply in replies]
-        return recovering.count(False) >= self._majority or len(recovering) == len(self._holders)
 
     # Deciding when to start an election.
 
@@ -190,16 +198,23 @@ class Proposer(StateMachine):
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
             term.round += 1
-            yields = now - self._eligible_at > self._base_timeout_s
-            lease_s = self._get_lease_s()
-            self._broadcast(Prepare(term.epoch, term.round, term.confirmed_round, lease_s, yields))
+            prepare = Prepare(
+                epoch=term.epoch,
+                round=term.round,
+                confirmed_round=term.confirmed_round,
+                lease_s=self._get_lease_s(),
+                yields=now - self._eligible_at > self._base_timeout_s,
+                holder_count=len(self._holders),
+                stall_fraction=self._stalls.fraction,
+            )
+            self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
-        self._broadcast(Probe(now, preempts))
+        self._broadcast(Probe(now, preempts, len(self._holders), self._stalls.peak_fraction))
 
     def _check_pre_votes(self, now: float) -> None:
         oldest = max(self._resigned_at, now - MAX_BACKOFF * self._base_timeout_s)
         votes = [v for v in self._pre_votes.values() if v.granted and v.sent_at >= oldest]
-        if self._is_quorum(votes):
+        if is_quorum(votes, len(self._holders)):
             send_times = sorted((vote.sent_at for vote in votes), reverse=True)
             self._round_trip_s = now - send_times[self._majority - 1]
             self._highest_epoch = self._create_epoch()
@@ -230,11 +245,13 @@ class Proposer(StateMachine):
         follower.promise = promise
         if promise.round > term.confirmed_round:
             replies = self._get_counted_replies(term, promise.round)
-            if self._is_quorum(replies):
+            if is_quorum(replies, len(self._holders)):
                 term.confirmed_round, term.confirmed_at = promise.round, now
                 if self._log is None:
                     self._adopt_log(term, replies, now)
-            elif term.round == 1 and self._is_quorum(f.promise for f in term.followers.values()):
+            elif term.round == 1 and is_quorum(
+                (item.promise for item in term.followers.values()), len(self._holders)
+            ):
                 self._heartbeat_time = now  # The second round can elect.
         if follower.synchronized_round is not None and promise.round > follower.synchronized_round:
             if promise.synchronized:

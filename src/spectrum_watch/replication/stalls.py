@@ -1,0 +1,52 @@
+"""Measures how much of its time a coordinator loses to its host, and compares coordinators.
+
+A stall is the part of a timer's lateness in which the process used no CPU time. Lateness from the
+coordinator's own work does not count, because a successor would have the same work.
+"""
+
+import math
+from collections.abc import Callable
+
+TIMER_TOLERANCE_S = 0.005
+MAX_STALL_S = 0.05
+"""One stall counts for at most this long, so that a single pause never reaches `SLOW_FRACTION`."""
+AVERAGE_DECAY_S = 0.3
+PEAK_DECAY_S = 2.0
+LEADER_PEAK_DECAY_S = 60.0
+SLOW_FRACTION = 0.25
+MIN_STALL_RATIO = 2
+
+
+def is_much_slower(stall_fraction: float, other_stall_fraction: float) -> bool:
+    return stall_fraction > max(SLOW_FRACTION, MIN_STALL_RATIO * other_stall_fraction)
+
+
+class StallMonitor:
+    def __init__(self, read_cpu_time: Callable[[], float]) -> None:
+        self.fraction = 0.0
+        """The exponential moving average of the stalled fraction of the time."""
+        self._peak = self._leader_peak = 0.0
+        self._read_cpu_time = read_cpu_time
+        self._cpu_time = read_cpu_time()
+        self._updated_at = math.inf
+
+    @property
+    def peak_fraction(self) -> float:
+        """The `fraction` to expect if this coordinator took over.
+
+        An idle standby can look healthy on an overloaded host, so the peak of its own last term
+        decays slowly. That stops the leadership from circulating.
+        """
+        return max(self._peak, self._leader_peak)
+
+    def add_sample(self, deadline: float, now: float, *, is_leader: bool) -> None:
+        elapsed_s, cpu_time = max(now - self._updated_at, 0), self._read_cpu_time()
+        idle_s = elapsed_s - (cpu_time - self._cpu_time)
+        self._updated_at, self._cpu_time = now, cpu_time
+        stall_s = max(min(now - deadline - TIMER_TOLERANCE_S, idle_s, MAX_STALL_S), 0)
+        self.fraction *= math.exp((stall_s - elapsed_s) / AVERAGE_DECAY_S)
+        self.fraction = 1 - (1 - self.fraction) * math.exp(-stall_s / AVERAGE_DECAY_S)
+        self._peak = max(self.fraction, self._peak * math.exp(-elapsed_s / PEAK_DECAY_S))
+        self._leader_peak *= math.exp(-elapsed_s / LEADER_PEAK_DECAY_S)
+        if is_leader and self.fraction > SLOW_FRACTION:
+            self._leader_peak = max(self._leader_peak, self.fraction)
