@@ -1,16 +1,20 @@
 """Measure the fusion rule offline: no network, every receiver in one process per worker.
 
-    python -m benchmarks.fusion --frame-count 1000 --seed 1 [SCENARIO ...]
+    python -m benchmarks.fusion --frame-count 2000 --seed 1 [--schedule early] [SCENARIO ...]
 
-Prints one Markdown row per scenario: exact match with centralized SOMP, iterations, and payload
-bytes per receiver and frame. Frames use hints as the coordinator does, HINT_LAG frames old.
+Prints one Markdown row per scenario or dataset directory: exact match with centralized SOMP over
+each map's contributors, iterations, and answer bytes and CPU time per frame.
 """
 
 import argparse
 import multiprocessing
 import os
+import time
+import zlib
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from enum import StrEnum
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,69 +22,150 @@ from threadpoolctl import threadpool_limits
 
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.recovery.crowding import CrowdingMonitor
-from spectrum_watch.recovery.fusion import Fusion, Occupancy, choose_hint, start_fusion
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import (
+    Policy,
+    plan_first_query,
+    plan_query,
+    requires_all_replies,
+)
 from spectrum_watch.recovery.pursuit import LOCAL_STEP_COUNT, LocalPursuit, is_valid_measurement
-from spectrum_watch.recovery.query import Query, encode_queries
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
-from spectrum_watch.recovery.sums import ScoreSum, sum_answers
+from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
+from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArray, Scenario
 
-HINT_LAG = 3
-HINT_FRAME_COUNT = 4
+RECENT_FRAME_COUNT = 8
+RECENT_LAG = {False: 3, True: 10}
+"""The age in frames of the newest solved frame, without and with costly round trips."""
+RUN_LENGTH = 100
+RUN_STRIDE = 10007
+"""Runs of consecutive frames start this far apart, so that long-lived emitters differ."""
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Mean iterations | p99 | Max | Bytes |\n"
-    "|---|---|---|---|---|---|---|"
+    "| Scenario | Match | Saturated (reference) | Unverified | Mean iterations | p99 | Max | Bytes "
+    "| Receiver µs | Coordinator ms |\n" + "|---" * 10 + "|"
 )
 
 
-@dataclass(frozen=True)
+class Schedule(StrEnum):
+    COMPLETE = "complete"
+    """Every receiver answers every query in time."""
+    SHRINKING = "shrinking"
+    """5% of the contributors leave before each iteration after the first."""
+    EARLY = "early"
+    """The next query is planned from 85% of the answers, and 1% miss the last deadline."""
+
+
+@dataclass
 class Solution:
     occupancy: Occupancy
     iteration_count: int
     byte_count: float
     """Answer bytes per receiver."""
+    receiver_s: float = 0.0
+    coordinator_s: float = 0.0
+    """Verifying and planning, without decoding and merging sums."""
+    excluded: list[int] = field(default_factory=list)
 
 
 class Fleet:
     """Every receiver's pursuit, queried directly."""
 
-    def __init__(self, matrices: NDArray[np.float32], step_count: int = LOCAL_STEP_COUNT) -> None:
+    def __init__(
+        self,
+        matrices: NDArray[np.float32],
+        step_count: int = LOCAL_STEP_COUNT,
+        schedule: Schedule = Schedule.COMPLETE,
+        is_round_trip_costly: bool = False,
+    ) -> None:
         self.pursuits = [LocalPursuit(matrix, step_count) for matrix in matrices]
         self.shape = self.pursuits[0].shape
+        self.schedule = schedule
+        self.is_round_trip_costly = is_round_trip_costly
+        self._byte_count = self._receiver_s = self._collection_s = 0.0
 
-    def collect(self, query: Query, measurements: dict[int, bytes]) -> tuple[ScoreSum, float]:
-        """Return the total of the given receivers' answers, and their mean size."""
-        queries = encode_queries([query])
-        answers = [
-            (receiver, 1, self.pursuits[receiver].answer(queries, 1, measurement))
+    def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
+        """Return the total of the given receivers' answers."""
+        encoded, started_at = query.encoded, time.perf_counter()
+        answers = {
+            receiver: self.pursuits[receiver].answer_query(encoded, measurement)
             for receiver, measurement in measurements.items()
-        ]
-        sums, rejected = sum_answers(self.shape, queries, answers)
-        assert not rejected
-        return sums[0], sum(len(answer[2]) for answer in answers) / len(answers)
+        }
+        self._receiver_s += time.perf_counter() - started_at
+        self._byte_count += sum(map(len, answers.values()))
+        total, malformed = sum_payloads(self.shape, encoded, answers)
+        assert total and not malformed
+        self._collection_s += time.perf_counter() - started_at
+        return total
 
-    def solve(self, frame: NDArray[np.float32], hint: Sequence[int] = ()) -> Solution:
+    def solve(self, frame: NDArray[np.float32], recent: Sequence[Occupancy] = ()) -> Solution:
         """Run one frame, shape [receivers, M], to its result."""
         measurements = encode_measurements(frame)
-        fusion, byte_count = start_fusion(self.shape, hint), 0.0
-        while True:
-            total, size = self.collect(fusion.query, measurements)
-            byte_count += size
-            outcome = fusion.evaluate(total)
-            if not isinstance(outcome, Fusion):
-                return Solution(outcome, fusion.iteration, byte_count)
-            fusion = outcome
+        receivers = list(measurements)
+        generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
+        self._byte_count = self._receiver_s = self._collection_s = 0.0
+        started_at = time.perf_counter()
+        iterations: list[Iteration] = []
+        policy = Policy(len(receivers), self.is_round_trip_costly)
+        outcome: Query | Occupancy = plan_first_query(self.shape, recent, policy)
+        while isinstance(outcome, Query):
+            if self.schedule is not Schedule.COMPLETE:
+                receivers = generator.permutation(receivers).tolist()
+            if iterations and self.schedule is Schedule.SHRINKING:
+                receivers = receivers[len(receivers) // 20 :]
+            arrivals = [(receiver, measurements[receiver]) for receiver in receivers]
+            outcome = self._run_iteration(outcome, arrivals, iterations)
+        coordinator_s = time.perf_counter() - started_at - self._collection_s
+        contributors = iterations[-1].total.contributors
+        return Solution(
+            outcome,
+            len(iterations),
+            self._byte_count / len(measurements),
+            self._receiver_s / len(measurements),
+            coordinator_s,
+            [receiver for receiver in measurements if not contributors >> receiver & 1],
+        )
 
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
-        """Run consecutive frames, each with a hint from earlier results."""
+        """Run consecutive frames, each with the earlier results that a coordinator would have."""
         solutions: list[Solution] = []
         monitor = CrowdingMonitor()
-        for frame in frames:
-            recent = solutions[-HINT_LAG - HINT_FRAME_COUNT + 1 : -HINT_LAG + 1]
-            solution = self.solve(frame, choose_hint([s.occupancy for s in recent]))
+        for index, frame in enumerate(frames):
+            end = max(index - RECENT_LAG[self.is_round_trip_costly] + 1, 0)
+            recent = [solution.occupancy for solution in solutions[:end][-RECENT_FRAME_COUNT:]]
+            solution = self.solve(frame, recent)
             occupancy = monitor.classify_frame(solution.occupancy)
             solutions.append(replace(solution, occupancy=occupancy))
         return solutions
+
+    def _run_iteration(
+        self, query: Query, arrivals: list[tuple[int, bytes]], iterations: list[Iteration]
+    ) -> Query | Occupancy:
+        """Append `query`'s iteration to `iterations`. Return the result or the next query."""
+        shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
+        is_early = self.schedule is Schedule.EARLY
+        early_count = round(0.85 * len(arrivals)) if is_early else len(arrivals)
+        timely_count = round(0.99 * len(arrivals)) if is_early else len(arrivals)
+
+        def merge_answers(part: list[tuple[int, bytes]]) -> None:
+            if part:
+                total = iterations[-1].total.merge(self.collect(query, dict(part)))
+                iterations[-1] = Iteration(query, total)
+
+        iterations.append(Iteration(query, self.collect(query, dict(arrivals[:early_count]))))
+        next_query = None
+        if is_early and not requires_all_replies(shape, iterations, policy):
+            next_query = plan_query(shape, iterations, policy)
+        merge_answers(arrivals[early_count:timely_count])
+        if occupancy := verify_frame(shape, iterations):
+            if next_query:  # It has been sent, so its answers count.
+                self.collect(next_query, dict(arrivals))
+            return occupancy
+        next_query = next_query or plan_query(shape, iterations, policy)
+        merge_answers(arrivals[timely_count:])
+        return next_query
 
 
 def encode_measurements(frame: NDArray[np.float32]) -> dict[int, bytes]:
@@ -90,20 +175,52 @@ def encode_measurements(frame: NDArray[np.float32]) -> dict[int, bytes]:
 
 
 Solver = Callable[[NDArray[np.float32]], list[Solution]]
-_job: tuple[Solver, list[NDArray[np.float32]]]
+WARM_UP_COUNT = max(RECENT_LAG.values()) + RECENT_FRAME_COUNT
+"""The frames at the start of each run that only provide recent results."""
+_job: tuple[Solver, Sequence[NDArray[np.float32]]]
 
 
-def _solve_chunk(index: int) -> list[Solution]:
-    solve, chunks = _job
-    return solve(chunks[index])
+def _solve_run(index: int) -> list[Solution]:
+    solve, runs = _job
+    return solve(runs[index])[WARM_UP_COUNT:]
 
 
-def solve_in_parallel(solve: Solver, frames: NDArray[np.float32], workers: int) -> list[Solution]:
-    """Give each forked worker one run of consecutive frames. They share the matrices' memory."""
+def solve_in_parallel(
+    solve: Solver, runs: Sequence[NDArray[np.float32]], workers: int
+) -> list[Solution]:
+    """Solve runs of consecutive frames in forked workers, which share the matrices' memory."""
     global _job
-    _job = (solve, np.array_split(frames, workers))
+    _job = (solve, runs)
     with multiprocessing.get_context("fork").Pool(workers) as pool:
-        return [s for chunk in pool.map(_solve_chunk, range(workers)) for s in chunk]
+        return [s for run in pool.map(_solve_run, range(len(runs)), 1) for s in run]
+
+
+def load_runs(
+    name: str, options: argparse.Namespace
+) -> tuple[NDArray[np.float32], list[NDArray[np.float32]]]:
+    """Return the matrices and the runs of frames of a scenario or a dataset directory."""
+    run_indices = range(-(-options.frame_count // RUN_LENGTH))
+    offsets = np.arange(WARM_UP_COUNT + min(RUN_LENGTH, options.frame_count))
+    if name not in SCENARIOS:
+        frames = np.load(Path(name, "measurements.npy"))
+        runs = [frames[(index * RUN_LENGTH + offsets) % len(frames)] for index in run_indices]
+        return np.load(Path(name, "matrices.npy")), runs
+    scenario = Scenario(name, options.seed, matrix_kind=options.matrix_kind)
+    radios = RadioArray(scenario, range(options.receiver_count))
+    return radios.matrices, [
+        np.array([radios.generate_measurements(index * RUN_STRIDE + f) for f in offsets.tolist()])
+        for index in run_indices
+    ]
+
+
+def run_reference(
+    reference: Reference, runs: Sequence[NDArray[np.float32]], solutions: list[Solution]
+) -> list[ReferenceResult]:
+    frames = np.concatenate([run[WARM_UP_COUNT:] for run in runs])
+    mask = np.ones(frames.shape[:2], np.bool_)
+    for row, solution in zip(mask, solutions, strict=True):
+        row[solution.excluded] = False
+    return reference.run(frames, mask)
 
 
 def format_row(name: str, solutions: list[Solution], expected: list[ReferenceResult]) -> str:
@@ -112,40 +229,46 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
     iteration_counts = [s.iteration_count for s in solutions]
     return (
         f"| {name} | {match_rate:.2%} | {np.mean([s.occupancy.saturated for s in solutions]):.1%} "
-        f"({np.mean([e.saturated for e in expected]):.1%}) | {np.mean(iteration_counts):.2f} | "
+        f"({np.mean([e.saturated for e in expected]):.1%}) | "
+        f"{np.mean([not s.occupancy.is_verified for s in solutions]):.1%} | "
+        f"{np.mean(iteration_counts):.3f} | "
         f"{np.percentile(iteration_counts, 99, method='higher')} | {max(iteration_counts)} | "
-        f"{np.mean([s.byte_count for s in solutions]):.0f} |"
+        f"{np.mean([s.byte_count for s in solutions]):,.0f} | "
+        f"{1e6 * np.mean([s.receiver_s for s in solutions]):.0f} | "
+        f"{1e3 * np.mean([s.coordinator_s for s in solutions]):.1f} |"
     )
 
 
 def run_benchmark(
-    description: str, create_solvers: Callable[[NDArray[np.float32]], dict[str, Solver]]
+    description: str,
+    create_solvers: Callable[[NDArray[np.float32], argparse.Namespace], dict[str, Solver]],
 ) -> None:
     """Parse the command line and print a row for each scenario and each labelled solver."""
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
     parser.add_argument("--receiver-count", type=int, default=800)
-    parser.add_argument("--frame-count", type=int, default=240)
+    parser.add_argument("--frame-count", type=int, default=400)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--matrix-kind", type=MatrixKind, default=MatrixKind.GAUSSIAN)
+    parser.add_argument("--schedule", type=Schedule, choices=Schedule, default=Schedule.COMPLETE)
+    parser.add_argument("--costly-round-trips", action="store_true")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     options = parser.parse_args()
     threadpool_limits(1)
     compile_kernels()
     print(TABLE_HEADER)
-    reference, solvers = None, {}
     for name in options.scenarios:
-        scenario = Scenario(name, options.seed, matrix_kind=options.matrix_kind)
-        radios = RadioArray(scenario, range(options.receiver_count))
-        if reference is None:  # The matrices depend on the seed, not on the scenario.
-            reference = Reference(radios.matrices, options.workers)
-            solvers = create_solvers(radios.matrices)
-        frames = np.array([radios.generate_measurements(f) for f in range(options.frame_count)])
-        expected = reference.run(frames)
-        for label, solve in solvers.items():
-            solutions = solve_in_parallel(solve, frames, options.workers)
+        matrices, runs = load_runs(name, options)
+        reference = Reference(matrices, options.workers)
+        for label, solve in create_solvers(matrices, options).items():
+            solutions = solve_in_parallel(solve, runs, options.workers)
+            expected = run_reference(reference, runs, solutions)
             print(format_row(f"{name} {label}".strip(), solutions, expected), flush=True)
 
 
+def create_fleet(matrices: NDArray[np.float32], options: argparse.Namespace) -> Fleet:
+    return Fleet(matrices, LOCAL_STEP_COUNT, options.schedule, options.costly_round_trips)
+
+
 if __name__ == "__main__":
-    run_benchmark(__doc__, lambda matrices: {"": Fleet(matrices).solve_stream})
+    run_benchmark(__doc__, lambda *arguments: {"": create_fleet(*arguments).solve_stream})

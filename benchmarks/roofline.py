@@ -20,11 +20,9 @@ import numpy as np
 from numba import njit, prange
 from threadpoolctl import threadpool_limits
 
-from benchmarks.fusion import Fleet, encode_measurements
+from benchmarks.fusion import Fleet
 from benchmarks.tables import FRAMES_PER_SECOND, format_table
 from spectrum_watch.cluster.provisioning import RECEIVERS_PER_AGGREGATOR
-from spectrum_watch.recovery.fusion import Fusion, choose_hint, start_fusion
-from spectrum_watch.recovery.query import encode_queries
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 
 MESSAGE = bytes(256)
@@ -95,22 +93,12 @@ def measure_fsync(directory: Path) -> tuple[float, float]:
 
 
 def measure_arithmetic(receiver_count: int, seed: int) -> tuple[list[int], float, float]:
-    """Return iteration counts, and the seconds per frame of a warm receiver and of the fusion."""
+    """Return iteration counts, and the seconds per frame of a receiver and of the fusion."""
     radios = RadioArray(Scenario("mixed", seed), range(receiver_count))
-    fleet, solved, iteration_counts = Fleet(radios.matrices), [], []
-    step_s = fusion_s = 0.0
-    for frame in range(FRAME_COUNT):
-        measurements = encode_measurements(radios.generate_measurements(frame))
-        outcome = start_fusion(fleet.shape, choose_hint(solved[:-2]))
-        while isinstance(fusion := outcome, Fusion):
-            total, _ = fleet.collect(fusion.query, measurements)
-            queries, answer = encode_queries([fusion.query]), fleet.pursuits[0].answer
-            step_s += measure_median_s(partial(answer, queries, 1, measurements[0]), 5)
-            fusion_s += measure_median_s(partial(fusion.evaluate, total), 3)
-            outcome, iteration_count = fusion.evaluate(total), fusion.iteration
-        solved.append(outcome)
-        iteration_counts.append(iteration_count)
-    return iteration_counts, step_s / FRAME_COUNT, fusion_s / FRAME_COUNT
+    frames = np.array([radios.generate_measurements(frame) for frame in range(FRAME_COUNT)])
+    solutions = Fleet(radios.matrices).solve_stream(frames)
+    step_s, fusion_s = np.median([(s.receiver_s, s.coordinator_s) for s in solutions], axis=0)
+    return [solution.iteration_count for solution in solutions], step_s, fusion_s
 
 
 @njit(parallel=True)

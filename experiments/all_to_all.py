@@ -18,22 +18,26 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 
+from msgspec import msgpack
 from threadpoolctl import threadpool_limits
 
 from experiments.streams import FRAME_PERIOD_S, create_parser, summarize_maps
 from spectrum_watch.recovery.compilation import compile_kernels
-from spectrum_watch.recovery.fusion import Fusion, Occupancy, choose_hint, start_fusion
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
-from spectrum_watch.recovery.query import encode_queries
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.reference import Reference
-from spectrum_watch.recovery.sums import sum_answers
+from spectrum_watch.recovery.sums import sum_payloads
+from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 
 MAX_OPEN_FRAME_COUNT = 32
 """Keeps a message within the socket buffers, because every receiver sends before it reads."""
 MAX_BACKLOG_FRAME_COUNT = 200  # An overloaded run ends here.
 
-_HEADER = struct.Struct("<IdQ")  # Payload size, sender's time, selection.
+_HEADER = struct.Struct("<Id")  # Payload size, sender's time.
 _listeners: list[socket.socket] = []
 
 
@@ -58,20 +62,18 @@ class Mesh:
         self._readers = [connection.makefile("rb") for connection in reversed(self._sockets)]
         self.message_count = self.byte_count = 0
 
-    def exchange_answers(
-        self, selection: int, payload: bytes
-    ) -> tuple[float, list[tuple[int, int, bytes]]]:
+    def exchange_answers(self, payload: bytes) -> tuple[float, list[bytes]]:
         """Return the latest sender's time, on which all receivers agree, and every answer."""
         latest = time.monotonic()
-        message = _HEADER.pack(len(payload), latest, selection) + payload
+        message = _HEADER.pack(len(payload), latest) + payload
         for connection in self._sockets:
             connection.sendall(message)
         self.message_count += len(self._sockets)
         self.byte_count += len(self._sockets) * len(message)
-        answers = [(0, selection, payload)]
-        for index, reader in enumerate(self._readers, 1):
-            size, sent_at, selection = _HEADER.unpack(reader.read(_HEADER.size))
-            answers.append((index, selection, reader.read(size)))
+        answers = [payload]
+        for reader in self._readers:
+            size, sent_at = _HEADER.unpack(reader.read(_HEADER.size))
+            answers.append(reader.read(size))
             if sent_at > latest:
                 latest = sent_at
         return latest, answers
@@ -82,7 +84,7 @@ def run_receiver(receiver_id: int, scenario: Scenario, frame_count: int) -> Outc
     measurements = [radios.generate_measurements(frame).tobytes() for frame in range(frame_count)]
     pursuit, mesh = LocalPursuit(radios.matrices[0]), Mesh(receiver_id)
     gc.freeze()
-    started_at = mesh.exchange_answers(0, b"")[0] + 0.5
+    started_at = mesh.exchange_answers(b"")[0] + 0.5
     cpu_before_s = time.process_time()
     outcome = Outcome(solve_stream(pursuit, mesh, measurements, started_at))
     outcome.cpu_s = time.process_time() - cpu_before_s
@@ -96,7 +98,8 @@ def solve_stream(
 ) -> list[tuple[tuple[int, ...], int, float]]:
     """Return (channels, iteration count, latency in ms) in order. Frame 0 ends at `started_at`."""
     maps, recent, now = [], [], 0.0
-    open_frames: dict[int, Fusion] = {}
+    open_frames: dict[int, tuple[Query, list[Iteration]]] = {}
+    shape, policy = pursuit.shape, Policy(len(_listeners), is_round_trip_costly=False)
     solved: dict[int, tuple[Occupancy, int]] = {}
     while len(maps) < len(measurements):
         next_frame = len(maps) + len(solved) + len(open_frames)
@@ -107,22 +110,26 @@ def solve_stream(
             time.sleep(max(started_at + next_frame * FRAME_PERIOD_S - time.monotonic(), 0))
             ended_count = next_frame + 1
         for frame in range(next_frame, ended_count)[: MAX_OPEN_FRAME_COUNT - len(open_frames)]:
-            open_frames[frame] = start_fusion(pursuit.shape, choose_hint(recent))
-        queries = encode_queries([fusion.query for fusion in open_frames.values()])
-        rows = [measurements[frame] for frame in open_frames]
-        valid = {index: row for index, row in enumerate(rows) if is_valid_measurement(row)}
-        selection = sum(1 << index for index in valid)
-        payload = pursuit.answer(queries, selection, b"".join(valid.values()))
-        now, answers = mesh.exchange_answers(selection, payload)
-        sums, _ = sum_answers(pursuit.shape, queries, answers)
-        for index, (frame, fusion) in enumerate(list(open_frames.items())):
-            result = fusion.evaluate(sums[index])
-            if isinstance(result, Fusion):
-                open_frames[frame] = result
+            open_frames[frame] = plan_first_query(shape, recent, policy), []
+        own_answers = {
+            frame: pursuit.answer_query(query.encoded, measurements[frame])
+            for frame, (query, _) in open_frames.items()
+            if is_valid_measurement(measurements[frame])
+        }
+        now, payloads = mesh.exchange_answers(msgpack.encode(own_answers))
+        answers = list(map(msgpack.decode, payloads))
+        for frame, (query, iterations) in list(open_frames.items()):
+            group = {
+                index: answer[frame] for index, answer in enumerate(answers) if frame in answer
+            }
+            iterations.append(Iteration(query, sum_payloads(shape, query.encoded, group)[0]))
+            result = verify_frame(shape, iterations)
+            if result is None:
+                open_frames[frame] = plan_query(shape, iterations, policy), iterations
             else:
                 del open_frames[frame]
-                solved[frame] = result, fusion.iteration
-                recent = [*recent[-1:], result]
+                solved[frame] = result, len(iterations)
+                recent = [*recent[-7:], result]
         while len(maps) in solved:
             occupancy, iteration_count = solved.pop(len(maps))
             latency_ms = 1000 * (time.monotonic() - started_at - len(maps) * FRAME_PERIOD_S)

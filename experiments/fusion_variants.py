@@ -3,7 +3,10 @@
 python -m experiments.fusion_variants --frame-count 480 mixed limit-20
 """
 
+import argparse
+import sys
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
@@ -11,20 +14,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks import fusion as benchmark
-from benchmarks.fusion import Fleet, Solution, Solver, run_benchmark
-from spectrum_watch.recovery import fusion, votes
+from benchmarks.fusion import Fleet, Solution, Solver, create_fleet, run_benchmark
+from spectrum_watch.recovery import planner
+
+
+def change_budgets(**changes: float) -> list[tuple[object, str, object]]:
+    names = "CHEAP_ROUND_TRIP_BUDGET", "COSTLY_ROUND_TRIP_BUDGET"
+    return [(planner, name, replace(getattr(planner, name), **changes)) for name in names]
+
 
 VARIANTS = {
     "as shipped": [],
-    "without hints": [(benchmark, "choose_hint", lambda recent: ())],
-    "without a draft": [(fusion._Evaluation, "_find_contenders", lambda *arguments: set())],
-    "with 16 first proposals": [(votes, "_FIRST_SHARE", 1 / 256)],
-    "with 16 hinted first proposals": [(votes, "_HINTED_FIRST_SHARE", 1 / 256)],
-    "with wider scans": [
-        (votes, "_HINTED_FIRST_SHARE", 1 / 90),
-        (votes, "_IDLE_CANDIDATE_COUNT", 0.02),
-    ],
-    "without wider rescans": [(votes, "_RESCAN_IDLE_CANDIDATE_COUNT", 0.1)],
+    "without hints": [(benchmark, "RECENT_LAG", {False: sys.maxsize, True: sys.maxsize})],
+    **{f"at {n} B an iteration": change_budgets(iteration_price=n) for n in (300, 3000, 30000)},
+    **{f"with a first scan of N/{n}": change_budgets(first_fraction=1 / n) for n in (8, 32, 128)},
 }
 
 
@@ -34,14 +37,14 @@ def solve_patched(
     with ExitStack() as stack:
         for target, name, value in patches:
             stack.enter_context(patch.object(target, name, value))
-        votes.choose_width.cache_clear()
         return fleet.solve_stream(frames)
 
 
-def create_solvers(matrices: NDArray[np.float32]) -> dict[str, Solver]:
-    fleet = Fleet(matrices)
+def create_solvers(matrices: NDArray[np.float32], options: argparse.Namespace) -> dict[str, Solver]:
+    fleet = create_fleet(matrices, options)
     solvers = {label: partial(solve_patched, fleet, patches) for label, patches in VARIANTS.items()}
-    return solvers | {"with 1 local step": Fleet(matrices, step_count=1).solve_stream}
+    single_step = Fleet(matrices, 1, options.schedule, options.costly_round_trips)
+    return solvers | {"with 1 local step": single_step.solve_stream}
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from scipy.stats import binom
 
 from benchmarks.fusion import Solution, Solver, run_benchmark
-from spectrum_watch.recovery.fusion import Occupancy
+from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.statistics import FALSE_ALARM_RATE
 
 VOTE_SIZE = 2
@@ -51,7 +51,7 @@ def solve_by_votes(matrices: NDArray[np.float32], frames: NDArray[np.float32]) -
     ]
 
 
-def create_solvers(matrices: NDArray[np.float32]) -> dict[str, Solver]:
+def create_solvers(matrices: NDArray[np.float32], _: object) -> dict[str, Solver]:
     return {"": partial(solve_by_votes, matrices / np.linalg.norm(matrices, axis=1, keepdims=True))}
 
 

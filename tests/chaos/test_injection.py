@@ -5,15 +5,15 @@ import pytest
 
 from spectrum_watch.chaos.injection import _corrupt_answers
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.query import Query, encode_queries
+from spectrum_watch.recovery.query import REPORT_SCAN, Query, State, encode_queries
 from spectrum_watch.recovery.sums import sum_answers
 
 
-@pytest.mark.parametrize("proposal_threshold", [0, 1000])
-def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, proposal_threshold):
+@pytest.mark.parametrize("reports", [0, REPORT_SCAN])
+def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, reports):
     matrix = np.random.default_rng(0).standard_normal((16, 64), np.float32)
     pursuit = LocalPursuit(matrix)
-    queries = encode_queries([Query((3, 5), proposal_threshold=proposal_threshold, rice_bits=4)])
+    queries = encode_queries([Query((3, 5), (), (State(0, reports),), 1000, 4)])
 
     def list_rejected_answers():
         payload = pursuit.answer(queries, 1, matrix[:, 3].tobytes())

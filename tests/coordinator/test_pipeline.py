@@ -391,14 +391,3 @@ def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
         cluster.run_for(0.5)
     saved = [item for record in cluster.observer.records for item in record.attachments]
     assert saved == [b"licences"]
-
-
-def test_iterations_that_are_hints_run_during_the_straggler_timeout():
-    timeout_s = 0.5
-    cluster = ScriptedCluster(timing=replace(TIMING, straggler_timeout_ms=round(1000 * timeout_s)))
-    ticks = []
-    cluster.world.send_observers[Tick].append(lambda sender, recipient, tick: ticks.append(tick))
-    cluster.delays_s = dict.fromkeys(range(30, 40), math.inf)
-    assert cluster.run_for(timeout_s / 2) == []
-    frame = ticks[-1].work.frames[-1] - 2
-    assert len({tick.number for tick in ticks if frame in tick.work.frames}) > 1

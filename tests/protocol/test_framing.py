@@ -16,7 +16,12 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import bitmaps, control, fusion, ingest, reads, replication, session
 from spectrum_watch.protocol.framing import HEARTBEAT, Message, encode_message
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
-from spectrum_watch.recovery.query import Query, decode_queries, encode_queries
+from spectrum_watch.recovery.query import (
+    Query,
+    State,
+    decode_queries,
+    encode_queries,
+)
 from tests.protocol.fuzzing import mutate_bytes
 
 MESSAGE_TYPES = [
@@ -118,7 +123,7 @@ def test_fuzzed_messages_decode_or_raise_protocol_error_in_bounded_memory(channe
     ("decode", "data"),
     [
         (decode_record, encode_record(MapRecord(9, 1, Status.OK, ((0, 5),), (), (3,), (70,)))),
-        (decode_queries, encode_queries([Query((1, 2, 3), 1, 2, 2, ((0, 1),), 900, 3)] * 2)),
+        (decode_queries, encode_queries([Query((1, 2), (3,), (State(0b10, 0b1111),), 900, 3)] * 2)),
     ],
     ids=["record", "queries"],
 )

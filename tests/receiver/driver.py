@@ -6,7 +6,11 @@ from msgspec.structs import replace
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request, Work
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.receiver.machine import Receiver
-from spectrum_watch.recovery.query import Query, encode_queries
+from spectrum_watch.recovery.query import (
+    Query,
+    State,
+    encode_queries,
+)
 from spectrum_watch.recovery.statistics import Shape
 from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix, generate_values
 from tests.simulator.cluster import create_configuration
@@ -14,7 +18,7 @@ from tests.simulator.cluster import create_configuration
 CONFIGURATION = replace(create_configuration(5, 3), band=BAND, first_frame=0)
 CLOCK_FRAME = 1000
 SHAPE = Shape(BAND.projection_count, BAND.channel_count)
-QUERY = Query(tuple(range(5, 25)), 2, 3, 3, ((0, 1), (1, 2)), 800, 3)
+QUERY = Query(tuple(range(5, 10)), tuple(range(10, 25)), (State(0b111, 0b1111),), 800, 3)
 
 
 def create_measurement(frame, seed=None):

@@ -17,8 +17,13 @@ import pytest
 
 from spectrum_watch.protocol.fusion import Answer, Health
 from spectrum_watch.protocol.ingest import Measurement
-from spectrum_watch.recovery.fusion import start_fusion
-from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.planner import Policy, plan_first_query
+from spectrum_watch.recovery.query import (
+    REPORT_NON_MEMBERS,
+    REPORT_UNORDERED,
+    Query,
+    State,
+)
 from spectrum_watch.recovery.statistics import Shape
 from tests.peers import (
     BAND,
@@ -32,10 +37,10 @@ from tests.receiver.process import connect_receiver
 MATRIX = generate_matrix()
 MEASUREMENTS = np.array([generate_values(seed) + 3 * MATRIX[:, 5 + seed] for seed in range(8)])
 QUERIES = [
-    start_fusion(Shape(*MATRIX.shape), ()).query,
+    plan_first_query(Shape(*MATRIX.shape), (), Policy(100, is_round_trip_costly=True)),
     QUERY,
-    Query(tuple(range(BAND.channel_count))),
-    Query(tuple(range(64)), 0, 64),
+    Query((), tuple(range(BAND.channel_count)), (State(0, REPORT_UNORDERED),)),
+    Query(tuple(range(BAND.projection_count - 1)), (), (State(0, REPORT_NON_MEMBERS),)),
 ]
 
 

@@ -14,7 +14,12 @@ from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
-from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.query import (
+    REPORT_SCAN,
+    REPORT_UNORDERED,
+    Query,
+    State,
+)
 from spectrum_watch.recovery.sums import sum_answers
 from tests.peers import AGGREGATOR, RADIO, create_tiny_cluster, generate_matrix
 from tests.receiver.driver import (
@@ -29,7 +34,11 @@ from tests.receiver.process import connect_receiver
 
 TICK_COUNT = 1500
 UNSAVED_COUNT = 40
-QUERIES = [QUERY, Query(proposal_threshold=600, rice_bits=2), Query(tuple(range(128)))]
+QUERIES = [
+    QUERY,
+    Query((), (), (State(0, REPORT_SCAN),), 600, 2),
+    Query((), tuple(range(128)), (State(0, REPORT_UNORDERED),)),
+]
 
 
 def generate_ticks(random, first_frame):

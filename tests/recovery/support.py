@@ -5,6 +5,10 @@ import numpy as np
 from benchmarks.fusion import Fleet
 from spectrum_watch.recovery.reference import Reference
 
+WIDE_AREA_CHANNELS = (10, 20, 30)
+CARRIER = tuple(range(100, 108))
+NARROW_CHANNELS = (200, 210)
+
 
 def create_matrices(receiver_count, projection_count, channel_count, kind="gaussian"):
     generator = np.random.default_rng([receiver_count, projection_count, channel_count])
@@ -38,6 +42,21 @@ class Band:
         frame = np.einsum("lmk,lk->lm", columns.astype(np.float64), amplitudes)
         frame += noise * generator.standard_normal(frame.shape)
         return frame.astype(np.float32), tuple(channels.tolist())
+
+    def create_co_sited_frame(self, seed):
+        """Return a frame of 300 receivers whose result depends on SOMP's path.
+
+        CARRIER reaches one group and each of NARROW_CHANNELS a smaller one, all near the threshold.
+        """
+        generator = np.random.default_rng(seed)
+        amplitudes = np.zeros((len(self.matrices), self.shape.channel_count), np.float32)
+        amplitudes[:, WIDE_AREA_CHANNELS] = 1
+        amplitudes[:48, CARRIER] = 20
+        for index, channel in enumerate(NARROW_CHANNELS):
+            amplitudes[50 + 14 * index : 64 + 14 * index, channel] = 2
+        amplitudes[amplitudes > 0] *= generator.standard_normal(np.count_nonzero(amplitudes))
+        frame = (self.matrices @ amplitudes[..., None])[..., 0]
+        return frame + generator.standard_normal(frame.shape, np.float32)
 
 
 def compute_terms(matrix, measurement, support):

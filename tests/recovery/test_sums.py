@@ -4,89 +4,91 @@ import numpy as np
 import pytest
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.recovery.query import Query, encode_queries
-from spectrum_watch.recovery.sums import ScoreSum, decode_sum, sum_answers
+from spectrum_watch.recovery.query import MAX_WEIGHT, REPORT_SCAN, Query, State
+from spectrum_watch.recovery.sums import ScoreSum, decode_sum, sum_payloads
 
-QUERIES = [Query((1, 2, 3, 4), 1, 2, 2, ((0, 0),), 3 * 256, 3), Query((9, 8), 1, 0, 1)]
-ENCODED = encode_queries(QUERIES)
+QUERY = Query((1, 2, 3), (4,), (State(0b011, 0b1111), State(0b001, REPORT_SCAN)), 3 * 256, 3)
 
 
 @pytest.fixture(scope="module")
 def answers(band):
     frame, _ = band.create_frame(0, 4)
-    result = []
-    for receiver, pursuit in enumerate(band.fleet.pursuits):
-        selection = 3 - receiver % 4
-        measurements = frame[receiver].tobytes() * selection.bit_count()
-        result.append((receiver, selection, pursuit.answer(ENCODED, selection, measurements)))
-    return result
+    pursuits = enumerate(band.fleet.pursuits)
+    return [(r, pursuit.answer_query(QUERY.encoded, frame[r].tobytes())) for r, pursuit in pursuits]
 
 
-def describe_sums(sums):
-    return {index: (total.contributors, total.encode()) for index, total in sums.items()}
+@pytest.fixture(scope="module")
+def add_answers(band):
+    return lambda answers: sum_payloads(band.shape, QUERY.encoded, dict(answers))
 
 
-def test_total_does_not_depend_on_order_or_tree_shape(band, answers):
-    expected, rejected = sum_answers(band.shape, ENCODED, answers)
-    assert rejected == []
-    assert expected[0].contributors == sum(1 << receiver for receiver in range(0, 64, 2))
-    groups = [sum_answers(band.shape, ENCODED, answers[start::-5])[0] for start in range(59, 64)]
-    actual = {
-        index: reduce(
-            ScoreSum.merge,
-            [decode_sum(band.shape, query, *describe_sums(group)[index]) for group in groups],
-        )
-        for index, query in enumerate(QUERIES)
-    }
-    assert describe_sums(actual) == describe_sums(expected)
+def describe_sum(total):
+    return total.contributors, total.encode()
 
 
-def test_overlapping_sums_do_not_merge(band, answers):
-    left, right = (sum_answers(band.shape, ENCODED, p)[0][0] for p in (answers[:5], answers[4:]))
+@pytest.mark.parametrize("group_count", [2, 5, 64])
+def test_total_does_not_depend_on_order_or_tree_shape(band, answers, add_answers, group_count):
+    expected, malformed = add_answers(answers)
+    assert (expected.contributors, malformed) == ((1 << 64) - 1, [])
+    groups = [add_answers(answers[63 - start :: -group_count])[0] for start in range(group_count)]
+    parts = [decode_sum(band.shape, QUERY, *describe_sum(group)) for group in groups]
+    assert describe_sum(reduce(ScoreSum.merge, parts)) == describe_sum(expected)
+
+
+def test_votes_of_few_contributors_are_sparse(answers, add_answers):
+    total = add_answers(answers[:1])[0]
+    assert len(total.encode()) == total.moments.nbytes + 1 + 3 * np.count_nonzero(total.votes)
+
+
+def test_overlapping_sums_do_not_merge(answers, add_answers):
     with pytest.raises(ProtocolError, match="receiver 4"):
-        left.merge(right)
+        add_answers(answers[:5])[0].merge(add_answers(answers[4:])[0])
 
 
-def test_malformed_and_repeated_answers_contribute_nothing(band, answers):
-    payload = answers[0][2]
-    bad = [(100 + size, 3, payload[:size]) for size in range(len(payload))]
-    bad += [(90, 3, payload + b"\0"), (91, 7, payload), (92, -1, payload), (93, 1 << 70, payload)]
-    bad += [answers[0]]
-    sums, rejected = sum_answers(band.shape, ENCODED, answers[:1] + bad + answers[1:])
-    assert rejected == list(range(1, len(bad) + 1))
-    assert describe_sums(sums) == describe_sums(sum_answers(band.shape, ENCODED, answers)[0])
+def test_malformed_answers_contribute_nothing(answers, add_answers):
+    payload = answers[0][1]
+    bad = [(100 + size, payload[:size]) for size in range(len(payload))] + [(90, payload + b"\0")]
+    total, malformed = add_answers(answers[:1] + bad + answers[1:])
+    assert malformed == list(dict(bad))
+    assert describe_sum(total) == describe_sum(add_answers(answers)[0])
+    assert add_answers(bad)[0] is None
 
 
-def test_corrupted_answer_is_rejected_or_in_range(band, answers):
+def test_corrupted_answer_is_rejected_or_in_range(band, answers, add_answers):
     generator = np.random.default_rng(0)
-    expected = describe_sums(sum_answers(band.shape, ENCODED, answers[4:5])[0])
-    rejected_count = 0
+    expected = describe_sum(add_answers(answers[4:5])[0])
+    malformed_count = 0
     for _ in range(3000):
-        data = np.frombuffer(answers[0][2], np.uint8).copy()
+        data = np.frombuffer(answers[0][1], np.uint8).copy()
         start = generator.integers(len(data))
         data[start : start + generator.integers(1, 6)] = generator.choice([0, 1, 128, 170, 255])
-        sums, rejected = sum_answers(band.shape, ENCODED, [(0, 3, data.tobytes()), answers[4]])
-        rejected_count += len(rejected)
-        assert describe_sums(sums) == expected or not rejected
-        decode_sum(band.shape, QUERIES[0], *describe_sums(sums)[0])
-    assert 0 < rejected_count < 3000
+        total, malformed = add_answers([(0, data.tobytes()), answers[4]])
+        malformed_count += len(malformed)
+        assert describe_sum(total) == expected or not malformed
+        decode_sum(band.shape, QUERY, *describe_sum(total))
+    assert 0 < malformed_count < 3000
 
 
-def test_impossible_sum_is_refused(band, answers):
-    contributors, data = describe_sums(sum_answers(band.shape, ENCODED, answers)[0])[0]
+def test_impossible_sum_is_refused(band, answers, add_answers):
+    contributors, data = describe_sum(add_answers(answers)[0])
+    moments = add_answers(answers[:1])[0].moments.tobytes()
     for claimed, claimed_data in [
         (0, data),
         (1, data),
-        (contributors, data[:-2]),
-        (contributors, data[:-2] + b"\xff\xff"),
+        (contributors, data[:-1]),
         (contributors, b"\xff" * 8 + data[8:]),
+        (1, moments),
+        (1, moments + b"\3"),
+        (1, moments + b"\1" + b"\0\2" + b"\2"),  # Index 512 of 2 * 256 votes.
+        (1, moments + b"\2" + b"\0\0" + b"\0\1"),  # A weight of 256.
     ]:
         with pytest.raises(ProtocolError):
-            decode_sum(band.shape, QUERIES[0], claimed, claimed_data)
+            decode_sum(band.shape, QUERY, claimed, claimed_data)
 
 
-def test_votes_of_4000_receivers_do_not_overflow(band, answers):
-    one = sum_answers(band.shape, ENCODED, answers[:1])[0][0]
-    total = ScoreSum((1 << 4000) - 1, one.moments * 4000, np.full_like(one.votes, 24 * 4000))
-    decoded = decode_sum(band.shape, QUERIES[0], total.contributors, total.encode())
-    np.testing.assert_array_equal(decoded.votes, total.votes)
+@pytest.mark.parametrize("count", [1, 2, 4000])
+def test_largest_votes_do_not_overflow(band, answers, add_answers, count):
+    one = add_answers(answers[:1])[0]
+    votes = np.full_like(one.votes, MAX_WEIGHT * count)
+    total = ScoreSum((1 << count) - 1, one.moments * count, votes)
+    np.testing.assert_array_equal(decode_sum(band.shape, QUERY, *describe_sum(total)).votes, votes)

@@ -99,7 +99,7 @@ def test_receiver_matrix_and_measurement_log(cluster, expected):
     receiver.handle_message(AGGREGATOR, create_request([frame], query=Query((5, 6))), 0)
     receiver.advance(0)
     (answer,) = (message for _, message in receiver.outbox if type(message) is Answer)
-    active_code, idle_code = answer.payload[2:]
+    active_code, idle_code = answer.payload
     assert active_code > 150 > idle_code
 
 

@@ -7,7 +7,9 @@ from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
-from spectrum_watch.recovery.fusion import Fusion, Occupancy
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.sums import ScoreSum
 
 
@@ -42,7 +44,8 @@ class Attempt:
 class Job:
     frame: int
     end_frame: int
-    fusion: Fusion | None = None
+    iterations: list[Iteration] = field(default_factory=list)
+    query: Query | None = None
     """None for a range, and for a frame until its first query."""
     attempt: Attempt | None = None
     """None while the job waits for the next tick."""
@@ -77,7 +80,7 @@ class Job:
                 excluded.append((reason, convert_to_ranges(remaining & receivers)))
                 remaining &= ~receivers
         accounting = convert_to_ranges(contributors), tuple(excluded)
-        if occupancy is None or self.fusion is None:
+        if occupancy is None:
             return MapRecord(
                 self.frame, self.end_frame - self.frame, Status.INSUFFICIENT, *accounting
             )
@@ -90,5 +93,5 @@ class Job:
             score_tenths=tuple([round(10 * score) for score in occupancy.scores]),
             supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
-            iterations=self.fusion.iteration,
+            iterations=len(self.iterations) + 1,
         )

@@ -23,15 +23,23 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import MAX_SPAN_COUNT, Outcome, Sums, Work
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.recovery.crowding import CrowdingMonitor
-from spectrum_watch.recovery.fusion import Occupancy, choose_hint, start_fusion
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import (
+    Policy,
+    plan_first_query,
+    plan_query,
+    requires_all_replies,
+)
 from spectrum_watch.recovery.query import encode_queries
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
+from spectrum_watch.recovery.verifier import verify_frame
 
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one."""
 MAX_TICK_COUNT = 1024
-HINT_FRAME_COUNT = 4
+HINT_FRAME_COUNT = 8
 HINT_SHARE = BULK_SHARE
 """The share of expected answers with which an iteration may end as a hint. A quorum suffices once
 the rest is as late again as the quorum was."""
@@ -95,10 +103,9 @@ class Pipeline:
             job.attempt = Attempt(now, self._fleet.usable)
             entries.append((job, job.attempt))
             if not job.is_probe:
-                job.fusion = job.fusion or start_fusion(
-                    self._shape, choose_hint(list(self._recent))
-                )
-                queries.append(job.fusion.query)
+                policy = Policy(self._fleet.usable.bit_count(), is_round_trip_costly=False)
+                job.query = job.query or plan_first_query(self._shape, list(self._recent), policy)
+                queries.append(job.query)
         self.window.add_tick(number, self._fleet.usable & ~self.stragglers.lagging, now)
         self._ticks[number] = entries
         self._ticks.pop(number - MAX_TICK_COUNT, None)
@@ -120,13 +127,13 @@ class Pipeline:
             replied |= contributors
             if job.attempt is attempt or round_trip_s < self._straggler_timeout_s:
                 self.stragglers.note_timely_answers(contributors, now)
-            if job.attempt is attempt and job.fusion is not None:
+            if job.attempt is attempt and job.query is not None:
                 if contributors & (attempt.contributors | ~self._roster.enabled):
                     # A sum cannot be taken apart, so ask again rather than lose the others in it.
                     self._counters["refused_sums"] += 1
                     job.attempt = None
                     continue
-                part = decode_sum(self._shape, job.fusion.query, contributors, data)
+                part = decode_sum(self._shape, job.query, contributors, data)
                 attempt.total = attempt.total.merge(part) if attempt.total else part
                 attempt.settled |= contributors
         self.stragglers.cancel_deadlines(replied)
@@ -223,7 +230,7 @@ class Pipeline:
         return bool(outcomes[Outcome.MIXED]) or self._is_quorum(outcomes[Outcome.STORED])
 
     def _settle_iteration(self, job: Job, attempt: Attempt, now: float, is_tick: bool) -> None:
-        assert job.fusion is not None and attempt.total is not None
+        assert job.query is not None and attempt.total is not None
         if attempt.quorum_at is None:
             attempt.quorum_at = self._quorum_seen_at = now
             self._outage_since, self._reconnected = math.inf, 0
@@ -237,19 +244,22 @@ class Pipeline:
                 stragglers.bit_count() <= (1 - HINT_SHARE) * attempt.asked.bit_count()
                 or now >= attempt.quorum_at + quorum_delay_s
             )
-            if attempt.looks_final or job.fusion.is_stepwise or not (is_tick and is_enough):
+            if attempt.looks_final or not (is_tick and is_enough):
                 return
             self.stragglers.set_deadline(stragglers, attempt.quorum_at + timeout)
         else:
             self._time_out(stragglers)
-        result = job.fusion.evaluate(attempt.total)
-        if is_waiting and (isinstance(result, Occupancy) or result.width is None):
-            attempt.looks_final = True  # Its votes are the last, and every contributor must vote.
-        elif not isinstance(result, Occupancy):
-            job.fusion, job.attempt, job.retry_count = result, None, 0
-        else:
+        iterations = [*job.iterations, Iteration(job.query, attempt.total)]
+        expected = attempt.contributors | (stragglers if is_waiting else 0)
+        policy = Policy(expected.bit_count(), is_round_trip_costly=False)
+        if is_waiting and (job.iterations or requires_all_replies(self._shape, iterations, policy)):
+            attempt.looks_final = True  # Its votes may be the last; every contributor must vote.
+        elif not is_waiting and (result := verify_frame(self._shape, iterations)):
             self._recent.append(result)
             self._finish(job, attempt, self._crowding.classify_frame(result))
+        else:
+            job.query, job.iterations = plan_query(self._shape, iterations, policy), iterations
+            job.attempt, job.retry_count = None, 0
 
     def _settle_shortfall(self, job: Job, attempt: Attempt, now: float) -> None:
         """Retry, close as `insufficient`, or keep waiting for an attempt that lacks a quorum."""
@@ -304,4 +314,5 @@ class Pipeline:
 
     def _finish(self, job: Job, attempt: Attempt, occupancy: Occupancy | None) -> None:
         job.record = job.create_record(attempt, occupancy, self._roster, self._fleet.duplicates)
-        job.attempt = job.fusion = attempt.total = None
+        job.iterations = []
+        job.attempt = job.query = attempt.total = None

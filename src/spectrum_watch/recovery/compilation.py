@@ -2,16 +2,22 @@
 
 import numpy as np
 
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.sums import sum_answers
+from spectrum_watch.recovery.verifier import verify_frame
 
 
 def compile_kernels() -> None:
-    """Load every receiver and aggregator kernel. Call it once before forking; it starts no thread.
+    """Load every kernel that a node needs. Call it once before forking; it starts no thread.
 
     Each kernel has one signature, so calling it on any input compiles all that it needs.
     """
     pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
-    pursuit.answer_query(Query().encoded, np.ones(8, "<f4").tobytes())
-    sum_answers(pursuit.shape, b"", [(0, 0, pursuit.answer(b"", 0, b""))])
+    shape, policy = pursuit.shape, Policy(1, is_round_trip_costly=False)
+    query = plan_first_query(shape, (), policy)
+    answer = pursuit.answer_query(query.encoded, np.ones(8, "<f4").tobytes())
+    iterations = [Iteration(query, sum_answers(shape, query.encoded, [(0, 1, answer)])[0][0])]
+    verify_frame(shape, iterations)
+    plan_query(shape, iterations, policy)

@@ -12,17 +12,16 @@ from numpy.typing import NDArray
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.kernels.answers import (
     answer_encoded_query,
-    answer_queries,
     compute_max_answer_size,
 )
 from spectrum_watch.recovery.kernels.proposals import pack_columns
 from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.query import MAX_QUERY_COUNT
+from spectrum_watch.recovery.query import decode_queries
 
 LOCAL_STEP_COUNT = 3
 
 KernelArguments = tuple[NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], int]
-"""The arguments of `answer_queries` that describe the receiver."""
+"""The arguments of `write_answer` that describe the receiver."""
 
 _HUGE_PAGE_SIZE = 2 << 20
 _CACHE_LINE_SIZE = 64
@@ -47,7 +46,7 @@ class LocalPursuit:
         self.shape = prepared.shape
         channel_count, projection_count = prepared.columns.shape
         packed_shape = (-(-projection_count // 8) * 2, channel_count)
-        output_size = MAX_QUERY_COUNT * compute_max_answer_size(channel_count)
+        output_size = compute_max_answer_size(channel_count)
         columns, packed, output = _allocate_huge_pages(
             [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
         )
@@ -78,18 +77,15 @@ class LocalPursuit:
 
     def answer(self, queries: bytes, selection: int, measurements: bytes) -> bytes:
         """Answer query i if bit i of `selection` is set, from the next of `measurements`."""
-        size = -1
-        if 0 <= selection < 1 << MAX_QUERY_COUNT and len(queries) % 2 == len(measurements) % 4 == 0:
-            # Writable copies have the array types of the express path, so one compilation serves.
-            words = np.frombuffer(bytearray(queries), np.uint16)
-            values = np.frombuffer(bytearray(measurements), np.float32)
-            size = answer_queries(words, selection, values, *self.kernel_arguments, self.output)
-        if size < 0:
-            raise ProtocolError(
-                f"malformed queries ({len(queries)} bytes), or they do not match selection "
-                f"{selection:#x} and {len(measurements)} bytes of valid measurements"
-            )
-        return self.output[:size].tobytes()
+        decoded = decode_queries(queries)
+        size = 4 * self.shape.projection_count
+        if selection >> len(decoded) or len(measurements) != size * selection.bit_count():
+            raise ProtocolError(f"selection {selection:#x} matches no queries and measurements")
+        selected = [query for index, query in enumerate(decoded) if selection >> index & 1]
+        return b"".join(
+            self.answer_query(query.encoded, measurements[index * size : (index + 1) * size])
+            for index, query in enumerate(selected)
+        )
 
 
 def _allocate_huge_pages(sizes: list[int], tail_size: int) -> list[NDArray[np.uint8]]:

@@ -1,15 +1,19 @@
 """The query that one iteration sends to every receiver, and the format of the answer.
 
-A query is self-contained: a receiver needs only its measurement to answer. On the wire it is a
-sequence of little-endian uint16: the seven header fields, the channels, then the pushes
-(depth * 256 + draft index). A tick's queries are concatenated, as are the answers to them:
+A query is self-contained: a receiver needs only its measurement to answer. It lists candidate
+channels and *states*. A state is a subset of the ordered candidates to fit, with the reports to
+return from that fit. On the wire a query is a sequence of little-endian uint16: the five header
+fields, the ordered and the unordered candidates, then each state's reports and member bitmap.
 
-    uint16    residual level: (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
-    uint8     per channel: its term at the fitted state, left out of the fit if it is fitted
-    uint16    per state of the tree, per draft channel outside that state: its term
-    bits      if proposal_threshold > 0, per proposal in ascending channel order: the gap to the
-              previous proposal as a Rice code, then weight - MIN_WEIGHT in unary. A gap that
-              reaches N ends the list. Least significant bit first, zero-padded to a byte.
+An answer holds all 8-bit codes, then all 16-bit codes, then the scans, each in the order of states:
+
+    uint8     per ordered candidate: its term with only its predecessors fitted
+    uint8     MEMBERS: each member's leave-one-out term. UNORDERED: each unordered candidate's term
+    uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
+    uint16    after all levels, NON_MEMBERS: the term of each ordered candidate outside the state
+    bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
+              Rice code, then weight - MIN_WEIGHT in unary. A gap that reaches N ends the scan.
+              Least significant bit first, zero-padded to a byte.
 
 A term t in [0, M] has the code round(sqrt(t / M) * maximum code). The square root gives small terms
 the finest steps, and leaves no code that is out of range.
@@ -19,15 +23,23 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 from spectrum_watch.errors import ProtocolError
 
 MAX_QUERY_COUNT = 60
-MAX_QUERY_CHANNEL_COUNT = 512
-MAX_DRAFT_COUNT = 64
-MAX_PUSH_COUNT = 255
+MAX_ORDERED_COUNT = 255
+MAX_UNORDERED_COUNT = 512
+MAX_STATE_COUNT = 255
+MAX_SCAN_COUNT = 3
+MAX_TERM_BYTE_COUNT = 16384
 MAX_RICE_BITS = 14
-HEADER_FIELD_COUNT = 7
+HEADER_FIELD_COUNT = 5
+
+REPORT_MEMBERS = 1
+REPORT_NON_MEMBERS = 2
+REPORT_UNORDERED = 4
+REPORT_SCAN = 8
 
 MAX_COARSE_CODE = 255
 MAX_PRECISE_CODE = 65535
@@ -35,55 +47,74 @@ LEVEL_OFFSET_DB = 1100
 LEVEL_CODES_PER_DB = 32
 THRESHOLD_CODES_PER_TERM = 256
 MIN_WEIGHT = 2
-MAX_WEIGHT = 24
+MAX_WEIGHT = 255
 
 _HEADER = struct.Struct(f"<{HEADER_FIELD_COUNT}H")
 
 
+class State(NamedTuple):
+    members: int
+    """Bit i is set if ordered candidate i is fitted."""
+    reports: int
+    """A union of the REPORT_ flags."""
+
+
+class Layout(NamedTuple):
+    """The number of items in each part of an answer."""
+
+    coarse_count: int
+    level_count: int
+    precise_count: int
+    scan_count: int
+
+    @property
+    def term_byte_count(self) -> int:
+        return self.coarse_count + 2 * (self.level_count + self.precise_count)
+
+
 @dataclass(frozen=True)
 class Query:
-    """What to fit, which terms to return and how many channels to propose.
+    """What to fit, which terms to return and how many channels to propose."""
 
-    `channels` is the base, then the draft, then the shortlist.
-    """
-
-    channels: tuple[int, ...] = ()
-    base_count: int = 0
-    """The base is fitted in every state."""
-    draft_count: int = 0
-    """The draft holds the channels whose order of selection matters."""
-    fitted_count: int = 0
-    """The fitted state is the first `fitted_count` channels: the base and a prefix of the draft."""
-    pushes: tuple[tuple[int, int], ...] = ()
-    """The tree of states in depth-first order. The root is the base. Each (depth, draft index)
-    keeps the first `depth` draft channels of the previous state and adds one."""
-    proposal_threshold: int = 0
-    """The smallest term to propose, times THRESHOLD_CODES_PER_TERM; 0 requests no proposals.
-    A proposal's weight is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
+    ordered_candidates: tuple[int, ...] = ()
+    """The channels that SOMP may select, in the predicted order. Fewer than M."""
+    unordered_candidates: tuple[int, ...] = ()
+    """Channels that are measured only to rule them out."""
+    states: tuple[State, ...] = ()
+    """A receiver reuses the fit of the lowest members that a state shares with the previous one."""
+    proposal_threshold: int = THRESHOLD_CODES_PER_TERM
+    """The smallest term that a scan proposes, times THRESHOLD_CODES_PER_TERM. A proposal's weight
+    is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
     rice_bits: int = 0
 
     @cached_property
-    def precise_term_count(self) -> int:
-        return self.draft_count + sum(self.draft_count - depth - 1 for depth, _ in self.pushes)
+    def layout(self) -> Layout:
+        coarse_count = ordered_count = len(self.ordered_candidates)
+        level_count = precise_count = scan_count = 0
+        for members, reports in self.states:
+            if reports & REPORT_MEMBERS:
+                coarse_count += members.bit_count()
+                level_count += 1
+            if reports & REPORT_NON_MEMBERS:
+                precise_count += ordered_count - members.bit_count()
+            if reports & REPORT_UNORDERED:
+                coarse_count += len(self.unordered_candidates)
+            if reports & REPORT_SCAN:
+                scan_count += 1
+        return Layout(coarse_count, level_count, precise_count, scan_count)
 
     @cached_property
     def encoded(self) -> bytes:
-        fields = (
-            len(self.channels),
-            self.base_count,
-            self.draft_count,
-            self.fitted_count,
-            len(self.pushes),
-            self.proposal_threshold,
-            self.rice_bits,
-            *self.channels,
-            *[depth << 8 | index for depth, index in self.pushes],
-        )
-        return struct.pack(f"<{len(fields)}H", *fields)
+        ordered, unordered = self.ordered_candidates, self.unordered_candidates
+        counts = len(ordered), len(unordered), len(self.states)
+        fields = (*counts, self.proposal_threshold, self.rice_bits, *ordered, *unordered)
+        size = _get_state_size(len(ordered))
+        states = [(bits << 16 | reports).to_bytes(size, "little") for bits, reports in self.states]
+        return struct.pack(f"<{len(fields)}H", *fields) + b"".join(states)
 
 
 def encode_queries(queries: Sequence[Query]) -> bytes:
-    """Return the wire form of one tick's queries."""
+    """Return the wire form of several queries."""
     if len(queries) > MAX_QUERY_COUNT:
         raise ValueError(f"{len(queries)} queries exceed MAX_QUERY_COUNT ({MAX_QUERY_COUNT})")
     return b"".join([query.encoded for query in queries])
@@ -94,27 +125,47 @@ def decode_queries(data: bytes) -> list[Query]:
     queries: list[Query] = []
     offset = 0
     while offset < len(data):
+        if len(queries) == MAX_QUERY_COUNT:
+            raise ProtocolError(f"the queries exceed MAX_QUERY_COUNT ({MAX_QUERY_COUNT})")
         try:
-            header = _HEADER.unpack_from(data, offset)
-            channel_count, base_count, draft_count, fitted_count, push_count, *proposal = header
-            body = struct.unpack_from(
-                f"<{channel_count + push_count}H", data, offset + _HEADER.size
-            )
+            query, offset = _decode_query(data, offset)
         except struct.error as error:
             raise ProtocolError(f"query {len(queries)} is truncated") from error
-        pushes = tuple([divmod(push, 256) for push in body[channel_count:]])
-        query = Query(
-            body[:channel_count], base_count, draft_count, fitted_count, pushes, *proposal
-        )
-        if (
-            len(queries) == MAX_QUERY_COUNT
-            or channel_count > MAX_QUERY_CHANNEL_COUNT
-            or draft_count > MAX_DRAFT_COUNT
-            or push_count > MAX_PUSH_COUNT
-            or query.rice_bits > MAX_RICE_BITS
-            or any(depth >= draft_count for depth, _ in pushes)
-        ):
+        if not _is_within_limits(query):
             raise ProtocolError(f"query {len(queries)} exceeds a size limit")
         queries.append(query)
-        offset += _HEADER.size + 2 * len(body)
     return queries
+
+
+def _get_state_size(ordered_count: int) -> int:
+    return 2 + 2 * -(-ordered_count // 16)
+
+
+def _decode_query(data: bytes, offset: int) -> tuple[Query, int]:
+    """Return the query that starts at `offset`, and the offset of its end."""
+    ordered_count, unordered_count, state_count, *scan = _HEADER.unpack_from(data, offset)
+    offset += _HEADER.size
+    channels = struct.unpack_from(f"<{ordered_count + unordered_count}H", data, offset)
+    offset += 2 * len(channels)
+    size = _get_state_size(ordered_count)
+    (body,) = struct.unpack_from(f"{size * state_count}s", data, offset)
+    states = [
+        State(int.from_bytes(bitmap, "little"), reports)
+        for reports, bitmap in struct.iter_unpack(f"<H{size - 2}s", body)
+    ]
+    query = Query(channels[:ordered_count], channels[ordered_count:], tuple(states), *scan)
+    return query, offset + len(body)
+
+
+def _is_within_limits(query: Query) -> bool:
+    ordered_count = len(query.ordered_candidates)
+    return (
+        ordered_count <= MAX_ORDERED_COUNT
+        and len(query.unordered_candidates) <= MAX_UNORDERED_COUNT
+        and len(query.states) <= MAX_STATE_COUNT
+        and query.proposal_threshold > 0
+        and query.rice_bits <= MAX_RICE_BITS
+        and not any(state.members >> ordered_count for state in query.states)
+        and query.layout.scan_count <= MAX_SCAN_COUNT
+        and query.layout.term_byte_count <= MAX_TERM_BYTE_COUNT
+    )

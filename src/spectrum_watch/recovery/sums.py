@@ -2,6 +2,10 @@
 
 Integer addition is associative, so a total does not depend on arrival order or on the shape of the
 aggregation tree. A sum carries the bitmap of its contributors, and only disjoint sums merge.
+
+An encoded sum is its moments as uint64. If the query has scans, one byte follows with the size of a
+vote (1, 2 or 4 bytes), and then either every vote or, if that is shorter, the indices of the
+non-zero votes and their values. All integers are little-endian.
 """
 
 from collections.abc import Sequence
@@ -12,19 +16,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.recovery.kernels.sums import add_answers
+from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers, measure_answer
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
     MAX_PRECISE_CODE,
     MAX_WEIGHT,
+    Layout,
     Query,
     decode_queries,
 )
 from spectrum_watch.recovery.statistics import Shape
 
 _MOMENT_TYPE = np.dtype("<u8")
-_NARROW_VOTE_TYPE = np.dtype("<u2")
-_WIDE_VOTE_TYPE = np.dtype("<u4")
+_UNSIGNED_TYPES = {size: np.dtype(f"<u{size}") for size in (1, 2, 4)}
+_NO_VOTES = np.zeros(0, np.uint32)
 
 
 @dataclass(slots=True, eq=False)
@@ -34,10 +39,10 @@ class ScoreSum:
     contributors: int
     """Bit i is set if receiver i's answer is included."""
     moments: NDArray[np.uint64]
-    """The sums of: the level code; each coarse code squared; each coarse code to the fourth
-    power; each precise code squared."""
+    """The sums of: each coarse code squared; each coarse code to the fourth power; each level
+    code; each precise code squared."""
     votes: NDArray[np.uint32]
-    """The summed proposal weights of each channel. Empty if the query requested no proposals."""
+    """The summed proposal weights of each channel, for one scan after another."""
 
     def merge(self, other: "ScoreSum") -> "ScoreSum":
         """Return the sum over both sets of contributors, which must be disjoint."""
@@ -46,13 +51,23 @@ class ScoreSum:
         return ScoreSum(
             self.contributors | other.contributors,
             self.moments + other.moments,
-            self.votes + other.votes,
+            self.votes + other.votes if len(self.votes) else _NO_VOTES,
         )
 
     def encode(self) -> bytes:
         """Return the moments and votes. The caller transmits `contributors` beside them."""
-        vote_type = _get_vote_type(self.contributors.bit_count())
-        return self.moments.tobytes() + self.votes.astype(vote_type).tobytes()
+        votes = self.votes
+        if not len(votes):
+            return self.moments.tobytes()
+        peak = int(votes[votes.argmax()])
+        size = 1 if peak < 1 << 8 else 2 if peak < 1 << 16 else 4
+        head = self.moments.tobytes() + bytes([size])
+        index_type = _get_index_type(len(votes))
+        if np.count_nonzero(votes) * (index_type.itemsize + size) < len(votes) * size:
+            indices = (votes != 0).nonzero()[0]
+            head += indices.astype(index_type).tobytes()
+            votes = votes[indices]
+        return head + votes.astype(_UNSIGNED_TYPES[size]).tobytes()
 
 
 def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> ScoreSum:
@@ -60,19 +75,20 @@ def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> Sc
     if contributors <= 0:
         raise ProtocolError("a sum has no contributors")
     contributor_count = contributors.bit_count()
-    limits = _compute_limits(len(query.channels), query.precise_term_count, contributor_count)
-    vote_type = _get_vote_type(contributor_count)
-    vote_count = shape.channel_count if query.proposal_threshold else 0
-    expected_size = limits.nbytes + vote_count * vote_type.itemsize
-    if len(data) != expected_size:
-        raise ProtocolError(f"a sum has {len(data)} bytes; its query requires {expected_size}")
+    limits = _compute_limits(query.layout, contributor_count)
+    vote_count = query.layout.scan_count * shape.channel_count
+    if len(data) < limits.nbytes or (len(data) > limits.nbytes) != (vote_count > 0):
+        raise ProtocolError(
+            f"a sum has {len(data)} bytes; its query has {limits.nbytes} bytes of moments and "
+            f"{vote_count} votes"
+        )
     moments = np.frombuffer(data, _MOMENT_TYPE, len(limits))
-    votes = np.frombuffer(data, vote_type, vote_count, limits.nbytes)
+    votes = _decode_votes(data, limits.nbytes, vote_count) if vote_count else _NO_VOTES
     if np.count_nonzero(moments > limits) or (
         vote_count and int(votes[votes.argmax()]) > MAX_WEIGHT * contributor_count
     ):
         raise ProtocolError(f"a sum exceeds the maximum for {contributor_count} contributors")
-    return ScoreSum(contributors, moments, votes.astype(np.uint32))
+    return ScoreSum(contributors, moments, votes)
 
 
 def sum_payloads(
@@ -82,9 +98,17 @@ def sum_payloads(
 
     Returns the sum of the well-formed answers, if any, and the receiver ids of the others.
     """
-    rows = [(receiver, 1, payload) for receiver, payload in answers.items()]
-    sums, rejected = sum_answers(shape, query, rows)
-    return sums.get(0), [rows[index][0] for index in rejected]
+    answer_format, moment_count, scan_count = _describe_answer(query)
+    moments = np.zeros(moment_count, np.uint64)
+    votes = np.zeros((scan_count, shape.channel_count), np.uint32)
+    sizes = np.fromiter(map(len, answers.values()), np.int64, len(answers))
+    malformed = []
+    if add_answers(answer_format, b"".join(answers.values()), sizes, moments, votes):
+        malformed = [receiver for receiver, size in zip(answers, sizes, strict=True) if size < 0]
+    contributors = 0
+    for receiver in (*answers, *malformed):
+        contributors ^= 1 << receiver
+    return ScoreSum(contributors, moments, votes.ravel()) if contributors else None, malformed
 
 
 def sum_answers(
@@ -95,68 +119,63 @@ def sum_answers(
     Returns the sums by query index, and the indices in `answers` that contributed nothing because
     they are malformed or repeat a receiver's answer to a query.
     """
-    layout, moment_counts = _compute_layout(queries)
-    selections = []
-    answered: dict[int, int] = {}
-    for receiver, selection, _ in answers:
-        previous = answered.get(receiver, 0)
-        if selection >> len(layout) or selection & previous:
-            selection = -1
-        else:
-            answered[receiver] = previous | selection
-        selections.append(selection)
-    payloads = [answer[2] for answer in answers]
-    moments = np.zeros((len(layout), max(moment_counts, default=0)), np.uint64)
-    votes = np.zeros((len(layout), shape.channel_count), np.uint32)
-    table = np.array([selections, list(map(len, payloads))], np.int64)
-    add_answers(layout, b"".join(payloads), table, moments, votes)
-
+    encoded = [query.encoded for query in decode_queries(queries)]
+    groups: list[dict[int, bytes]] = [{} for _ in encoded]
+    buffers = [
+        (form, np.empty(count, np.uint64), np.empty((scans, shape.channel_count), np.uint32))
+        for form, count, scans in map(_describe_answer, encoded)
+    ]
     rejected = []
-    receivers_by_selection: dict[int, int] = {}
-    for index, selection in enumerate(table[0].tolist()):
-        if selection < 0:
-            rejected.append(index)
-        else:
-            receivers = receivers_by_selection.get(selection, 0)
-            receivers_by_selection[selection] = receivers | 1 << answers[index][0]
-    sums = {}
-    for index, moment_count in enumerate(moment_counts):
-        contributors = 0
-        for selection, receivers in receivers_by_selection.items():
-            if selection >> index & 1:
-                contributors |= receivers
-        if contributors:
-            query_votes = votes[index] if layout[index, 2] >= 0 else votes[index, :0]
-            sums[index] = ScoreSum(contributors, moments[index, :moment_count], query_votes)
-    return sums, rejected
+    for position, (receiver, selection, payload) in enumerate(answers):
+        parts = {}
+        for index, (form, moments, votes) in enumerate(buffers):
+            if selection >> index & 1 and receiver not in groups[index]:
+                size = measure_answer(form, payload, moments, votes)
+                if size >= 0:
+                    parts[index], payload = payload[:size], payload[size:]
+        if payload or selection < 0 or len(parts) != selection.bit_count():
+            rejected.append(position)
+            continue
+        for index, part in parts.items():
+            groups[index][receiver] = part
+    totals = [sum_payloads(shape, *pair)[0] for pair in zip(encoded, groups, strict=True)]
+    return {index: total for index, total in enumerate(totals) if total}, rejected
 
 
-def _get_vote_type(contributor_count: int) -> np.dtype[np.unsignedinteger]:
-    return _NARROW_VOTE_TYPE if MAX_WEIGHT * contributor_count < 1 << 16 else _WIDE_VOTE_TYPE
+def _get_index_type(vote_count: int) -> np.dtype[np.unsignedinteger]:
+    return _UNSIGNED_TYPES[2 if vote_count <= 1 << 16 else 4]
 
 
-@lru_cache(maxsize=64)
-def _compute_layout(queries: bytes) -> tuple[NDArray[np.int64], list[int]]:
-    """Return the `layout` argument of `add_answers`, and each query's moment count."""
-    rows = [
-        (
-            len(query.channels),
-            query.precise_term_count,
-            query.rice_bits if query.proposal_threshold else -1,
-        )
-        for query in decode_queries(queries)
-    ]
-    moment_counts = [
-        1 + 2 * coarse_count + precise_count for coarse_count, precise_count, _ in rows
-    ]
-    return np.array(rows, np.int64).reshape(-1, 3), moment_counts
+def _decode_votes(data: bytes, offset: int, vote_count: int) -> NDArray[np.uint32]:
+    size, offset = data[offset], offset + 1
+    if size not in _UNSIGNED_TYPES:
+        raise ProtocolError(f"a sum's votes have {size} bytes each, not 1, 2 or 4")
+    if len(data) - offset == size * vote_count:
+        return np.frombuffer(data, _UNSIGNED_TYPES[size], vote_count, offset).astype(np.uint32)
+    index_type = _get_index_type(vote_count)
+    count, remainder = divmod(len(data) - offset, index_type.itemsize + size)
+    indices = np.frombuffer(data, index_type, count, offset).astype(np.intp)
+    if remainder or (count and indices[indices.argmax()] >= vote_count):
+        raise ProtocolError(f"{len(data) - offset} bytes of a sum do not encode {vote_count} votes")
+    votes = np.zeros(vote_count, np.uint32)
+    votes[indices] = np.frombuffer(data, _UNSIGNED_TYPES[size], count, len(data) - count * size)
+    return votes
 
 
-@lru_cache(maxsize=1024)
-def _compute_limits(
-    coarse_count: int, precise_count: int, contributor_count: int
-) -> NDArray[np.uint64]:
+@lru_cache(maxsize=256)
+def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
+    """Return the format of the answers to `query`, their moment count and their scan count."""
+    queries = decode_queries(query)
+    if len(queries) != 1:
+        raise ProtocolError(f"expected one query, got {len(queries)}")
+    coarse_count, level_count, precise_count, scan_count = queries[0].layout
+    answer_format = coarse_count, level_count, precise_count, queries[0].rice_bits
+    return answer_format, 2 * coarse_count + level_count + precise_count, scan_count
+
+
+@lru_cache(maxsize=512)
+def _compute_limits(layout: Layout, contributor_count: int) -> NDArray[np.uint64]:
     """Return the largest possible value of each moment."""
-    maxima = [MAX_PRECISE_CODE, MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_PRECISE_CODE**2]
+    maxima = [MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_PRECISE_CODE, MAX_PRECISE_CODE**2]
     limits = np.array([maximum * contributor_count for maximum in maxima], np.uint64)
-    return limits.repeat([1, coarse_count, coarse_count, precise_count])
+    return limits.repeat([layout.coarse_count, *layout[:3]])

@@ -1,9 +1,10 @@
 """Compiled least squares on a few short vectors, for the receiver step.
 
-The receiver's kernels share the compiler options that are defined here.
+All kernels share the compiler options that are defined here.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numba import njit
@@ -16,14 +17,39 @@ Bytes = NDArray[np.uint8]
 Words = NDArray[np.uint16]
 Columns = NDArray[np.float32]
 Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+Flags = NDArray[np.bool_]
 
 # Reassociation lets LLVM vectorise reductions. NaN and infinity keep their meaning.
 _OPTIONS = {"fastmath": {"reassoc", "contract", "nsz", "arcp"}, "error_model": "numpy"}
 compile_entry_point = compile_cached(**_OPTIONS)
 compile_subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)
+# For code that allocates nothing. Without reference counting, a slice costs no atomic instruction.
+compile_leaf = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False, **_OPTIONS)
 
 
-@compile_subroutine
+class Fit(NamedTuple):
+    """A stack of least-squares fits of the last of `vectors`, each with one more of the others.
+
+    It is a Cholesky factorisation with its inverse. Row `depth` of `products`, `coefficients` and
+    `variances` describes the fit of the first `depth` of `members`.
+    """
+
+    vectors: Floats
+    gram: Floats
+    members: Integers
+    factor: Floats
+    """[depth, vector]: the vector's coordinate on that depth's orthonormal direction."""
+    inverse: Floats
+    """[depth, member]: that depth's direction as a combination of the members."""
+    products: Floats
+    """Each vector's inner product with the residual. The last is the residual's energy."""
+    coefficients: Floats
+    variances: Floats
+    """The diagonal of the inverse of the members' Gram matrix."""
+
+
+@compile_leaf
 def compute_dot(left: Floats, right: Floats | Columns) -> float:
     total = 0.0
     for index in range(len(left)):
@@ -31,7 +57,7 @@ def compute_dot(left: Floats, right: Floats | Columns) -> float:
     return total
 
 
-@compile_subroutine
+@compile_leaf
 def invert_norm(energy: float, floor: float) -> float:
     return 1 / math.sqrt(energy) if energy > floor else 0.0
 
@@ -73,44 +99,60 @@ def compute_gram(vectors: Floats) -> Floats:
 
 
 @compile_subroutine
-def sweep_pivots(gram: Floats, start: int, stop: int) -> None:
-    """Fit vectors `start` to `stop` by in-place Gauss-Jordan elimination of their pivots.
+def create_fit(vectors: Floats) -> Fit:
+    """Return the fit with no member."""
+    count = len(vectors)
+    gram = compute_gram(vectors)
+    rows = allocate_padded(5 * count, count).reshape(5, count, gram.shape[1])
+    for index in range(count):
+        rows[2, 0, index] = gram[count - 1, index]
+    members = np.empty(count, np.int64)
+    return Fit(vectors, gram, members, rows[0], rows[1], rows[2], rows[3], rows[4])
 
-    Afterwards the fitted block holds its inverse, the unfitted block holds inner products of
-    residuals, and a fitted row holds least-squares coefficients in the unfitted columns. A linearly
-    dependent vector gets a zero row and column. Pivots are applied four at a time, which quarters
-    the loads and stores.
-    """
-    count, width = gram.shape
-    pivots = allocate_padded(4, width)
-    for first in range(start, stop, 4):
-        size = min(stop - first, 4)
-        for index in range(size):
-            pivot = first + index
-            energy = gram[pivot, pivot]
-            inverse = 1 / energy if energy > DEPENDENT_COLUMN_ENERGY else 0.0
-            gram[pivot, pivot] = 1
-            for column in range(width):
-                pivots[0, column] = gram[pivot, column] = gram[pivot, column] * inverse
-            for row in range(first, first + size):
-                if row != pivot:
-                    factor, gram[row, pivot] = gram[row, pivot], 0
-                    for column in range(width):
-                        gram[row, column] -= factor * pivots[0, column]
-        for index in range(size):
-            for column in range(width):
-                pivots[index, column] = gram[first + index, column]
-        # The block's own columns get a second multiple, which cancels their present values.
-        for index in range(size):
-            pivots[index, first + index] += 1
-        for row in range(count):
-            if not first <= row < first + size:
-                a = gram[row, first]
-                b = gram[row, first + 1] if size > 1 else 0.0
-                c = gram[row, first + 2] if size > 2 else 0.0
-                d = gram[row, first + 3] if size > 3 else 0.0
-                for column in range(width):
-                    gram[row, column] -= (
-                        a * pivots[0, column] + b * pivots[1, column]
-                        + c * pivots[2, column] + d * pivots[3, column]
-                    )  # fmt: skip
+
+@compile_leaf
+def push_member(fit: Fit, depth: int, pivot: int) -> None:
+    """Keep the first `depth` members and add vector `pivot`. A dependent vector changes nothing."""
+    fit.members[depth] = pivot
+    row, inverse = fit.factor[depth], fit.inverse[depth]
+    for index in range(len(row)):
+        row[index] = fit.gram[pivot, index]
+        inverse[index] = 0
+    _subtract_rows(row, fit.factor, fit.factor[:depth, pivot])
+    _subtract_rows(inverse[: depth + 15 & ~15], fit.inverse, fit.factor[:depth, pivot])
+    inverse[depth] = 1
+    scale = invert_norm(row[pivot], DEPENDENT_COLUMN_ENERGY)
+    projection = row[len(fit.vectors) - 1] * scale
+    for index in range(len(row)):
+        row[index] *= scale
+        fit.products[depth + 1, index] = fit.products[depth, index] - projection * row[index]
+    for index in range(depth + 16 & ~15):
+        value = inverse[index] = inverse[index] * scale
+        fit.coefficients[depth + 1, index] = fit.coefficients[depth, index] + projection * value
+        fit.variances[depth + 1, index] = fit.variances[depth, index] + value * value
+
+
+@compile_leaf
+def subtract_members(fit: Fit, weights: Floats, target: Floats) -> None:
+    """Subtract `weights[i]` times member i from `target`."""
+    for index in range(len(weights)):
+        vector, weight = fit.vectors[fit.members[index]], weights[index]
+        for row in range(len(target)):
+            target[row] -= weight * vector[row]
+
+
+@compile_leaf
+def _subtract_rows(target: Floats, rows: Floats, weights: Floats) -> None:
+    """Subtract `weights @ rows`, four rows at a time to save loads and stores of `target`."""
+    block_end = len(weights) & ~3
+    for row in range(0, block_end, 4):
+        a, b, c, d = weights[row], weights[row + 1], weights[row + 2], weights[row + 3]
+        for index in range(len(target)):
+            target[index] -= (
+                a * rows[row, index] + b * rows[row + 1, index]
+                + c * rows[row + 2, index] + d * rows[row + 3, index]
+            )  # fmt: skip
+    for row in range(block_end, len(weights)):
+        weight = weights[row]
+        for index in range(len(target)):
+            target[index] -= weight * rows[row, index]

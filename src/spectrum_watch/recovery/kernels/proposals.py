@@ -12,11 +12,14 @@ from numpy.typing import NDArray
 from spectrum_watch.recovery.kernels.algebra import (
     Bytes,
     Columns,
+    Fit,
     Floats,
     Words,
     compile_entry_point,
+    compile_leaf,
     compile_subroutine,
     compute_dot,
+    subtract_members,
 )
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 
@@ -54,9 +57,9 @@ def get_residual_norm(projection_count: int) -> float:
 
 @compile_subroutine
 def pursue_residual(
-    vectors: Floats,
-    gram: Floats,
-    fitted_count: int,
+    fit: Fit,
+    depth: int,
+    residual: Floats,
     floor: float,
     columns: Columns,
     packed: Words,
@@ -68,7 +71,6 @@ def pursue_residual(
     Removing such a channel uncovers those that it masks. It keeps its earlier correlation.
     """
     channel_count, projection_count = columns.shape
-    residual = vectors[-1]
     correlations = np.empty(channel_count, np.int16)
     picks, pick_values = np.empty(step_count, np.int64), np.empty(step_count, np.int16)
     pick_count = 0
@@ -89,7 +91,7 @@ def pursue_residual(
             break
         picks[step], pick_values[step] = best, correlations[best]
         pick_count += 1
-        _remove_column(vectors, gram, fitted_count, columns[best])
+        _remove_column(fit, depth, residual, columns[best])
     for step in range(pick_count - 1, -1, -1):
         correlations[picks[step]] = pick_values[step]
     return correlations
@@ -134,18 +136,18 @@ def _find_peak(correlations: Correlations) -> int:
 
 
 @compile_subroutine
-def _remove_column(vectors: Floats, gram: Floats, fitted_count: int, column: Columns) -> None:
-    """Project the part of `column` outside the fitted span out of the residual."""
-    residual = vectors[-1]
-    overlaps, direction = np.empty(fitted_count), np.empty(len(column))
+def _remove_column(fit: Fit, depth: int, residual: Floats, column: Columns) -> None:
+    """Project the part of `column` outside the span of `depth` members out of `residual`."""
+    overlaps, weights, direction = np.empty(depth), np.zeros(depth), np.empty(len(column))
     for row in range(len(column)):
         direction[row] = column[row]
-    for index in range(fitted_count):
-        overlaps[index] = compute_dot(direction, vectors[index])
-    for index in range(fitted_count):
-        coefficient = compute_dot(overlaps, gram[index])
-        for row in range(len(column)):
-            direction[row] -= coefficient * vectors[index, row]
+    for index in range(depth):
+        overlaps[index] = compute_dot(direction, fit.vectors[fit.members[index]])
+    for row in range(depth):
+        coordinate = compute_dot(overlaps, fit.inverse[row])
+        for index in range(depth):
+            weights[index] += coordinate * fit.inverse[row, index]
+    subtract_members(fit, weights, direction)
     scale = compute_dot(direction, residual) / compute_dot(direction, direction)
     for row in range(len(column)):
         residual[row] -= scale * direction[row]
@@ -171,18 +173,27 @@ def write_proposals(
         channel = channels[index] + 0
         gap = channel - previous - 1
         previous = channel
-        bit_count += gap >> rice_bits
-        while bit_count >= 16:
-            output[size], output[size + 1] = bits & 255, bits >> 8 & 255
-            size, bits, bit_count = size + 2, bits >> 16, bit_count - 16
+        size, bits, bit_count = _flush_bits(output, size, bits, bit_count + (gap >> rice_bits))
         bits |= ((gap & (1 << rice_bits) - 1) << 1 | 1) << bit_count
         bit_count += 1 + rice_bits
         if channel < channel_count:
             weight = int(MIN_WEIGHT * float(correlations[channel]) ** 2 / threshold)
             bit_count += min(max(weight, MIN_WEIGHT), MAX_WEIGHT) - MIN_WEIGHT
+            if bit_count > 60:
+                size, bits, bit_count = _flush_bits(output, size, bits, bit_count)
             bits |= 1 << bit_count
             bit_count += 1
     while bit_count > 0:
         output[size] = bits & 255
         size, bits, bit_count = size + 1, bits >> 8, bit_count - 8
     return size
+
+
+@compile_leaf
+def _flush_bits(output: Bytes, size: int, bits: int, bit_count: int) -> tuple[int, int, int]:
+    """Move `bits` to `output` until under 32 remain. Return the new last three arguments."""
+    while bit_count >= 32:
+        for index in range(4):
+            output[np.uint64(size + index)] = bits >> 8 * index & 255
+        size, bits, bit_count = size + 4, bits >> 32, bit_count - 32
+    return size, bits, bit_count

@@ -5,72 +5,76 @@ from numba import njit
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from spectrum_watch.recovery.kernel_cache import compile_cached
+from spectrum_watch.recovery.kernels.algebra import (
+    Bytes,
+    Integers,
+    compile_entry_point,
+    compile_leaf,
+)
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 
-Bytes = NDArray[np.uint8]
-Integers = NDArray[np.int64]
 Moments = NDArray[np.uint64]
 Votes = NDArray[np.uint32]
+AnswerFormat = tuple[int, int, int, int]
+"""The counts of coarse codes, levels and precise codes, and the Rice parameter."""
 
-# Nothing below allocates. Without reference counting, a slice costs no atomic instruction.
-_subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 
-
-@compile_cached()
+@compile_entry_point
 def add_answers(
-    layout: Integers, payloads: bytes, table: Integers, moments: Moments, votes: Votes
-) -> None:
-    """Add every well-formed answer to `moments` and `votes`, which have one row per query.
+    answer_format: AnswerFormat, payloads: bytes, sizes: Integers, moments: Moments, votes: Votes
+) -> int:
+    """Add the well-formed answers in `payloads` to `moments` and `votes[scan, channel]`.
 
-    A row of `layout` is a query's coarse term count, precise term count and Rice parameter (-1
-    without proposals). `table[0]` holds the selections and `table[1]` the payload sizes. A negative
-    selection is skipped, and the selection of a malformed answer is set to -1.
+    Returns the number of malformed answers, and sets their `sizes` to -1.
     """
     data = np.frombuffer(payloads, np.uint8)
-    for index in range(table.shape[1]):
-        selection, size = table[0, index], table[1, index]
+    malformed_count = 0
+    for index, size in enumerate(sizes):
         # Parsing is deterministic, so a second pass subtracts exactly what a failed one added.
         for sign in (1, -1):
-            if selection < 0 or _add_answer(layout, selection, data[:size], sign, moments, votes):
+            if add_answer(answer_format, data[:size], sign, moments, votes) == size:
                 break
-            table[0, index] = -1
+            sizes[index] = -1
+        malformed_count += sizes[index] < 0
         data = data[size:]
+    return malformed_count
 
 
-@_subroutine
-def _add_answer(
-    layout: Integers, selection: int, data: Bytes, sign: int, moments: Moments, votes: Votes
-) -> bool:
-    """Add `sign` times one answer, up to its first error. Return whether it is well formed."""
-    for query in range(len(layout)):
-        if not selection >> query & 1:
-            continue
-        coarse_count, precise_count, rice_bits = layout[query]
-        size = 2 + coarse_count + 2 * precise_count
-        if size > len(data):
-            return False
-        moments[query, 0] += np.uint64(sign * (np.int64(data[0]) | np.int64(data[1]) << 8))
-        codes, squares = data[2:], moments[query, 1:]
-        fourth_powers = squares[coarse_count:]
-        for index in range(coarse_count):
-            square = np.int64(codes[index]) * np.int64(codes[index])
-            squares[index] += np.uint64(sign * square)
-            fourth_powers[index] += np.uint64(sign * square * square)
-        codes, squares = codes[coarse_count:], fourth_powers[coarse_count:]
-        for index in range(precise_count):
-            code = np.int64(codes[2 * index]) | np.int64(codes[2 * index + 1]) << 8
-            squares[index] += np.uint64(sign * code * code)
-        data = data[size:]
-        if rice_bits >= 0:
-            size = _add_proposals(data, rice_bits, sign, votes[query])
-            if size < 0:
-                return False
-            data = data[size:]
-    return len(data) == 0
+@compile_entry_point
+def measure_answer(answer_format: AnswerFormat, data: bytes, moments: Moments, votes: Votes) -> int:
+    """Return the size of the answer that starts `data`, or -1 if it is malformed."""
+    return int(
+        add_answer(answer_format, np.frombuffer(data, np.uint8), np.int64(0), moments, votes)
+    )
 
 
-@_subroutine
+@compile_leaf
+def add_answer(
+    answer_format: AnswerFormat, data: Bytes, sign: int, moments: Moments, votes: Votes
+) -> int:
+    """Add `sign` times one answer, up to its first error. Return its size, or -1 on an error."""
+    coarse_count, level_count, precise_count, rice_bits = answer_format
+    size = coarse_count + 2 * (level_count + precise_count)
+    if size > len(data):
+        return -1
+    fourth_powers = moments[coarse_count:]
+    for index in range(coarse_count):
+        square = np.int64(data[index]) * np.int64(data[index])
+        moments[index] += np.uint64(sign * square)
+        fourth_powers[index] += np.uint64(sign * square * square)
+    codes, sums = data[coarse_count:], fourth_powers[coarse_count:]
+    for index in range(level_count + precise_count):
+        code = np.int64(codes[2 * index]) | np.int64(codes[2 * index + 1]) << 8
+        sums[index] += np.uint64(sign * code * (1 if index < level_count else code))
+    for scan in range(len(votes)):
+        scan_size = _add_proposals(data[size:], rice_bits, sign, votes[scan])
+        if scan_size < 0:
+            return -1
+        size += scan_size
+    return size
+
+
+@compile_leaf
 def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
     """Add the proposal list that starts `data`. Return its byte count, or -1 if it is malformed."""
     position = 0
@@ -90,10 +94,16 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
         if channel >= len(votes):
             is_complete = channel == len(votes) and position <= 8 * len(data)
             return (position + 7) >> 3 if is_complete else -1
-        excess = trailing_zeros(bits >> rice_bits | 1 << MAX_WEIGHT)
-        if MIN_WEIGHT + excess > MAX_WEIGHT:
+        bits >>= rice_bits
+        weight = MIN_WEIGHT
+        while not bits & 0xFFFF and weight <= MAX_WEIGHT:
+            weight += 16
+            position += 16
+            bits = _peek_bits(data, position)
+        excess = trailing_zeros(bits | 1 << 16)
+        if weight + excess > MAX_WEIGHT:
             return -1
-        votes[np.uint64(channel)] += sign * (MIN_WEIGHT + excess)
+        votes[np.uint64(channel)] += sign * (weight + excess)
         position += excess + 1
 
 

@@ -1,0 +1,47 @@
+"""One round trip of one frame: the query, the sum of its answers, and what they decode to."""
+
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from spectrum_watch.recovery.kernels.bounds import Criterion
+from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
+from spectrum_watch.recovery.query import REPORT_SCAN, Query
+from spectrum_watch.recovery.statistics import Shape, compute_threshold
+from spectrum_watch.recovery.sums import ScoreSum
+from spectrum_watch.recovery.votes import Scan, build_width
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Evidence:
+    """A decoded iteration."""
+
+    contributor_count: int
+    table: TermTable
+    scans: list[Scan]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Iteration:
+    query: Query
+    total: ScoreSum
+    _cache: dict[Shape, Evidence] = field(default_factory=dict, init=False, repr=False)
+
+    def decode_evidence(self, shape: Shape) -> Evidence:
+        if evidence := self._cache.get(shape):
+            return evidence
+        query, total = self.query, self.total
+        count = total.contributors.bit_count()
+        table = decode_terms(query.encoded, total.moments, count, shape.projection_count)
+        width = build_width(shape.projection_count, query.proposal_threshold)
+        rows = [row for row, state in enumerate(query.states) if state.reports & REPORT_SCAN]
+        scans = [
+            Scan(width, table.channels[table.members[row]], count, votes)
+            for row, votes in zip(rows, total.votes.reshape(-1, shape.channel_count), strict=True)
+        ]
+        return self._cache.setdefault(shape, Evidence(count, table, scans))
+
+
+@lru_cache(maxsize=8192)
+def create_criterion(shape: Shape, contributor_count: int) -> Criterion:
+    threshold = compute_threshold(shape, contributor_count) / contributor_count
+    return Criterion(shape.projection_count, shape.max_support_size, contributor_count, threshold)

@@ -1,0 +1,158 @@
+"""Builds the planner's model of a frame (`forecast.Model`) from exact terms and votes."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from spectrum_watch.recovery.kernels.algebra import (
+    Floats,
+    Integers,
+    compile_entry_point,
+    compile_leaf,
+)
+from spectrum_watch.recovery.kernels.bounds import Criterion
+from spectrum_watch.recovery.kernels.forecast import Model, Singles
+from spectrum_watch.recovery.kernels.terms import TermTable
+
+_MAX_SHARE = 0.9
+
+
+class Observations(NamedTuple):
+    """A row is a state and a column is one of the ascending `channels`."""
+
+    channels: Integers
+    members: Singles
+    shares: Floats
+    uncertainties: Singles
+    fitted_powers: Floats
+    """From the latest observation with most fitted, in units of its residual, for its members."""
+    unfitted_powers: Floats
+    """The same for the other channels."""
+    sigmas: Floats
+    """How far the channel stood out from an idle one."""
+    peak_terms: Floats
+    maskings: Floats
+
+
+@compile_entry_point
+def add_votes(
+    criterion: Criterion,
+    observations: Observations,
+    row: int,
+    fitted: Integers,
+    channels: Integers,
+    terms: Floats,
+    sigmas: Floats,
+    variance: float,
+    changed_fraction: float,
+) -> int:
+    """Write a scan's estimated `terms` of `channels` to `row`. Return the next row."""
+    for column in np.searchsorted(observations.channels, fitted):
+        observations.members[row, column] = 1
+    dimension = criterion.projection_count - len(fitted) - 1
+    uncertainty = variance * criterion.contributor_count / (4 * criterion.threshold)
+    for index, column in enumerate(np.searchsorted(observations.channels, channels)):
+        share = _add_term(observations, row, column, terms[index], dimension, changed_fraction)
+        observations.uncertainties[row, column] += uncertainty
+        observations.sigmas[column] = max(observations.sigmas[column], sigmas[index])
+        observations.maskings[column] = max(observations.maskings[column], min(3 * share, 1))
+        _set_power(observations, column, share, False)
+    return row + 1
+
+
+@compile_entry_point
+def add_table(
+    criterion: Criterion,
+    observations: Observations,
+    row: int,
+    table: TermTable,
+    contributor_count: int,
+    changed_fraction: float,
+) -> int:
+    """Write one iteration's exact terms from `row` on. Return the next row."""
+    columns = np.searchsorted(observations.channels, table.channels)
+    for index, column in enumerate(columns):
+        channels = observations.channels
+        if column == len(channels) or channels[column] != table.channels[index]:
+            columns[index] = -1
+            continue
+        excess = table.peak_terms[index] - 1
+        # The cube root makes the gamma law of an idle score normal.
+        sigma = (max(1 + excess, 0.0) ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count)
+        # Local steps can show a channel in the votes that is masked in every measured state.
+        observations.sigmas[column] = max(sigma, observations.sigmas[column] - 1)
+        default_masking = min(max(4 * excess / criterion.projection_count, 0), 1)
+        observations.maskings[column] = table.maskings[index] or default_masking
+    for index, term in enumerate(table.prefix_terms):
+        for column in columns[:index]:
+            observations.members[row, column] = 1
+        dimension = criterion.projection_count - index - 1
+        _add_term(observations, row, columns[index], term, dimension, changed_fraction)
+        row += 1
+    power_sizes = np.full(len(columns), -1)
+    for state in range(len(table.reports)):
+        size = table.members[state].sum()
+        for index, column in enumerate(columns):
+            is_member, term = table.members[state, index], table.terms[state, index]
+            if column >= 0:
+                observations.members[row, column] = is_member
+            if column >= 0 and not math.isnan(term):
+                dimension = criterion.projection_count - size - 1 + is_member
+                share = _add_term(observations, row, column, term, dimension, changed_fraction)
+                if size > power_sizes[index]:
+                    power_sizes[index] = size
+                    _set_power(observations, column, share, is_member)
+        row += 1
+    return row
+
+
+@compile_leaf
+def _add_term(
+    observations: Observations,
+    row: int,
+    column: int,
+    term: float,
+    dimension: int,
+    changed_fraction: float,
+) -> float:
+    """Record one term, and return its share of the residual."""
+    share = observations.shares[row, column] = min(max(term - 1, 0) / dimension, _MAX_SHARE)
+    spread = 2 * term + observations.maskings[column] * dimension * max(term - 1, 0) / (
+        2 * term + 1
+    )
+    observations.uncertainties[row, column] = changed_fraction * spread / 4
+    observations.peak_terms[column] = max(observations.peak_terms[column], term)
+    return float(share)
+
+
+@compile_leaf
+def _set_power(observations: Observations, column: int, share: float, is_member: bool) -> None:
+    observations.fitted_powers[column] = share / (1 - share) if is_member else 0
+    observations.unfitted_powers[column] = 0 if is_member else share
+
+
+@compile_entry_point
+def fit_model(criterion: Criterion, observations: Observations, prior_odds: float) -> Model:
+    row_count, column_count = observations.members.shape
+    presences, powers = np.empty(column_count), np.empty(column_count)
+    distances = np.empty(column_count, np.float32)
+    noise_share = 1.0
+    for column, sigma in enumerate(observations.sigmas):
+        presences[column] = 1 / (1 + math.exp(-(max(sigma, 0) ** 2) / 2) / prior_odds)
+        noise_share -= presences[column] * observations.unfitted_powers[column]
+    dimension = criterion.projection_count - min(presences.sum(), criterion.max_support_size)
+    for column in range(column_count):
+        power = observations.fitted_powers[column] + observations.unfitted_powers[column]
+        power = powers[column] = presences[column] * power / max(noise_share, 1 - _MAX_SHARE)
+        distances[column] = 1 / dimension + power / (1 + power)
+    members, shares = observations.members, observations.shares
+    row_powers = np.empty((row_count, column_count), np.float32)
+    for row in range(row_count):
+        unfitted_power = 1.0
+        for column in range(column_count):
+            unfitted_power += (1 - members[row, column]) * powers[column]
+        for column in range(column_count):
+            other_power = unfitted_power - (1 - members[row, column]) * powers[column]
+            row_powers[row, column] = other_power * shares[row, column] / (1 - shares[row, column])
+    return Model(members, row_powers, observations.uncertainties, powers, distances, presences)

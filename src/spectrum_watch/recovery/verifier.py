@@ -1,0 +1,195 @@
+"""Decides whether a frame's iterations determine centralized SOMP's result. Only it ends a frame.
+
+A frame is verified when both hold:
+
+1. SOMP, restricted to the ordered candidates, can be followed to its end (`trace_path`).
+2. In each state on that path, every other channel is ruled out by its exact term or by its vote.
+
+Nothing here depends on how the queries were chosen. See docs/algorithm.md.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from spectrum_watch.recovery.crowding import Crowding, assess_crowding, estimate_unexplained_share
+from spectrum_watch.recovery.iteration import Iteration, create_criterion
+from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
+from spectrum_watch.recovery.kernels.bounds import TERM_SIGMA, VOTE_SIGMA, Criterion, compute_floors
+from spectrum_watch.recovery.kernels.path import trace_path
+from spectrum_watch.recovery.kernels.terms import TermTable
+from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
+from spectrum_watch.recovery.query import MAX_COARSE_CODE, REPORT_MEMBERS, REPORT_UNORDERED
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.votes import Scan, compute_noise_variance
+
+MAX_ITERATION_COUNT = 8
+MAX_CROWDED_ITERATION_COUNT = 4
+"""Noise decides SOMP's order in a crowded band, so following it would build a backlog."""
+
+
+_VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
+
+
+def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
+    """Return SOMP's result over the last iteration's contributors, or None if it is not known.
+
+    At the iteration limit there is always a result, but it may not be verified.
+    """
+    evidence = iterations[-1].decode_evidence(shape)
+    criterion = create_criterion(shape, evidence.contributor_count)
+    rows = verify_path(criterion, evidence.table, list_usable_scans(shape, iterations))
+    is_verified = rows is not None
+    if rows is None:
+        if not is_last_iteration(shape, iterations, len(iterations)):
+            return None
+        rows = _choose_unverified_state(shape, criterion, iterations)
+        if not len(rows):
+            return None
+    occupancy = build_occupancy(shape, criterion, evidence.table, rows, is_verified)
+    is_crowded, crowding_evidence = _assess_state(shape, iterations, int(rows[-1]))
+    saturated = occupancy.saturated or is_crowded
+    return replace(occupancy, saturated=saturated, crowding_evidence=crowding_evidence)
+
+
+def verify_path(criterion: Criterion, table: TermTable, scans: list[Scan]) -> Integers | None:
+    """Return the rows of `table` that SOMP visits, if both conditions hold."""
+    rows, ceilings, has_stopped = trace_path(criterion, table)
+    if not (has_stopped and scans):
+        return None
+    states, ceilings = table.members[rows], np.minimum(ceilings, criterion.projection_count)
+    floors = compute_vote_floors(criterion, scans, table.channels, states, ceilings, table.maskings)
+    is_suspect = find_suspects(scans, floors)
+    is_listed_suspect = is_suspect[table.channels]
+    if np.count_nonzero(is_suspect) > np.count_nonzero(is_listed_suspect):
+        return None
+
+    is_listed_suspect[: len(table.prefix_terms)] = False
+    is_cleared = np.zeros((len(rows), np.count_nonzero(is_listed_suspect)), np.bool_)
+    for row in (table.reports & REPORT_UNORDERED).nonzero()[0] if is_cleared.size else ():
+        floors = compute_term_floors(
+            criterion, table.members[row], states, ceilings, table.maskings
+        )
+        is_cleared |= table.terms[row, is_listed_suspect] < floors
+    return rows if is_cleared.all() else None
+
+
+def list_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> list[Scan]:
+    """Return the scans in which each of the last iteration's contributors voted.
+
+    A receiver that did not vote may hear what no voter does. An extra voter only adds votes.
+    """
+    contributors = iterations[-1].total.contributors
+    return [
+        scan
+        for iteration in iterations
+        if not contributors & ~iteration.total.contributors
+        for scan in iteration.decode_evidence(shape).scans
+    ]
+
+
+def compute_vote_floors(
+    criterion: Criterion,
+    scans: list[Scan],
+    channels: Integers,
+    states: Flags,
+    ceilings: Floats,
+    maskings: Floats,
+    sigma: float = VOTE_SIGMA,
+) -> Floats:
+    """Return floors[scan, state]: the least vote, in standard deviations above an idle one, of a
+    channel that reaches the state's ceiling. The columns of `states` are `channels`."""
+    floors = np.empty((len(scans), len(states)))
+    for index, scan in enumerate(scans):
+        noise = np.array([compute_noise_variance(scan.width, criterion, scan.voter_count)])
+        fitted = scan.is_fitted[channels], len(scan.fitted)
+        terms = compute_floors(criterion, states, ceilings, maskings, *fitted, noise, sigma)
+        floors[index] = scan.predict_deviations(terms[:, 0], criterion.contributor_count)
+    return floors
+
+
+def find_suspects(scans: list[Scan], floors: Floats) -> Flags:
+    """Flag the channels that are not ruled out, in some state, by the scan with its highest floor.
+
+    A scan says nothing about the channels that it fitted.
+    """
+    is_suspect = np.zeros(len(scans[0].votes), np.bool_)
+    lowest: dict[int, float] = {}
+    for index, floor in zip(floors.argmax(0).tolist(), floors.max(0).tolist(), strict=True):
+        lowest[index] = min(floor, lowest.get(index, floor))
+    for index, floor in lowest.items():
+        is_suspect |= scans[index].flag_votes(floor) | scans[index].is_fitted
+    return is_suspect
+
+
+def compute_term_floors(
+    criterion: Criterion, fitted: Flags, states: Flags, ceilings: Floats, maskings: Floats
+) -> Floats:
+    """Return floors[state, 1]: the least 8-bit term at `fitted` of a channel at the ceiling."""
+    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
+    rounding = np.array([variance / criterion.contributor_count])
+    fit = fitted, int(np.count_nonzero(fitted))
+    floors: Floats = compute_floors(
+        criterion, states, ceilings, maskings, *fit, rounding, TERM_SIGMA
+    )
+    return floors
+
+
+def is_last_iteration(shape: Shape, iterations: Sequence[Iteration], number: int) -> bool:
+    """Return whether iteration `number`, counted from 1, must end the frame."""
+    if not MAX_CROWDED_ITERATION_COUNT <= number < MAX_ITERATION_COUNT:
+        return number >= MAX_ITERATION_COUNT
+    # Only earlier iterations decide, so that the planner knows which query is the last.
+    earlier = iterations[: number - 1]
+    if len(list_confirmed_channels(shape, earlier)) > shape.max_support_size:
+        return True
+    table = earlier[-1].decode_evidence(shape).table
+    sizes = np.where(table.reports & REPORT_MEMBERS, table.members.sum(axis=1), -1)
+    return _assess_state(shape, earlier, int(sizes.argmax())).is_saturated
+
+
+def list_confirmed_channels(shape: Shape, iterations: Sequence[Iteration]) -> Integers:
+    """Return the channels whose exact score has reached the threshold in any state."""
+    is_confirmed = np.zeros(shape.channel_count, np.bool_)
+    for iteration in iterations:
+        evidence = iteration.decode_evidence(shape)
+        threshold = create_criterion(shape, evidence.contributor_count).threshold
+        is_confirmed[evidence.table.channels[evidence.table.peak_terms >= threshold]] = True
+    return is_confirmed.nonzero()[0]
+
+
+def _choose_unverified_state(
+    shape: Shape, criterion: Criterion, iterations: Sequence[Iteration]
+) -> Integers:
+    """Return the row of the state of confirmed channels that is nearest to a stop of SOMP.
+
+    The result is empty if no such state reports its members. The planner includes the empty state
+    in a query that it knows to be the last.
+    """
+    table = iterations[-1].decode_evidence(shape).table
+    is_unconfirmed = ~np.isin(table.channels, list_confirmed_channels(shape, iterations))
+    is_eligible = (table.reports & REPORT_MEMBERS > 0) & ~(table.members & is_unconfirmed).any(1)
+    rows = (is_eligible & (table.members.sum(axis=1) <= shape.max_support_size)).nonzero()[0]
+    excesses = np.nan_to_num(table.terms[rows] - criterion.threshold)
+    violations = np.maximum(np.where(table.members[rows], -excesses, excesses), 0).sum(axis=1)
+    return np.array(rows[violations.argsort(kind="stable")[:1]], np.int64)
+
+
+def _assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Crowding:
+    """Test the channels outside a state of the last iteration, with the latest votes."""
+    evidence = iterations[-1].decode_evidence(shape)
+    table, count = evidence.table, evidence.contributor_count
+    scans = next(filter(None, (item.decode_evidence(shape).scans for item in iterations[::-1])))
+    scan = max(scans, key=lambda scan: len(scan.fitted))
+    members = table.members[row]
+    is_unlisted = scan.flag_votes(VOTE_SIGMA)
+    is_unlisted[table.channels] = False
+    terms = np.where(np.isnan(table.terms[row]), np.fmin.reduce(table.terms), table.terms[row])
+    terms = np.concatenate([terms[~members], scan.estimate_terms(is_unlisted.nonzero()[0])])
+    share = estimate_unexplained_share(shape, count, int(np.count_nonzero(members)), terms)
+    is_other = ~scan.is_fitted
+    is_other[table.channels[members]] = False
+    votes = scan.votes[is_other].astype(np.float64)
+    variance = votes.sum() / len(votes) * scan.width.idle_variance / scan.width.means[0]
+    return assess_crowding(shape, count, votes * (variance or 1) ** -0.5, share, _VOTE_SENSITIVITY)
