@@ -45,9 +45,7 @@ def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[Occ
     last_saved_frame = subscriber.get_status().last_saved_frame
     if from_frame is None and last_saved_frame is not None:
         from_frame = last_saved_frame + 1
-    return follow_stream(
-        lambda last: subscriber.stream_maps(last.frame + 1 if last else from_frame)
-    )
+    return follow_stream(lambda last: subscriber.stream_maps(from_frame, after=last))
 
 
 def _describe_status(report: ClusterStatus) -> dict[str, str]:

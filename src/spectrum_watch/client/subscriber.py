@@ -2,7 +2,7 @@
 
 import ssl
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -39,6 +39,10 @@ _decode_alert = msgspec.json.Decoder(Alert).decode
 
 class GatewayUnavailableError(ConnectionError):
     """No gateway served the request within `retry_timeout_s`."""
+
+
+class ChainChangedError(OSError):
+    """The log no longer holds a map that it served: every holder was restored from a backup."""
 
 
 class Subscriber:
@@ -94,21 +98,30 @@ class Subscriber:
 
     def iterate_maps(self, from_frame: int, to_frame: int) -> Iterator[OccupancyMap]:
         """Yield the same maps as `get_maps`, holding one page in memory."""
+        last_map: OccupancyMap | None = None
         while from_frame < to_frame:
-            parameters = {"from_frame": from_frame, "to_frame": to_frame}
+            start_frame = last_map.frame if last_map else from_frame
+            parameters = {"from_frame": start_frame, "to_frame": to_frame}
             page = self.get_object("/v1/maps", MapPage, parameters)
-            yield from page.maps
+            yield from _check_chain(page.maps, last_map)
+            last_map = page.maps[-1] if page.maps else None
             from_frame = page.next_frame
 
-    def stream_maps(self, from_frame: int | None = None) -> Iterator[OccupancyMap]:
-        """Yield every map from `from_frame` (default: the next one saved), once and in order."""
-        expected_frame = None
-        for data in self._stream_events("/v1/maps/stream", from_frame):
-            occupancy_map = _decode_map(data)
-            if expected_frame not in (None, occupancy_map.frame):
-                raise ProtocolError(f"got frame {occupancy_map.frame}, expected {expected_frame}")
-            expected_frame = occupancy_map.frame + 1
-            yield occupancy_map
+    def stream_maps(
+        self, from_frame: int | None = None, *, after: OccupancyMap | None = None
+    ) -> Iterator[OccupancyMap]:
+        """Yield each map once and in order: after `after`, else from `from_frame`, else from now.
+
+        Raises `ChainChangedError` instead of continuing on another hash chain. To detect that,
+        every new connection starts by repeating the last map.
+        """
+        events = self._stream_events(
+            "/v1/maps/stream",
+            from_frame,
+            str(after.frame) if after else None,
+            get_resume_id=lambda last_id: str(int(last_id) - 1),
+        )
+        yield from _check_chain(map(_decode_map, events), after)
 
     def stream_alerts(
         self, from_frame: int | None = None, *, after_id: str | None = None
@@ -117,7 +130,11 @@ class Subscriber:
         return map(_decode_alert, self._stream_events("/v1/alerts/stream", from_frame, after_id))
 
     def _stream_events(
-        self, path: str, from_frame: int | None, last_id: str | None = None
+        self,
+        path: str,
+        from_frame: int | None,
+        last_id: str | None = None,
+        get_resume_id: Callable[[str], str] = str,
     ) -> Iterator[bytes]:
         timeout_s = MIN_STALL_TIMEOUT_S
         while True:
@@ -125,14 +142,15 @@ class Subscriber:
                 "GET",
                 path,
                 {"from_frame": from_frame},
-                headers={"last-event-id": last_id} if last_id else None,
+                headers={"last-event-id": get_resume_id(last_id)} if last_id else None,
                 timeout_s=timeout_s,
             )
             from_frame = int(response.headers[FROM_FRAME_HEADER])
             timeout_s = min(2 * timeout_s, MAX_STALL_TIMEOUT_S)
             with closing(response):
                 for event_id, data in _iterate_events(response):
-                    last_id, timeout_s = event_id, MIN_STALL_TIMEOUT_S
+                    if event_id != last_id:
+                        last_id, timeout_s = event_id, MIN_STALL_TIMEOUT_S
                     yield data
             self._url_index += 1
             time.sleep(RECONNECT_DELAY_S)
@@ -192,6 +210,23 @@ class Subscriber:
                 raise GatewayUnavailableError("no gateway is available: " + "; ".join(failures))
             timeout_s = max(timeout_s, MAX_STALL_TIMEOUT_S)
             time.sleep(RETRY_DELAY_S)
+
+
+def _check_chain(
+    maps: Iterable[OccupancyMap], last_map: OccupancyMap | None
+) -> Iterator[OccupancyMap]:
+    """Yield the maps that follow `last_map`, and compare each repeated one with its first copy."""
+    for item in maps:
+        if last_map is None or item.frame == last_map.frame + 1:
+            last_map = item
+            yield item
+        elif item.frame != last_map.frame:
+            raise ProtocolError(f"got frame {item.frame}, expected {last_map.frame + 1}")
+        elif item.hash != last_map.hash:
+            raise ChainChangedError(
+                f"frame {item.frame} had hash {last_map.hash} and now has {item.hash}: the log "
+                "was restored from a backup, or the gateways belong to different clusters"
+            )
 
 
 def _read_error(response: httpx.Response) -> str:

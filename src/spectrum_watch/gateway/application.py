@@ -22,6 +22,7 @@ from spectrum_watch.gateway.routes.responses import (
     ERROR_RESPONSES,
     SCHEMA_REFERENCE,
     JsonResponse,
+    create_retry_response,
     described_types,
 )
 
@@ -83,7 +84,7 @@ def create_application(gateway: Gateway) -> FastAPI:
 
 async def _report_error(request: Request, error: Exception) -> Response:
     if isinstance(error, UnavailableError):
-        return JsonResponse(ErrorBody(str(error)), 503, {"retry-after": "1"})
+        return create_retry_response(request, error)
     if isinstance(error, RequestValidationError):
         causes = (f"{item['loc'][-1]}: {_describe_cause(item)}" for item in error.errors())
         return JsonResponse(ErrorBody("; ".join(causes)), 400)

@@ -14,20 +14,23 @@ from spectrum_watch.api import expand_record
 from spectrum_watch.gateway.connection import Stream, write_streams
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.maps import encode_events, read_events
+from spectrum_watch.gateway.maps import encode_events
 from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.replay import ReplayCache
 
 HEARTBEAT = b": heartbeat\n\n"
 HEARTBEAT_INTERVAL_S = 10.0
 TAIL_CHUNK_FRAMES = 64
 """Bounds the time for which one subscriber that is catching up holds the event loop."""
-HISTORY_CHUNK_FRAMES = 1000
+REPLAY_HEARTBEAT_INTERVAL_S = 0.25
+"""Below the Python client's stall timeout: reconnecting would lose its position in the queue."""
 
 
 class MapFeed:
     def __init__(self, log: MapLog, pool: WorkerPool) -> None:
         self._log = log
-        self._pool = pool
+        self._replay = ReplayCache(pool, log.configuration.first_frame)
+        self._catch_up_lock = asyncio.Lock()
         self._end_frame = log.tail.end_frame
         self._live: dict[Stream, asyncio.Future[int]] = {}
         """The subscribers whose cursor is `_end_frame`."""
@@ -41,10 +44,17 @@ class MapFeed:
                 if frame in tail:
                     end_frame = min(frame + TAIL_CHUNK_FRAMES, tail.end_frame)
                     yield _encode_tail(log, frame, end_frame)
-                    await asyncio.sleep(0)
+                    await self._yield_to_live_stream()
                 elif frame < tail.end_frame:
-                    end_frame = min(frame + HISTORY_CHUNK_FRAMES, tail.end_frame)
-                    yield await self._pool.call(read_events, frame, end_frame)
+                    read = asyncio.create_task(self._replay.read_chunk(frame, tail.end_frame))
+                    try:
+                        while (await asyncio.wait([read], timeout=REPLAY_HEARTBEAT_INTERVAL_S))[1]:
+                            yield HEARTBEAT
+                    finally:
+                        read.cancel()
+                    events, end_frame = read.result()
+                    await self._yield_to_live_stream()
+                    yield events
                 else:
                     end_frame = await self._follow_live(frame, stream)
                 if end_frame > frame:
@@ -54,6 +64,11 @@ class MapFeed:
                     if time.monotonic() - sent_at >= HEARTBEAT_INTERVAL_S:
                         sent_at = time.monotonic()
                         yield HEARTBEAT
+
+    async def _yield_to_live_stream(self) -> None:
+        """Let one subscriber that is catching up continue per iteration of the event loop."""
+        async with self._catch_up_lock:
+            await asyncio.sleep(0)
 
     async def _follow_live(self, frame: int, stream: Stream) -> int:
         """Return the subscriber's cursor once it falls behind, or the log is idle."""

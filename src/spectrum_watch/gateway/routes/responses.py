@@ -6,7 +6,7 @@ from contextlib import aclosing
 from typing import Any
 
 import msgspec
-from fastapi import Response
+from fastapi import Request, Response
 from starlette.types import Receive, Scope, Send
 
 from spectrum_watch.api import ErrorBody
@@ -14,8 +14,8 @@ from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 
 EVENT_STREAM = "text/event-stream"
-MAX_SUBSCRIBER_COUNT = 900
-"""Below the usual limit of 1,024 descriptors per process."""
+MAX_SUBSCRIBER_COUNT = 2000
+"""A node raises its descriptor limit to the hard limit, whose Linux default is 4,096."""
 SCHEMA_REFERENCE = "#/components/schemas/{name}"
 
 described_types: list[type] = []
@@ -88,11 +88,16 @@ class EventResponse(ChunkedResponse):
     """Server-sent events, for one of a bounded number of subscribers."""
 
     def __init__(
-        self, gateway: Gateway, events: AsyncGenerator[bytes], headers: Mapping[str, str]
+        self,
+        gateway: Gateway,
+        events: AsyncGenerator[bytes],
+        headers: Mapping[str, str],
+        preamble: bytes = b"",
     ) -> None:
         if gateway.subscriber_count >= MAX_SUBSCRIBER_COUNT:
             raise UnavailableError(f"this gateway has {MAX_SUBSCRIBER_COUNT} subscribers already")
         self._gateway = gateway
+        self._preamble = preamble
         unbuffered = {"cache-control": "no-store", "x-accel-buffering": "no"}
         super().__init__(events, EVENT_STREAM, {**unbuffered, **headers})
 
@@ -104,7 +109,20 @@ class EventResponse(ChunkedResponse):
             self._gateway.subscriber_count -= 1
 
     async def _get_first_chunk(self) -> bytes:
-        return b""  # The headers must not wait for an event.
+        return self._preamble  # The headers must not wait for an event.
+
+
+def is_event_source(request: Request) -> bool:
+    """Return whether the client is a standard `EventSource`, which sends exactly this header."""
+    return request.headers.get("accept") == EVENT_STREAM and request.url.path.endswith("/stream")
+
+
+def create_retry_response(request: Request, error: UnavailableError) -> Response:
+    """An `EventSource` stops for good at any status but 200, and reconnects when a stream ends."""
+    if is_event_source(request):
+        body = f": {error}\nretry: 1000\n\n"
+        return Response(body, media_type=EVENT_STREAM, headers={"cache-control": "no-store"})
+    return JsonResponse(ErrorBody(str(error)), 503, {"retry-after": "1"})
 
 
 async def _wait_for_disconnect(receive: Receive) -> None:
