@@ -1,80 +1,35 @@
 """What stands outside the simulated product: radios, a log writer and a log reader."""
 
 import math
-from functools import cache
 
-import numpy as np
-
+from spectrum_watch.client.radio import RadioMachine
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.control import Change, RosterAction
-from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Measurement, Refusal, Setup
+from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Read, Segment, Subscribe
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record
 from tests.simulator.world import UNIX_OFFSET_S
 
-RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT = 10, 16, 32
-DATASET_FRAME_COUNT = 61
 
+class Radio(RadioMachine):
+    """The production client, with a front end that measures each frame by its own clock."""
 
-@cache
-def get_dataset():
-    """Return `matrices[L, M, N]` and `measurements[F, L, M]`, with up to two channels a frame."""
-    generator = np.random.default_rng(1)
-    matrices = generator.standard_normal((RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT))
-    spectra = np.zeros((DATASET_FRAME_COUNT, RECEIVER_COUNT, CHANNEL_COUNT))
-    for index, spectrum in enumerate(spectra):
-        channels = generator.choice(CHANNEL_COUNT, min(index % 5, 2), replace=False)
-        for channel, amplitude in zip(channels, (30, 5), strict=False):
-            spectrum[:, channel] = amplitude * generator.choice([-1, 1], RECEIVER_COUNT)
-    measurements = np.einsum("lmn,fln->flm", matrices, spectra)
-    measurements += generator.standard_normal(measurements.shape)
-    return matrices.astype("<f4"), measurements.astype("<f4")
-
-
-def get_measurements(frame):
-    return get_dataset()[1][frame % DATASET_FRAME_COUNT]
-
-
-class Radio(StateMachine):
-    """Resends only what is unacknowledged, so a receiver that loses the rest is exposed."""
-
-    def __init__(self, configuration, number, read_wall_clock):
-        super().__init__()
-        self._band = configuration.band
-        self._receiver = NodeId(Role.RECEIVER, number)
+    def __init__(self, band, workload, number, read_wall_clock):
+        super().__init__(band, NodeId(Role.RECEIVER, number), workload.matrices[number], None)
+        self._band, self._workload = band, workload
         self._read_wall_clock = read_wall_clock
-        self._last_frame = self._band.get_frame(read_wall_clock()) - 1
-        self._unacknowledged = {}
-        self._is_ready = False
+        self._last_frame = band.get_frame(read_wall_clock()) - 1
         self.skips_frames = False
-
-    def handle_disconnect(self, peer, now):
-        self._is_ready = False
-
-    def handle_message(self, peer, message, now):
-        if type(message) is Setup:
-            if message.matrix_digest is None:
-                self.send(peer, Matrix(get_dataset()[0][peer.number].tobytes()))
-            if not self._is_ready:
-                self.outbox += [(peer, item) for item in self._unacknowledged.values()]
-            self._is_ready = True
-        elif type(message) is Acknowledgement:
-            for frame in message.frames:
-                self._unacknowledged.pop(frame, None)
-        elif type(message) is Refusal:
-            self._unacknowledged.pop(message.frame, None)
 
     def advance(self, now):
         time = self._read_wall_clock()
         frame = self._band.get_frame(time) - 1
         if frame != self._last_frame and not self.skips_frames:
-            values = get_measurements(frame)[self._receiver.number].tobytes()
-            self._unacknowledged[frame] = Measurement(frame, values)
-            if self._is_ready:
-                self.send(self._receiver, self._unacknowledged[frame])
+            values = self._workload.get_measurements(frame)[self._receiver.number]
+            self.submit(Measurement(frame, values.tobytes()))
         self._last_frame = frame
-        return now + self._band.get_start_time(frame + 2) - time + 1e-4
+        return min(super().advance(now), now + self._band.get_start_time(frame + 2) - time + 1e-4)
 
 
 class LogWriter(StateMachine):
@@ -115,6 +70,7 @@ class LogReader(StateMachine):
         self._first_frame = self._end_frame = configuration.first_frame
         self._holders = configuration.list_nodes(Role.HOLDER)
         self._random = random
+        self._receiver_count = len(configuration.receivers)
         self._read_time = 0.0
         self._audit_end_frame = None
         self.audit_frames = {}
@@ -126,7 +82,7 @@ class LogReader(StateMachine):
 
     def submit_change(self, coordinators):
         action = self._random.choice(list(RosterAction))
-        receiver_ids = (self._random.randrange(RECEIVER_COUNT),)
+        receiver_ids = (self._random.randrange(self._receiver_count),)
         change = Change(self._end_frame, b"change", self._end_frame, action, receiver_ids)
         self.outbox += [(coordinator, change) for coordinator in coordinators]
 

@@ -20,7 +20,8 @@ from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import get_genesis
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.replication.proposer import Proposer
-from tests.simulator import clients
+from spectrum_watch.simulation.links import assign_links
+from tests.simulator import clients, workloads
 from tests.simulator.disks import HolderProcess, ReceiverProcess
 from tests.simulator.world import START_TIME, Process, World
 
@@ -37,30 +38,45 @@ class Settings:
     jitter_s: float = 0.0002
     sync_s: float = 0.001
     append_interval_s: float = 0.01
+    workload: str = "distant"
+    link_profile: str = "loopback"
+    frame_period_ms: int = 50
+    message_cpu_s: float = 0.0
+    insufficient_timeout_ms: float = 1000
+    measurement_log_frames: int = 60_000
+
+
+DEFAULT_SETTINGS = Settings()
 
 
 @cache
-def create_configuration(holder_count, coordinator_count):
+def create_configuration(holder_count, coordinator_count, settings=DEFAULT_SETTINGS):
     ports = iter(range(1, 100))
 
     def create_endpoints(count, endpoint_type=Endpoint):
         return tuple(endpoint_type("127.0.0.1", next(ports)) for _ in range(count))
 
     band = Band(
-        channel_count=clients.CHANNEL_COUNT,
-        projection_count=clients.PROJECTION_COUNT,
-        frame_period_ms=50,
+        channel_count=workloads.CHANNEL_COUNT,
+        projection_count=workloads.PROJECTION_COUNT,
+        frame_period_ms=settings.frame_period_ms,
     )
+    receiver_count = workloads.get_workload(settings.workload).receiver_count
     return Configuration(
         cluster_id="simulated",
         first_frame=clients.get_first_frame(band, START_TIME + 0.3),
         band=band,
-        timing=Timing(tick_period_ms=25, insufficient_timeout_ms=1000, group_commit_ms=100),
+        measurement_log_frames=settings.measurement_log_frames,
+        timing=Timing(
+            tick_period_ms=settings.frame_period_ms / 2,
+            insufficient_timeout_ms=settings.insufficient_timeout_ms,
+            group_commit_ms=100,
+        ),
         coordinators=create_endpoints(coordinator_count),
         holders=create_endpoints(holder_count),
         gateways=create_endpoints(2),
         aggregators=create_endpoints(2),
-        receivers=create_endpoints(clients.RECEIVER_COUNT, ReceiverSite),
+        receivers=create_endpoints(receiver_count, ReceiverSite),
     )
 
 
@@ -69,10 +85,18 @@ class SimulatedCluster:
         self.settings = settings
         self.world = world = World(Random(seed), transcript)
         world.delay_s, world.jitter_s = settings.delay_s, settings.jitter_s
-        self.configuration = create_configuration(settings.holder_count, settings.coordinator_count)
+        self.configuration = create_configuration(
+            settings.holder_count, settings.coordinator_count, settings
+        )
+        self.workload = workloads.get_workload(settings.workload)
         self._add_map_log()
         if settings.is_full:
             self._add_fusion_tree()
+            receivers = self.configuration.list_nodes(Role.RECEIVER)
+            links = assign_links(settings.link_profile, len(receivers), seed)
+            world.access_links = dict(zip(receivers, links, strict=True))
+        for process in world.processes.values():
+            process.message_cpu_s = settings.message_cpu_s
 
     def list_processes(self, *roles):
         return [item for item in self.world.processes.values() if item.node.role in roles]
@@ -115,7 +139,8 @@ class SimulatedCluster:
             return Receiver(configuration, number, process.files, process.read_wall_clock)
 
         def create_radio(process):
-            return clients.Radio(configuration, process.node.number, process.read_wall_clock)
+            number, clock = process.node.number, process.read_wall_clock
+            return clients.Radio(configuration.band, self.workload, number, clock)
 
         for node in configuration.list_nodes(Role.AGGREGATOR):
             Process(world, node, lambda _: Aggregator(configuration))

@@ -11,6 +11,7 @@ from itertools import product
 from spectrum_watch.configuration import Role
 from spectrum_watch.protocol.fusion import Answer, Sums
 from spectrum_watch.protocol.replication import Accepted, Append, Prepare, Promise, Synchronize
+from spectrum_watch.simulation.links import CONGESTED
 from tests.simulator.cluster import READER
 
 COMMON_FAULTS = {
@@ -35,6 +36,10 @@ FULL_FAULTS = COMMON_FAULTS | {
     "silence_radios": 1,
     "duplicate_messages": 2,
     "change_roster": 1,
+    "isolate_receivers": 2,
+    "throttle_node": 2,
+    "slow_cpu": 1,
+    "congest_links": 1,
 }
 TRIGGERS = {
     Prepare: ("stall_output", "delay_candidate"),
@@ -74,6 +79,7 @@ class FaultInjector:
         """Holders that have not acknowledged a leader's log since they lost their disk."""
         self._block_victim = None
         self._triggered = set()
+        self._access_links = dict(world.access_links)
         for message_type in TRIGGERS:
             world.send_observers[message_type].append(self._observe_message)
 
@@ -127,6 +133,10 @@ class FaultInjector:
     def _choose_holder(self, process):
         return process if process in self._holders else self._random.choice(self._holders)
 
+    def _choose_receivers(self):
+        count = self._random.randint(1, 7 * len(self._receivers) // 10)
+        return self._random.sample(self._receivers, count)
+
     def _restart(self, process, is_power_loss):
         if process.machine is not None:
             self._log_fault(f"{process.node} {'loses power' if is_power_loss else 'crashes'}")
@@ -136,8 +146,10 @@ class FaultInjector:
 
     def _set_temporarily(self, target, name, value):
         setattr(target, name, value)
-        time = self._world.now + self._draw_duration_s()
-        self._world.schedule(time, setattr, target, name, not value)
+        self._schedule_undo(setattr, target, name, not value)
+
+    def _schedule_undo(self, function, *arguments):
+        self._world.schedule(self._world.now + self._draw_duration_s(), function, *arguments)
 
     def _stall(self, sender, recipient, duration_s):
         self._log_fault(f"{sender} -> {recipient} stalls for {duration_s:.3f} s")
@@ -225,6 +237,32 @@ class FaultInjector:
         self._log_fault(f"{process.node} pauses for {duration_s:.3f} s")
         process.pause(duration_s)
 
+    def throttle_node(self, process):
+        """Pause it for most of every 100 ms until the faults stop, as a busy host does."""
+        pause_s = self._random.uniform(0.03, 0.09)
+        self._log_fault(f"{process.node} pauses for {pause_s:.3f} s of every 0.1 s")
+        self.pause_periodically(process, pause_s)
+
+    def pause_periodically(self, process, pause_s):
+        process.pause(pause_s)
+        self._inject_later(0.1, "pause_periodically", process, pause_s)
+
+    def slow_cpu(self, process):
+        process.message_cpu_s = self._random.choice((0.0005, 0.002, 0.01))
+        self._log_fault(f"{process.node} takes {process.message_cpu_s} s per message")
+        self._schedule_undo(setattr, process, "message_cpu_s", self._cluster.settings.message_cpu_s)
+
+    def congest_links(self, _):
+        links = self._world.access_links
+        for process in self._choose_receivers():
+            self._log_fault(f"the access link of {process.node} is congested")
+            links[process.node] = CONGESTED
+            self._schedule_undo(links.update, {process.node: self._access_links[process.node]})
+
+    def isolate_receivers(self, _):
+        aggregators = self._cluster.list_processes(Role.AGGREGATOR)
+        self.separate_nodes(self._choose_receivers(), aggregators, self._draw_duration_s())
+
     def restart_node(self, process):
         self._restart(process, self._random.random() < 0.5)
 
@@ -236,7 +274,7 @@ class FaultInjector:
             self.restart_node(holder)
 
     def restart_receivers(self, _):
-        for receiver in self._random.sample(self._receivers, self._random.randint(1, 7)):
+        for receiver in self._choose_receivers():
             self.restart_node(receiver)
 
     def cut_all_power(self, _):
@@ -283,7 +321,7 @@ class FaultInjector:
 
     def silence_radios(self, _):
         radios = self._cluster.list_processes(Role.RADIO)
-        for process in self._random.sample(radios, self._random.randint(1, 6)):
+        for process in self._random.sample(radios, self._random.randint(1, 6 * len(radios) // 10)):
             self._log_fault(f"{process.node} skips frames")
             self._set_temporarily(process.machine, "skips_frames", True)
 

@@ -1,6 +1,8 @@
 """One seed: a random cluster, a period of faults, and then the liveness checks."""
 
 from contextlib import ExitStack
+from dataclasses import replace
+from functools import partial
 from random import Random
 from unittest.mock import patch
 
@@ -15,13 +17,14 @@ from tests.simulator.checkers.privacy import check_privacy
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.faults import FaultInjector
+from tests.simulator.workloads import WORKLOADS
 
 FAULT_DURATION_S = 3.0
 
 
 def draw_settings(random, is_full):
     delay_s = random.choice((0.0002, 0.002) if is_full else (0.0002, 0.002, 0.01, 0.04))
-    return Settings(
+    settings = Settings(
         is_full=is_full,
         holder_count=random.choice((3, 3, 5)),
         coordinator_count=random.choice((1, 2, 2, 2, 3)),
@@ -29,6 +32,16 @@ def draw_settings(random, is_full):
         jitter_s=delay_s * random.choice((0.2, 2)),
         sync_s=random.choice((0.001, 0.01)),
         append_interval_s=random.choice((0.02, 0.06, 0.2)),
+    )
+    if not is_full:
+        return settings
+    return replace(
+        settings,
+        workload=random.choice(list(WORKLOADS)),
+        link_profile=random.choice(("loopback", "loopback", "wired", "field", "field")),
+        frame_period_ms=random.choice((50, 50, 50, 25, 10)),
+        message_cpu_s=random.choice((0, 1e-5, 4e-5)),
+        insufficient_timeout_ms=random.choice((500, 1000)),
     )
 
 
@@ -77,11 +90,11 @@ def _run_map_log(cluster, saved_maps):
 
 
 def _run_every_role(cluster, saved_maps):
-    saved_maps.record_observers.append(check_contributors)
+    saved_maps.record_observers.append(partial(check_contributors, cluster.workload))
     order = OrderChecker(cluster, saved_maps)
     MeasurementChecker(cluster, saved_maps)
     accuracy = AccuracyChecker(cluster, saved_maps)
-    cluster.world.wire_observers.append(check_privacy)
+    cluster.world.wire_observers.append(partial(check_privacy, cluster.workload))
     cluster.start_processes()
     accuracy.is_healthy = True
     cluster.world.run_for(0.8)

@@ -1,7 +1,8 @@
-"""Virtual time, processes and TCP-like links. It plays the part of `protocol.server.Server`.
+"""Virtual time, processes and TCP-like links. It plays the part of `transport.server.Server`.
 
-A link delivers in order. A partition stalls one direction, as TCP retransmission does. Each end
-notices a broken link by itself, possibly much later, so links can be half-open.
+A link delivers in order, so a retransmitted message delays those behind it. A partition stalls one
+direction. Each end notices a broken link by itself, possibly much later, so links can be half-open.
+A process is busy for a time per message, and meanwhile its input queues.
 """
 
 import heapq
@@ -9,6 +10,7 @@ import math
 from collections import defaultdict
 from functools import cache
 
+from spectrum_watch.configuration import Role
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import encode_message
 
@@ -17,6 +19,9 @@ UNIX_OFFSET_S = 1_800_000_000.0
 MIN_STEP_S = 2e-5
 REDIAL_DELAY_S = 0.04
 MAX_EVENT_COUNT = 3_000_000
+MIN_RETRANSMISSION_TIMEOUT_S = 0.2
+RETRANSMISSION_TIMEOUT_SHARE = 0.1
+"""The other losses are repaired by a fast retransmission, in one or two round trips."""
 
 CONNECT, DISCONNECT = "connect", "disconnect"
 
@@ -38,6 +43,8 @@ class World:
         """Functions of (sender, recipient, bytes). With any, messages pass through the codec."""
         self.delay_s = 0.0002
         self.jitter_s = 0.0002
+        self.access_links = {}
+        """The `LinkClass` between a receiver and its aggregators, by receiver."""
         self.duplicate_probabilities = {}
         self.stalled_until = {}
         """By (sender, recipient)."""
@@ -71,19 +78,33 @@ class World:
 
     def transmit(self, end, message):
         """Queue `message` behind everything else that is in flight to `end`."""
-        time = self.now
+        time = self.now + end.other.process.busy_s
         if self.stalled_until:
             time = max(time, self.stalled_until.get((end.peer, end.process.node), 0))
         time += self.delay_s + self.jitter_s * self.random.random()
+        if link := self.access_links.get(end.site):
+            time += self._draw_access_delay_s(link)
         end.arrival_time = time = max(time, end.arrival_time)
         self.schedule(time, end.process.deliver, end, message)
 
+    def _draw_access_delay_s(self, link):
+        random = self.random
+        delay_s = (link.round_trip_s + link.jitter_s * random.random()) / 2
+        while random.random() < link.loss_probability:
+            delay_s += link.round_trip_s * random.uniform(1, 2)
+            if random.random() < RETRANSMISSION_TIMEOUT_SHARE:
+                delay_s += MIN_RETRANSMISSION_TIMEOUT_S
+        return delay_s
+
 
 class LinkEnd:
-    __slots__ = ("arrival_time", "is_cut", "other", "peer", "process")
+    __slots__ = ("arrival_time", "is_cut", "other", "peer", "process", "site")
 
     def __init__(self, process, peer):
         self.process, self.peer = process, peer
+        nodes = {node.role: node for node in (process.node, peer)}
+        self.site = nodes.get(Role.RECEIVER) if Role.AGGREGATOR in nodes else None
+        """The receiver whose access link this link crosses."""
         self.arrival_time = 0.0
         self.is_cut = False
         """Nothing further reaches this end, except the news that the link is closed."""
@@ -105,11 +126,15 @@ class Process:
         self.create_machine = create_machine
         self.machine = None
         self.clock_step_s = 0.0
+        self.message_cpu_s = 0.0
+        """The CPU time of receiving or sending one message."""
         self.start_count = 0
         self.links = {}
         self._dial = list(dial)
         self._inbox = []
         self._blocked_until = 0.0
+        self.busy_s = 0.0
+        """The CPU time of the latest step, after which its output leaves."""
         self._wake_time = math.inf
         world.processes[node] = self
 
@@ -180,7 +205,10 @@ class Process:
                 for observe in world.receive_observers.get(type(message), ()):
                     observe(peer, self.node, message)
                 machine.handle_message(peer, message, now)
-        self.finish_step(machine.advance(now))
+        deadline = machine.advance(now)
+        self.busy_s = self.message_cpu_s * (len(inbox) + len(machine.outbox))
+        self.pause(self.busy_s)
+        self.finish_step(deadline)
 
     def finish_step(self, deadline):
         """Release the outbox. A subclass puts its disk's work first."""

@@ -6,11 +6,9 @@ listed contributors. A sum with one receiver more or fewer does not match them.
 
 import math
 
-import numpy as np
-
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.records import Status
-from tests.simulator.clients import PROJECTION_COUNT, get_dataset, get_measurements
+from tests.simulator.workloads import TERM_VARIANCE
 from tests.simulator.world import ViolationError
 
 SCORE_TOLERANCE = 0.02
@@ -21,34 +19,19 @@ def list_contributors(record):
     return list(iterate_bits(convert_to_bitmap(record.contributors)))
 
 
-def compute_residuals(frame, receivers, support):
-    """Return `matrices[L, M, N]` with unit columns, and `residuals[L, M]`."""
-    matrices = get_dataset()[0][receivers].astype(float)
-    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
-    residuals = get_measurements(frame)[receivers].astype(float)
-    if support:
-        basis = np.linalg.qr(matrices[:, :, support]).Q
-        residuals -= np.einsum("lmk,lnk,ln->lm", basis, basis, residuals)
-    return matrices, residuals
-
-
-def compute_scores(frame, receivers, support):
-    matrices, residuals = compute_residuals(frame, receivers, support)
-    residuals /= np.linalg.norm(residuals, axis=1, keepdims=True)
-    return PROJECTION_COUNT * (np.einsum("lmn,lm->ln", matrices, residuals) ** 2).sum(axis=0)
-
-
-def check_contributors(record):
+def check_contributors(workload, record):
+    for recovered in record.recovered:
+        check_contributors(workload, recovered)
     groups = [record.contributors, *(ranges for _, ranges in record.excluded)]
     if sum(map(convert_to_bitmap, groups)) != record.get_roster():
         raise ViolationError(f"promise 2: frame {record.frame} lists a receiver twice")
     if record.status is Status.INSUFFICIENT:
         return
     receivers = list_contributors(record)
-    sigma = math.sqrt(len(receivers) * 2 * (PROJECTION_COUNT - 1) / (PROJECTION_COUNT + 2))
+    sigma = math.sqrt(len(receivers) * TERM_VARIANCE)
     for channel, tenths in zip(record.channels, record.score_tenths, strict=True):
         others = [other for other in record.channels if other != channel]
-        expected = compute_scores(record.frame, receivers, others)[channel]
+        expected = workload.compute_scores(record.frame, receivers, others)[channel]
         actual = len(receivers) + sigma * tenths / 10
         if abs(actual / expected - 1) > SCORE_TOLERANCE:
             raise ViolationError(

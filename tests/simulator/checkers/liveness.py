@@ -28,13 +28,13 @@ def check_log_liveness(cluster, saved_maps):
 
 def check_map_liveness(cluster, saved_maps, order, accuracy):
     radios = cluster.list_processes(Role.RADIO)
-    excused = sum(1 << radio.node.number for radio in radios if radio.clock_step_s)
+    exempt_receivers = sum(1 << radio.node.number for radio in radios if radio.clock_step_s)
 
     def has_timely_complete_map():
         record = saved_maps.saved[-1].record
         absent = sum(record.get_excluded(item) for item in Exclusion if item.name != "QUARANTINED")
-        is_complete = not absent & ~excused and (
-            record.status is not Status.INSUFFICIENT or excused
+        is_complete = not absent & ~exempt_receivers and (
+            record.status is not Status.INSUFFICIENT or exempt_receivers
         )
         return is_complete and accuracy.latency_s <= MAX_LATENCY_S
 

@@ -5,7 +5,6 @@ from collections import defaultdict
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Acknowledgement
-from tests.simulator.clients import RECEIVER_COUNT
 from tests.simulator.world import ViolationError
 
 
@@ -14,7 +13,7 @@ class MeasurementChecker:
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(set)
         self._requests = {}
-        self._roster = (1 << RECEIVER_COUNT) - 1
+        self._roster = (1 << cluster.workload.receiver_count) - 1
         world = cluster.world
         world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         world.receive_observers[Request].append(self._observe_request)
