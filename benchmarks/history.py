@@ -35,7 +35,7 @@ from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
-from spectrum_watch.simulation.harness import create_locations
+from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.scenarios import Scenario
 
 MONTH_FRAMES = 30 * 86_400 * 100

@@ -84,7 +84,7 @@ def create_sections(receiver_count: int, duration_s: float, long_s: float) -> di
     return {
         "roofline": Section([[roofline]], tables.format_outputs),
         "scenarios": Section([scenarios], cluster_table),
-        "tls": Section([[create_bench("mixed, TLS", "--tls")]], cluster_table),
+        "tls": Section([[create_bench("mixed, no TLS", "--no-tls")]], cluster_table),
         "cores": Section([cores], cluster_table),
         "scaling": Section([scaling], tables.format_scaling),
         "churn": Section([[Run("Churn", f"{churn} --seed {{seed}}")]], tables.format_outputs),

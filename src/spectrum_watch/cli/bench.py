@@ -22,11 +22,22 @@ from spectrum_watch.cli.options import (
 from spectrum_watch.cli.reporting import complete_summary, print_summary
 from spectrum_watch.configuration import Band
 
+LinksOption = Annotated[
+    str,
+    typer.Option(
+        "--links",
+        help="The receivers' links: loopback, or emulated lan, wired, field or congested.",
+    ),
+]
 
-class Cost(msgspec.Struct):
+
+class RunFigures(msgspec.Struct):
     """Traffic counts application bytes and messages, without TCP and TLS overhead."""
 
     seed: int
+    links: str
+    tls: bool
+    participation: dict[str, float]
     start_s: float
     cores: dict[str, float]
     memory_mb: dict[str, int]
@@ -39,7 +50,8 @@ def bench(
     duration: Annotated[float, typer.Option(help="Seconds. Every frame counts.")] = 60,
     seed: Annotated[int | None, typer.Option(min=0, help="Default: a fresh one.")] = None,
     matrix_kind: MatrixKindOption = "gaussian",
-    tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS on every link.")] = False,
+    link_profile: LinksOption = "loopback",
+    tls: Annotated[bool, typer.Option(help="Use mutual TLS on every link.")] = True,
     sample_count: SampleOption = 1000,
     work_directory: Annotated[
         Path, typer.Option(help="Holds the temporary cluster. Its disk takes the fsyncs.")
@@ -52,6 +64,9 @@ def bench(
     from spectrum_watch.simulation.evaluation import Tally
     from spectrum_watch.simulation.geography import create_locations
     from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
+    from spectrum_watch.simulation.links import assign_links
+    from spectrum_watch.simulation.network import Network
+    from spectrum_watch.simulation.participation import Participation
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
 
@@ -59,26 +74,34 @@ def bench(
     seed = secrets.randbelow(2**31) if seed is None else seed
     source = ScenarioSource(Scenario(scenario, seed, matrix_kind=matrix_kind))
     tally = Tally(source, sample_count)
-    layout = Layout(create_locations(range(receiver_count)), tls=tls)
+    network = Network(assign_links(link_profile, receiver_count, seed))
+    participation = Participation(network.links)
+    layout = network.assign_hosts(Layout(create_locations(range(receiver_count)), tls=tls))
     with tempfile.TemporaryDirectory(prefix=".bench-", dir=work_directory) as directory:
         cluster = create_cluster(Path(directory), layout)
         log_path = cluster.directory / "nodes.log"
         started_at = time.time()
-        with SimulatedCluster(cluster, source, log_path) as simulation:
+        with SimulatedCluster(cluster, source, log_path, network=network) as simulation:
             with show_progress("Starting receivers", receiver_count) as set_completed:
                 simulation.wait_until_ready(set_completed)
-            cpu_before = usage.measure_cpu_seconds(cluster)
+            cpu_before = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
             frames = simulation.start_radios(frame_count)
             with show_progress("Receiving maps", frame_count) as set_completed:
                 for item, latency_ms in follow_maps(cluster, frames):
                     tally.add_map(item.frame, item, latency_ms)
+                    participation.add_map(
+                        item.status, item.contributors, item.excluded.get("invalid", ())
+                    )
                     set_completed(tally.totals["maps"])
-            cpu_after = usage.measure_cpu_seconds(cluster)
+            cpu_after = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
             memory_mb = usage.measure_memory_mb(cluster)
         traffic = usage.read_traffic(log_path)
     first_map_time = Band().get_start_time(frames.start + 1) + tally.latencies_ms[0] / 1000
-    cost = Cost(
+    figures = RunFigures(
         seed,
+        link_profile,
+        tls,
+        participation.compute_shares(),
         round(first_map_time - started_at, 2),
         {role: round((cpu_after[role] - cpu_before[role]) / duration, 2) for role in cpu_after},
         memory_mb,
@@ -86,17 +109,20 @@ def bench(
     )
     summary = complete_summary(tally, receiver_count)
     if as_json:
-        print_json(msgspec.to_builtins(summary) | msgspec.to_builtins(cost))
+        print_json(msgspec.to_builtins(summary) | msgspec.to_builtins(figures))
     else:
-        print_summary(summary, _describe_cost(cost, receiver_count))
+        print_summary(summary, _describe_run(figures, receiver_count))
 
 
-def _describe_cost(cost: Cost, receiver_count: int) -> dict[str, str]:
-    uplink = cost.traffic_per_frame["receiver_bytes_to_aggregator"] / receiver_count
+def _describe_run(figures: RunFigures, receiver_count: int) -> dict[str, str]:
+    uplink = figures.traffic_per_frame["receiver_bytes_to_aggregator"] / receiver_count
+    shares = figures.participation.items()
     return {
+        "Participation": ", ".join(f"{name} {share:.2%}" for name, share in shares),
+        "Links": f"{figures.links}, {'mutual' if figures.tls else 'no'} TLS",
         "Receiver uplink per frame": f"{uplink:.0f} B",
-        "Cores in use": ", ".join(f"{role} {cores}" for role, cores in cost.cores.items()),
-        "Memory": f"{sum(cost.memory_mb.values()):,} MB",
-        "Start to first map": f"{cost.start_s} s",
-        "Seed": str(cost.seed),
+        "Cores in use": ", ".join(f"{role} {cores}" for role, cores in figures.cores.items()),
+        "Memory": f"{sum(figures.memory_mb.values()):,} MB",
+        "Start to first map": f"{figures.start_s} s",
+        "Seed": str(figures.seed),
     }

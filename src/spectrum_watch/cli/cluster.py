@@ -76,7 +76,7 @@ def init(
 
     _check_hosts([*(host or ()), *(aggregator_host or ()), *(receiver_host or ())])
     if locations_path is None:
-        from spectrum_watch.simulation.harness import create_locations
+        from spectrum_watch.simulation.geography import create_locations
 
         locations = create_locations(range(receiver_count or 800))
     else:

@@ -14,8 +14,8 @@ from spectrum_watch.api import OccupancyMap
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.supervisor import Supervisor
-from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.simulation.geography import create_locations as create_locations
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.radios import UNBOUNDED_FRAME_COUNT, RadioFleet
 from spectrum_watch.simulation.sources import Source
 
@@ -62,16 +62,19 @@ class SimulatedCluster:
         log_path: Path | None = None,
         prepare_node: Callable[[NodeId], None] = lambda _: None,
         create_radio: Callable[..., Radio] = Radio,
+        network: Network | None = None,
     ) -> None:
         self.cluster = cluster
         self._log_path = log_path
         self._prepare_node = prepare_node
         roster = range(len(cluster.configuration.receivers))
-        self.radios = RadioFleet(cluster, source, roster, create_radio)
+        self.radios = RadioFleet(cluster, source, roster, create_radio, network)
+        self._network = self.radios.network
         self._supervisor = Supervisor(cluster, prepare_node=self._start_node)
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
+            stack.enter_context(self._network)
             stack.enter_context(self._supervisor)
             stack.enter_context(self.radios)
             self._stack = stack.pop_all()
@@ -119,4 +122,6 @@ class SimulatedCluster:
             with self._log_path.open("ab") as log:
                 os.dup2(log.fileno(), 2)
             logging.getLogger("spectrum_watch").setLevel(logging.DEBUG)
+        if node.role is Role.RECEIVER:
+            self._network.enter_namespace(node.number)
         self._prepare_node(node)

@@ -18,9 +18,10 @@ from spectrum_watch.cluster.nodes import raise_descriptor_limit
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.links import LOOPBACK
+from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.sources import Signals, Source
 
-RADIOS_PER_PROCESS = 50
 POLL_FRAME_INTERVAL = 25
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
 PREPARATION_S = 0.003
@@ -38,7 +39,9 @@ class RadioFleet:
         source: Source,
         receiver_ids: Sequence[int],
         create_radio: Callable[..., Radio] = Radio,
+        network: Network | None = None,
     ) -> None:
+        self.network = network or Network([LOOPBACK] * len(cluster.configuration.receivers))
         self._create_radio = create_radio
         self._cluster = cluster
         self._source = source
@@ -47,11 +50,11 @@ class RadioFleet:
 
     def __enter__(self) -> Self:
         raise_descriptor_limit()
-        for start in range(0, len(self._receiver_ids), RADIOS_PER_PROCESS):
-            pipe, child_pipe = multiprocessing.Pipe()
-            share = self._receiver_ids[start : start + RADIOS_PER_PROCESS]
-            self._pipes[fork_child(partial(self._run_radios, share, child_pipe))] = pipe
-            child_pipe.close()
+        for group in self.network.groups:
+            if share := [number for number in group if number in self._receiver_ids]:
+                pipe, child_pipe = multiprocessing.Pipe()
+                self._pipes[fork_child(partial(self._run_radios, share, child_pipe))] = pipe
+                child_pipe.close()
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -78,6 +81,7 @@ class RadioFleet:
         return total
 
     def _run_radios(self, receiver_ids: Sequence[int], pipe: Connection) -> None:
+        self.network.enter_namespace(receiver_ids[0])
         signals = self._source.open_signals(receiver_ids)
         signals.get_measurements(0)
         radios = [

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,10 +16,11 @@ def read_cpu_seconds(process: Path) -> float:
     return sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
 
 
-def measure_cpu_seconds(cluster: Cluster) -> dict[str, float]:
-    """Return each role's CPU time so far."""
+def measure_cpu_seconds(cluster: Cluster, forwarder_pids: Sequence[int] = ()) -> dict[str, float]:
+    """Return each role's CPU time so far, and as `links` that of the emulated links."""
     seconds: dict[str, float] = {}
-    for role, process in _list_processes(cluster):
+    forwarders = [("links", Path(f"/proc/{pid}")) for pid in forwarder_pids]
+    for role, process in _list_processes(cluster) + forwarders:
         with suppress(OSError):
             seconds[role] = seconds.get(role, 0) + read_cpu_seconds(process)
     return seconds
