@@ -31,7 +31,7 @@ from benchmarks.history import download, read_map_frames, report_times
 from spectrum_watch.api import RosterChange
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
-from spectrum_watch.formats.licences import MAX_LICENCE_COUNT
+from spectrum_watch.formats.licences import MAX_ROW_COUNT
 from spectrum_watch.simulation.harness import SimulatedCluster
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
@@ -139,7 +139,7 @@ def report_changes(cluster: Cluster) -> None:
             report_times(
                 f"roster change of {count}", partial(send, "POST", "/v1/roster", content=body)
             )
-        for count in (1, MAX_LICENCE_COUNT):
+        for count in (1, MAX_ROW_COUNT):
             rows = (f"L{n},Holder {n},{n * 90_000},{n * 90_000 + 25_000}\n" for n in range(count))
             body = ("id,holder,low_hz,high_hz\n" + "".join(rows)).encode()
             report_times(

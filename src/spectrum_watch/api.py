@@ -337,8 +337,11 @@ class EmissionPage(Struct):
     observation: Observation
 
 
-class Licence(Struct, frozen=True):
-    """Permission to transmit in `[low_hz, high_hz)` during `[valid_from, valid_until)`."""
+class Licence(Struct, frozen=True, gc=False):
+    """Permission to transmit in `[low_hz, high_hz)` during `[valid_from, valid_until)`.
+
+    It holds within `radius_km` of `latitude` and `longitude`, or everywhere if all three are null.
+    """
 
     id: str
     holder: str
@@ -346,13 +349,30 @@ class Licence(Struct, frozen=True):
     high_hz: float
     valid_from: datetime | None = None
     valid_until: datetime | None = None
+    latitude: float | None = None
+    longitude: float | None = None
+    radius_km: float | None = None
 
 
 class LicenceList(Struct):
-    """The licences loaded at `frame`, which is null if none have ever been loaded."""
+    """The licences loaded at `frame`, which is null if none have ever been loaded.
+
+    `total_count` counts the licences that match the query, before `offset` and `limit`.
+    """
 
     frame: int | None
     licences: list[Licence]
+    total_count: int = 0
+
+
+class LicenceLoad(Struct):
+    """How a licence file was read. It applies from `frame`, which is null after a dry run."""
+
+    frame: int | None
+    time: str | None
+    licence_count: int
+    ignored_columns: list[str]
+    warnings: list[str]
 
 
 class Activity(Struct):
@@ -454,12 +474,16 @@ class RosterChange(Struct, forbid_unknown_fields=True):
 
 
 class SavedChange(Struct):
-    """An administrative change that the log carries at `frame`. One of the last two is set."""
+    """An administrative change that the log carries at `frame`.
+
+    Either `roster_change` or `licence_count` is set. `author` is the name of the admin token.
+    """
 
     frame: int
     time: str
     roster_change: RosterChange | None = None
     licence_count: int | None = None
+    author: str = ""
 
 
 class ChangeList(Struct):

@@ -7,10 +7,15 @@ from hypothesis import strategies as st
 from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.licences import MAX_FILE_BYTES, LicenceTable, parse_licences
+from spectrum_watch.formats.licence_table import LicenceTable
+from spectrum_watch.formats.licences import parse_register
 
 START, END = datetime(2027, 1, 2, tzinfo=UTC), datetime(2028, 1, 1, tzinfo=UTC)
 HEADER = "id,holder,low (MHz),high (MHz),valid from,valid until\n"
+
+
+def parse_licences(data):
+    return parse_register(data).licences
 
 
 @pytest.mark.parametrize(
@@ -34,8 +39,8 @@ def test_saved_forms_give_the_same_licence(text):
     assert parse_licences(text.encode()) == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
 
 
-def test_holder_called_total_and_dated_expiry_are_licences():
-    text = "holder,id,low MHz,high MHz,status,expiry\nTotal,A,1,2,Expired,2027-12-31\nTotal,,1,2"
+def test_holder_called_total_is_a_licence():
+    text = "holder,id,low MHz,high MHz,status,expiry\nTotal,A,1,2,Active,2027-12-31\nTotal,,1,2"
     assert parse_licences(text.encode()) == [Licence("A", "Total", 1e6, 2e6, None, END)]
 
 
@@ -52,14 +57,17 @@ def test_dates_and_holder_are_optional():
     ("text", "message"),
     [
         ("", "header needs"),
-        ("id,frequency (MHz)\nA,100", "header needs"),
+        ("id,bandwidth (MHz)\nA,100", "header needs"),
         ("id,low,high\nA,100,101", "line 2, column 'low': '100' has no unit"),
         ("id;low kHz;high kHz\nA;1.805;1.880", "line 2.*'1.805' could be 1805 Hz or 1805000 Hz"),
         ("id,low MHz,start MHz,high MHz\nA,1,1,2", "both mean"),
         ("id,low MHz,high MHz\nA,100,5,101,5", "line 2 has more than"),
-        ("id,low MHz,high MHz,status\nA,1,2,Revoked", "'Revoked' does not show .* in force"),
-        ("id,low MHz,high MHz,status\nA,1,2,Pending", "'Pending' does not show .* in force"),
-        ("id,low MHz,high MHz,status,expiry\nA,1,2,Expired,", "'Expired' does not show"),
+        ("id,low MHz,high MHz,status code\nA,1,2,C", "'C' does not show .* in force"),
+        ("id,low MHz,high MHz,Cancel Dt\nA,1,2,2020-01-01", "'Cancel Dt' is not recognized"),
+        ("id,f MHz,lat,lon,radius km\nA,1,,,5", "needs a latitude"),
+        ("id,f MHz,lat,lon,radius km\nA,1,91,0,5", "'91' is not in decimal degrees"),
+        ("id,f MHz,lat,lon,radius\nA,1,9,0,5", "'5' has no unit"),
+        ("id,low MHz,high MHz\nA,1,", "'high MHz': '' is empty"),
         ("id,low MHz,high MHz,Expiry Dt\nA,1,2,2020-01-01", "'Expiry Dt' is not recognized"),
         (HEADER + "A,B,1,2,01/02/2027,", "'01/02/2027' could be 2027-02-01 or 2027-01-02"),
         (HEADER + "A,B,1,2,2027-01-01 08:00,", "no time zone"),
@@ -72,13 +80,66 @@ def test_dates_and_holder_are_optional():
         (HEADER + 'A,"B,1,2,,\nC,D,3,4,,\n', "line 2.*quotation"),
         (HEADER + "A,B,1,2,0001-01-01T00:00+05:00,", "is not a date"),
         pytest.param(HEADER[:-1] + "," * 500, "limit of 500 columns", id="wide"),
-        pytest.param(HEADER + "#\n" * 100_000, "limit of 100000 lines", id="long"),
-        pytest.param(" " * (MAX_FILE_BYTES + 1), "exceeds the limit", id="oversized"),
+        pytest.param(HEADER + "\n" * 2_000_000, "limit of 2000000 lines", id="long"),
     ],
 )
 def test_ambiguous_or_malformed_file_names_the_cause(text, message):
     with pytest.raises(InputError, match=message):
         parse_licences(text.encode())
+
+
+@pytest.mark.parametrize(
+    ("limit", "unit"), [("MAX_FILE_BYTES", "bytes"), ("MAX_ROW_COUNT", "rows")]
+)
+def test_file_over_a_limit_is_refused(monkeypatch, limit, unit):
+    monkeypatch.setattr(f"spectrum_watch.formats.licences.{limit}", 1)
+    with pytest.raises(InputError, match=f"limit of 1 {unit}"):
+        parse_licences(b"id,f MHz\nA,1\nB,2")
+
+
+def test_cancelled_licences_end_and_other_ended_ones_are_skipped():
+    register = parse_register(
+        b"id,f MHz,expiry,Cancellation_Date,Status Code,Status Desc\n"
+        b"A,1,2099-01-01,2027-12-31,C,Canceled\nB,1,2099-01-01,,T,Terminated\n"
+        b"C,1,2001-01-01,,E,Expired\nD,1,,,A,Active"
+    )
+    ends = {item.id: item.valid_until for item in register.licences}
+    assert ends == {"A": END, "C": datetime(2001, 1, 2, tzinfo=UTC), "D": None}
+    assert register.ignored_columns == ["Status Code"]
+    assert "1 of 4 rows skipped for the status 'terminated' (first: line 3)" in register.warnings
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            "id,low Hz,high Hz,UP_FREQ_START,UP_FREQ_END\nA,1,2,5,6\nB,3,4,,",
+            [(1, 2), (5, 6), (3, 4)],
+        ),
+        ("id,Tx (Hz),Rx (Hz),bandwidth Hz\nA,10,20,2\nB,30,30,2", [(9, 11), (19, 21), (29, 31)]),
+        ("id,uplink range,downlink range\nA,1-2 Hz,5-6 Hz", [(1, 2), (5, 6)]),
+        (
+            "id,f kHz,width Hz,Emission\nA,50,-,8K50F3E\nB,1,2,8K50F3E",
+            [(45750, 54250), (999, 1001)],
+        ),
+        ("id,f kHz,Emission designator\nA,1,100HA1AAN", [(950, 1050)]),
+        ("id,frequency (kHz)\nA,7", [(7000, 7001)]),
+    ],
+)
+def test_frequency_layouts(text, expected):
+    assert [(item.low_hz, item.high_hz) for item in parse_licences(text.encode())] == expected
+
+
+def test_holder_falls_back_to_a_person_and_areas_are_read():
+    register = parse_register(
+        "id;f MHz;Licencee Surname;Licencee First Name;Licencee Company;lat;lon;radius (m);Site\n"
+        "A;1;-;-;Firm;51,5;0,25° W;1500;x\nB;1;Last;First;-;;;;".encode()
+    )
+    rows = [
+        (item.holder, item.latitude, item.longitude, item.radius_km) for item in register.licences
+    ]
+    assert rows == [("Firm", 51.5, -0.25, 1.5), ("First Last", None, None, None)]
+    assert register.ignored_columns == ["Site"]
 
 
 def test_other_encoding_is_refused():

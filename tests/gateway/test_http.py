@@ -278,12 +278,14 @@ def test_read_access(client, headers, status):
 
 
 def test_refused_change_reaches_no_coordinator(client, mock):
-    for body, status in ((b"id,low\n1,2", 400), (b"", 400), (bytes(5 << 20), 413)):
+    for body, status in ((b"id,low\n1,2", 400), (b"", 400), (b"id,low MHz,high MHz\n", 400)):
         assert client.put("/v1/licences", content=body, headers=ADMIN).status_code == status
     for body in ({"action": "retire", "receiver_ids": [40]}, {"action": "x", "receiver_ids": [1]}):
         assert client.post("/v1/roster", json=body, headers=ADMIN).status_code == 400
-    response = client.put("/v1/licences?dry_run=1", content=LICENCES, headers=ADMIN)
-    assert response.status_code == 400 and not mock.coordinator.changes
+    assert client.post("/v1/roster", content=bytes(1 << 20), headers=ADMIN).status_code == 413
+    report = client.put("/v1/licences?dry_run=1", content=LICENCES, headers=ADMIN).json()
+    assert (report["frame"], report["licence_count"]) == (None, 1)
+    assert not mock.coordinator.changes
 
 
 def test_receivers_are_reloaded_unless_the_file_is_malformed(client, mock):

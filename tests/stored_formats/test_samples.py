@@ -17,6 +17,7 @@ from spectrum_watch.gateway.history import (
     changes,
     emissions,
     indexer,
+    licences,
     occupancy,
     receivers,
     waterfall,
@@ -123,7 +124,7 @@ def test_gateway_index_is_rebuilt_from_the_log(cluster, expected, tmp_path):
                 position = indexer.index_batch(reader, database, position, end_frame)
         return [
             changes.read_changes(reader, frames.stop),
-            changes.read_licences(reader, frames.stop),
+            licences.read_licences(reader, frames.stop, licences.LicenceQuery()),
             alerts.read_alerts(reader, frames, None, 1000),
             emissions.read_emissions(reader, frames, channels, 1, None, 1000),
             occupancy.read_occupancy(reader, frames, channels, 15),

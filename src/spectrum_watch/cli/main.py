@@ -1,5 +1,6 @@
 """The entry point. It turns expected failures into one line on stderr."""
 
+import io
 import logging
 import os
 import signal
@@ -16,6 +17,8 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:  # Under nohup it stays ignored.
         signal.signal(signal.SIGHUP, signal.default_int_handler)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")  # JSON and CSV are UTF-8 in every locale.
     configure_logging("spectrum-watch")
     logging.getLogger("httpx").setLevel(logging.WARNING)
     try:

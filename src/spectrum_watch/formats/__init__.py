@@ -1,6 +1,6 @@
 """The files that users bring and take away.
 
-- `licences`: `parse_licences` and `LicenceTable`.
+- `licences`: `parse_register`; `licence_table`: `LicenceTable`.
 - `emissions`: `EmissionTracker`.
 - Exports: `maps_csv`, `sigmf` and `evidence`.
 """

@@ -1,4 +1,4 @@
-"""Frequencies and dates as people write them in spreadsheet cells.
+"""Quantities, coordinates and dates as people write them in spreadsheet cells.
 
 `1,805` and `01/02/2027` each have two readings. The other cells of the same file decide between
 them, and where they do not, the cell is refused.
@@ -7,15 +7,15 @@ them, and where they do not, the cell is refused.
 import re
 from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime, time, timedelta
-from decimal import Decimal
 from typing import NamedTuple, TypeVar
 
 from spectrum_watch.errors import InputError
 
-UNIT_HZ = {"hz": 1, "khz": 10**3, "mhz": 10**6, "ghz": 10**9}
-MAX_FREQUENCY_HZ = 300e9
-
-_QUANTITY = re.compile(r"\+?([\d.,][\d.,' ]*?)(e[+-]?\d{1,2})? ?([kmg]?hz)?", re.ASCII)
+_QUANTITY = re.compile(
+    r"\+?([\d.,](?:[\d.,' ]*[\d.,])?)(?:e([+-]?\d{1,2}))? ?([kmg]?hz|k?m)?", re.ASCII
+)
+_DEGREES = re.compile(r"([+-]?)(\d{1,3}(?:[.,]\d*)?) ?°? ?([NSEW]?)", re.ASCII)
+_DESIGNATOR = re.compile(r"(\d{0,3})([HKMG])(\d{0,3})(?: ?[A-Z][\dX][A-Z][A-Z-]{0,2})?", re.ASCII)
 _NUMBER_PATTERNS = {
     mark: re.compile(rf"(\d*|[1-9]\d{{0,2}}(?:[{group}' ]\d{{2,3}})*[{group}' ]\d{{3}})"
                      rf"(?:[{mark}](\d*))?")
@@ -41,29 +41,52 @@ class Cell(NamedTuple):
     column: str
     text: str
     unit: str | None
-    """From the header: a key of `UNIT_HZ`, or "utc"."""
+    """From the header, in lower case: a unit of a `Quantity`, or "utc"."""
 
     def create_error(self, problem: str) -> InputError:
         return InputError(f"line {self.line}, column {self.column!r}: {self.text[:80]!r} {problem}")
 
 
-def parse_frequencies(cells: Sequence[Cell], delimiter: str) -> dict[Cell, float]:
-    """Return each cell's value in Hz."""
+class Quantity(NamedTuple):
+    unit: str
+    exponents: Mapping[str, int]
+    """The power of ten that converts each accepted unit to `unit`."""
+    maximum: float
+    usual_unit: str
+    description: str
+
+
+FREQUENCY_HZ = Quantity(
+    "Hz",
+    {"hz": 0, "khz": 3, "mhz": 6, "ghz": 9},
+    300e9,
+    "MHz",
+    "a frequency from 0 to 300 GHz, such as '433.92 MHz'",
+)
+DISTANCE_KM = Quantity(
+    "km", {"m": -3, "km": 0}, 20_000, "km", "a distance from 0 to 20,000 km, such as '5 km'"
+)
+
+
+def parse_quantities(quantity: Quantity, delimiter: str, cells: Sequence[Cell]) -> list[float]:
+    """Return each cell's value in `quantity.unit`."""
     # A locale with decimal commas either writes one somewhere or avoids the comma delimiter.
     marks = "." if delimiter == "," and not any("," in cell.text for cell in cells) else ".,"
     return _resolve_readings(
-        {cell: _read_frequency(cell, marks) for cell in cells},
+        cells,
+        [_read_quantity(quantity, cell, marks) for cell in cells],
         lambda values: (
-            f"could be {' or '.join(f'{value:.12g} Hz' for value in values)}; remove the "
-            "thousands separator, or add a trailing 0 if it is a decimal mark"
+            f"could be {' or '.join(f'{value:.12g} {quantity.unit}' for value in values)}; "
+            "remove the thousands separator, or add a trailing 0 if it is a decimal mark"
         ),
     )
 
 
-def parse_dates(cells: Sequence[Cell]) -> dict[Cell, tuple[datetime, datetime]]:
+def parse_dates(cells: Sequence[Cell]) -> list[tuple[datetime, datetime]]:
     """Return each cell's half-open interval: a whole UTC day, or an instant."""
     return _resolve_readings(
-        {cell: _read_date(cell) for cell in cells},
+        cells,
+        [_read_date(cell) for cell in cells],
         lambda values: (
             f"could be {' or '.join(str(start.date()) for start, _ in values)}; "
             "write dates as YYYY-MM-DD"
@@ -71,37 +94,63 @@ def parse_dates(cells: Sequence[Cell]) -> dict[Cell, tuple[datetime, datetime]]:
     )
 
 
+def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:
+    """Return a coordinate. `hemispheres` holds the positive letter, then the negative one."""
+    match = _DEGREES.fullmatch(cell.text.upper().replace("\N{MINUS SIGN}", "-"))
+    if match and match[3] in hemispheres and not (match[1] and match[3]):
+        degrees = float(match[2].replace(",", "."))
+        if degrees <= maximum:
+            return -degrees if match[1] == "-" or match[3] == hemispheres[1] else degrees
+    raise cell.create_error(f"is not in decimal degrees from -{maximum} to {maximum}")
+
+
+def parse_designator(cell: Cell) -> float | None:
+    """Return the widest bandwidth in Hz among ITU emission designators such as `12K5G7W`."""
+    matches = map(_DESIGNATOR.fullmatch, re.split("[,;/ ]+", cell.text.upper()))
+    return max(
+        (
+            float(f"0{match[1]}.{match[3]}e{3 * 'HKMG'.index(match[2])}")
+            for match in matches
+            if match and len(match[1] + match[3]) == 3
+        ),
+        default=None,
+    )
+
+
 def _resolve_readings(
-    readings: Mapping[Cell, Mapping[str, Value]], describe: Callable[[list[Value]], str]
-) -> dict[Cell, Value]:
+    cells: Sequence[Cell],
+    readings: Sequence[Mapping[str, Value]],
+    describe: Callable[[list[Value]], str],
+) -> list[Value]:
     """Choose each cell's value, given its value under each convention that can read it."""
-    proven = {next(iter(values)) for values in readings.values() if len(values) == 1}
-    resolved = {}
-    for cell, values in readings.items():
+    proven = {next(iter(values)) for values in readings if len(values) == 1}
+    resolved = []
+    for cell, values in zip(cells, readings, strict=True):
         candidates = [values[name] for name in values if name in proven] or list(values.values())
         if candidates[0] != candidates[-1]:
             raise cell.create_error(describe(candidates))
-        resolved[cell] = candidates[0]
+        resolved.append(candidates[0])
     return resolved
 
 
-def _read_frequency(cell: Cell, marks: str) -> dict[str, float]:
+def _read_quantity(quantity: Quantity, cell: Cell, marks: str) -> dict[str, float]:
     match = _QUANTITY.fullmatch(cell.text.lower().replace("\N{RIGHT SINGLE QUOTATION MARK}", "'"))
     values = {}
-    if match and any(character.isdigit() for character in match[1]):
-        unit = match[3] or cell.unit
-        if unit not in UNIT_HZ:
+    if match and match[1].strip(".,' "):
+        unit = match[3] or cell.unit or ""
+        if unit not in quantity.exponents:
             raise cell.create_error(
-                f"has no unit; write it in the cell or in the header, as in '{cell.column} (MHz)'"
+                "has no unit; write it in the cell or in the header, as in "
+                f"'{cell.column} ({quantity.usual_unit})'"
             )
+        exponent = int(match[2] or 0) + quantity.exponents[unit]
         for mark in marks:
             if number := _NUMBER_PATTERNS[mark].fullmatch(match[1]):
-                whole = re.sub(r"\D", "", number[1])
-                value = Decimal(f"0{whole}.{number[2] or 0}{match[2] or ''}") * UNIT_HZ[unit]
-                if value <= MAX_FREQUENCY_HZ:
-                    values[mark] = float(value)
+                whole = "".join(filter(str.isdigit, number[1]))
+                if (value := float(f"0{whole}.{number[2] or 0}e{exponent}")) <= quantity.maximum:
+                    values[mark] = value
     if not values:
-        raise cell.create_error("is not a frequency from 0 to 300 GHz, such as '433.92 MHz'")
+        raise cell.create_error(f"is not {quantity.description}")
     return values
 
 

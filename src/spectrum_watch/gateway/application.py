@@ -17,7 +17,14 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import require_admin, require_read
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.routes import administration, exports, history, maps, operations
+from spectrum_watch.gateway.routes import (
+    administration,
+    exports,
+    history,
+    licences,
+    maps,
+    operations,
+)
 from spectrum_watch.gateway.routes.responses import (
     ERROR_RESPONSES,
     SCHEMA_REFERENCE,
@@ -72,7 +79,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     )
     application.add_exception_handler(405, _report_wrong_method)
     application.state.gateway = gateway
-    for module in (maps, history, exports, operations):
+    for module in (maps, history, licences, exports, operations):
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)

@@ -13,7 +13,7 @@ import msgspec
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import EmissionTracker, TrackerState, merge_runs
-from spectrum_watch.gateway.history.changes import load_licensing
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.protocol.records import MapRecord
 
 

@@ -7,10 +7,10 @@ import numpy as np
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import counts
-from spectrum_watch.gateway.history.changes import load_licensing
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.emissions import find_emissions
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.observation import describe_observation
 from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.maps import encode_json

@@ -221,18 +221,6 @@ async def stream_recovered_maps(
 
 
 @router.get(
-    "/v1/licences",
-    responses=describe_responses(api.LicenceList),
-    dependencies=[Depends(refuse_parameters)],
-)
-async def get_licences(gateway: CurrentGateway) -> Response:
-    """Return the licence table that was loaded last."""
-    gateway.log.require_holder()
-    end_frame = gateway.log.follower.saved_end_frame
-    return await run_query(gateway, end_frame, changes.read_licences, end_frame)
-
-
-@router.get(
     "/v1/changes",
     responses=describe_responses(api.ChangeList),
     dependencies=[Depends(refuse_parameters)],

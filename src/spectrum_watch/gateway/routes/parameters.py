@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 from typing import Annotated
 
 import msgspec
-from fastapi import Query
+from fastapi import HTTPException, Query, Request
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 from spectrum_watch.configuration import UNIX_EPOCH, Band
@@ -47,6 +47,16 @@ class Parameters(BaseModel):
 
 async def refuse_parameters(query: Annotated[Parameters, Query()]) -> None:
     """Keep a guess such as `?dry_run=1` from being ignored."""
+
+
+async def read_body(request: Request, limit_bytes: int) -> bytes:
+    """FastAPI would buffer a declared body, of any size, before checking access."""
+    body, declared_bytes = bytearray(), int(request.headers.get("content-length", 0))
+    async for chunk in request.stream():
+        body += chunk
+        if max(len(body), declared_bytes) > limit_bytes:
+            raise HTTPException(413, f"the request body exceeds the limit of {limit_bytes} bytes")
+    return bytes(body)
 
 
 class StreamParameters(Parameters):

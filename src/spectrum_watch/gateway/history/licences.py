@@ -1,0 +1,113 @@
+"""Licence tables: their attachments, the table in force at a frame, and searches in it.
+
+A table is saved parsed, not as CSV, so that every gateway version reads it alike. A large table's
+attachment is saved in parts, and takes effect with a last attachment that lists them. An
+interrupted load therefore changes nothing.
+"""
+
+import sqlite3
+from bisect import bisect_right
+from typing import NamedTuple
+
+from cachetools import LRUCache, cached
+
+from spectrum_watch import api
+from spectrum_watch.api import Licence
+from spectrum_watch.configuration import Band
+from spectrum_watch.formats.licence_table import LicenceTable
+from spectrum_watch.formats.licences import parse_register
+from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.worker import LogReader
+
+PART_BYTES = 1 << 17
+"""Well below the limit of an attachment, since a live map waits until its part is saved."""
+
+
+class LicenceQuery(NamedTuple):
+    search: str = ""
+    frequency_hz: float | None = None
+    offset: int = 0
+    limit: int | None = None
+
+
+class Licensing:
+    """One loaded licence table, with its coverage cached between validity dates."""
+
+    def __init__(self, band: Band, frame: int, licences: list[Licence]) -> None:
+        self.frame = frame
+        self.licences = licences
+        self.table = LicenceTable(licences, band)
+        self._band = band
+        self._coverage: LRUCache[int, list[bool]] = LRUCache(16)
+
+    def get_period(self, frame: int) -> int:
+        """Return a number that changes whenever a licence starts or expires."""
+        return bisect_right(self.table.change_times, self._band.get_start_time(frame))
+
+    def list_unlicensed(self, channels: range, frame: int, period: int) -> list[int]:
+        if (coverage := self._coverage.get(period)) is None:
+            coverage = self._coverage[period] = self.table.compute_coverage(frame)
+        return [channel for channel in channels if not coverage[channel]]
+
+
+def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Licensing | None:
+    """Return the table in force at `frame`, or None before the first was loaded."""
+    row = database.execute(
+        "SELECT frame, id FROM changes WHERE licence_count IS NOT NULL AND frame <= ? "
+        "ORDER BY frame DESC, rowid DESC LIMIT 1",
+        (frame,),
+    ).fetchone()
+    return _decode_licensing(database, band, *row) if row else None
+
+
+@cached(LRUCache(2), key=lambda database, *arguments: arguments)
+def _decode_licensing(
+    database: sqlite3.Connection, band: Band, frame: int, change_id: bytes
+) -> Licensing:
+    query = "SELECT attachment FROM changes WHERE id = ?"
+    attachment = decode_attachment(*database.execute(query, (change_id,)).fetchone())
+    if attachment.part_ids:
+        rows = (database.execute(query, (part_id,)).fetchone() for part_id in attachment.part_ids)
+        attachment = decode_attachment(b"".join(decode_attachment(*row).part for row in rows))
+    return Licensing(band, frame, attachment.licences or [])
+
+
+def prepare_licences(
+    reader: LogReader, csv_data: bytes, author: str
+) -> tuple[list[bytes], api.LicenceLoad]:
+    """Return the attachments to save, in order, and the report of a dry run."""
+    licences, ignored_columns, warnings = parse_register(csv_data)
+    band, count = reader.configuration.band, len(licences)
+    low_hz, high_hz = band.start_hz, band.start_hz + band.width_hz
+    if outside_count := sum(item.high_hz <= low_hz or item.low_hz >= high_hz for item in licences):
+        warnings.append(f"{outside_count:,} of {count:,} licences lie outside the monitored band")
+    report = api.LicenceLoad(None, None, count, ignored_columns, warnings)
+    data = encode_attachment(licences=licences, author=author)
+    if len(data) <= PART_BYTES:
+        return [data], report
+    offsets = range(0, len(data), PART_BYTES)
+    parts = [encode_attachment(part=data[offset : offset + PART_BYTES]) for offset in offsets]
+    part_ids = [decode_attachment(part).id for part in parts]
+    return [
+        *parts,
+        encode_attachment(part_ids=part_ids, licence_count=count, author=author),
+    ], report
+
+
+def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> bytes:
+    band = reader.configuration.band
+    with open_snapshot(reader, end_frame) as database:
+        licensing = load_licensing(database, band, end_frame - 1)
+    if licensing is None:
+        return encode_json(api.LicenceList(None, [], 0))
+    licences = licensing.licences
+    if query.frequency_hz is not None:
+        low_hz = query.frequency_hz - (query.frequency_hz - band.start_hz) % band.channel_width_hz
+        high_hz = low_hz + band.channel_width_hz
+        licences = [item for item in licences if item.low_hz < high_hz and item.high_hz > low_hz]
+    for word in query.search.casefold().split():
+        licences = [item for item in licences if word in f"{item.id} {item.holder}".casefold()]
+    page = licences[query.offset :][: query.limit]
+    return encode_json(api.LicenceList(licensing.frame, page, len(licences)))
