@@ -23,9 +23,10 @@ from spectrum_watch.cli.options import (
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import UNIX_EPOCH
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.cells import UNIT_HZ
+from spectrum_watch.formats.cells import FREQUENCY_HZ
 
 QUERY_TIMEOUT_S = 60.0
+UNIT_HZ = {unit: 10**exponent for unit, exponent in FREQUENCY_HZ.exponents.items()}
 TERMINAL_ROW_LIMIT = 50
 TIME_HELP = "RFC 3339 with a zone, a duration ago such as -15m, or frame:N."
 

@@ -43,7 +43,7 @@ _RANGE_SEPARATOR = re.compile(r" ?(?:(?<![eE])[-\u2013\u2014]|\.\.|to) ?")
 
 Value = TypeVar("Value")
 Edges = tuple[float, float]
-Area = tuple[float, float, float] | tuple[None, None, None]
+Area = tuple[float | None, float | None, float | None]
 
 
 class Register(NamedTuple):
