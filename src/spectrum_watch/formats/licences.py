@@ -73,7 +73,10 @@ def parse_register(data: bytes) -> Register:
         if status and not is_cancelled and not (end and end <= now):
             table.warn(index, f"skipped for the status {status!r}")
         else:
-            licences += [Licence(licence_id, holder, *edges, start, end, *area) for edges in ranges]
+            licences += [
+                Licence(licence_id, holder, low_hz, high_hz, start, end, *area)
+                for low_hz, high_hz in ranges
+            ]
     return Register(licences, table.columns.ignored_names, table.list_warnings())
 
 
