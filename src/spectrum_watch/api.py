@@ -486,6 +486,32 @@ class SavedChange(Struct):
     author: str = ""
 
 
+class CheckpointSignature(Struct):
+    statement: str
+    signature: bytes
+    """ECDSA with SHA-256 of `statement`, in DER."""
+    certificate: bytes
+    """The holder's, in DER."""
+
+
+class Checkpoint(Struct):
+    """A majority of the holders vouches for the maps from `from_frame` to `frame`, inclusive."""
+
+    frame: int
+    time: str
+    hash: str
+    """The `hash` of the map of `frame`."""
+    from_frame: int
+    log_frame: int
+    """The frame of the record that carries this checkpoint."""
+    signatures: list[CheckpointSignature]
+
+
+class CheckpointPage(Struct):
+    checkpoints: list[Checkpoint]
+    next_frame: int
+
+
 class ChangeList(Struct):
     """The latest changes, oldest first."""
 

@@ -3,13 +3,14 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from spectrum_watch.cli.application import create_app
 from spectrum_watch.cli.export import save_file
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.evidence import generate_bundle
 from spectrum_watch.protocol.records import Status
+from tests.formats.bundles import create_bundle
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MemoryLog, MockCluster
 
 FRAME_COUNT = 3000
@@ -159,9 +160,17 @@ def test_verify_bundle_offline_and_against_the_service(run, mock, tmp_path):
 
     other_log = MemoryLog(mock.cluster.configuration)
     other_log.append([6])
-    segments = [other_log.get_segment(0, 1)]
-    chunks = generate_bundle(other_log.configuration, segments, FIRST_FRAME, FIRST_FRAME + 1)
-    path.write_bytes(b"".join(chunks))
+    frames = range(FIRST_FRAME, FIRST_FRAME + 1)
+    path.write_bytes(create_bundle(other_log.configuration, other_log.get_segment(0, 1), frames))
     assert "intact" in run("verify", path, is_connected=False)
     with pytest.raises(InputError, match="differs from the service's"):
+        run("verify", path)
+
+
+def test_unsigned_bundle_with_an_edited_location_fails_against_the_service(run, mock, tmp_path):
+    first, *others = mock.cluster.configuration.receivers
+    edited = replace(mock.cluster.configuration, receivers=(replace(first, latitude=1.5), *others))
+    path, frames = tmp_path / "a.evidence.jsonl", range(FIRST_FRAME, FIRST_FRAME + 1)
+    path.write_bytes(create_bundle(edited, mock.log.get_segment(0, 1), frames))
+    with pytest.raises(InputError, match="location of receiver 0 differs"):
         run("verify", path)

@@ -9,12 +9,13 @@ import sigmf
 
 from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.formats.evidence import generate_bundle, verify_bundle
+from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.formats.maps_csv import HEADER, generate_rows
 from spectrum_watch.formats.sigmf import FOOTER, encode_header, generate_annotations, list_spans
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status, encode_record, extend_hash
+from tests.formats.bundles import create_bundle
 from tests.formats.test_emissions import REGIONS, track_emissions
 
 BAND = Band(start_hz=100e6, width_hz=128e6, channel_count=128)
@@ -125,7 +126,7 @@ def test_sigmf_clips_spans_to_the_range(tmp_path):
 
 @pytest.fixture
 def bundle():
-    return b"".join(generate_bundle(CONFIGURATION, SEGMENTS, FIRST + 2, FIRST + 5))
+    return create_bundle(CONFIGURATION, SEGMENTS[1], range(FIRST + 2, FIRST + 5))
 
 
 def verify_bytes(tmp_path, data):
@@ -136,7 +137,7 @@ def verify_bytes(tmp_path, data):
 
 
 def test_bundle_verifies_and_reports_the_log_hash(tmp_path, bundle):
-    manifest, summary = verify_bytes(tmp_path, bundle)
+    manifest, summary, *_ = verify_bytes(tmp_path, bundle)
     assert (manifest.band, manifest.previous_hash) == (BAND, HASHES[2].hex())
     assert (summary.record_count, summary.final_hash) == (2, HASHES[4].hex())
     assert b"127.0.0.1" not in bundle
@@ -167,9 +168,9 @@ def test_edited_map_fails_even_with_a_recomputed_checksum(tmp_path, bundle):
 def test_previous_hash_cannot_hide_a_part_of_the_first_record(tmp_path):
     """The final hash would match the service's, for a record that it never saved."""
     forged = ENCODED[1]
-    genuine = encode_record(msgspec.structs.replace(RECORDS[0], levels=forged))
+    genuine = encode_record(msgspec.structs.replace(RECORDS[0], checkpoint=forged))
     segment = Segment(0, HASHES[0] + genuine.removesuffix(forged), [forged])
-    data = b"".join(generate_bundle(CONFIGURATION, [segment], FIRST + 1, FIRST + 2))
+    data = create_bundle(CONFIGURATION, segment, range(FIRST + 1, FIRST + 2))
     assert extend_hash(HASHES[0], genuine).hex().encode() in data
     with pytest.raises(InputError, match="previous_hash"):
         verify_bytes(tmp_path, data)

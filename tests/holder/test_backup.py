@@ -5,9 +5,12 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from spectrum_watch.cli.backup import backup, restore
+from spectrum_watch.api import RosterChange
+from spectrum_watch.cli.backup import backup, replace_holder, restore
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.history.changes import encode_attachment, index_attachments
+from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.records import encode_record
@@ -77,3 +80,21 @@ def test_wrong_source_is_named(directory):
         backup(directory, directory / "maps.backup", 7)
     with pytest.raises(InputError, match="not a database"):
         restore(directory, directory / "cluster.toml", 1)
+
+
+def test_restore_names_the_changes_that_it_discards(directory, capsys):
+    backup(directory, directory / "maps.backup")
+    (directory / "data/gateway-1").mkdir()
+    with open_writer(directory / "data/gateway-1") as database, database:
+        for action, offset in ("release", 1599), ("quarantine", 1600):
+            attachments = (encode_attachment(roster_change=RosterChange(action, [7])),)
+            (record,) = generate_records(1, GENESIS.frame + offset)
+            index_attachments(database, msgspec.structs.replace(record, attachments=attachments))
+    restore(directory, directory / "maps.backup", 1)
+    (line,) = (line for line in capsys.readouterr().out.splitlines() if "Discarded:" in line)
+    assert line.endswith("roster quarantine 7")
+
+
+def test_holder_with_a_map_log_is_not_replaced(directory):
+    with pytest.raises(InputError, match="has a map log"):
+        replace_holder(directory, 0)

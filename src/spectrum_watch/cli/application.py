@@ -12,7 +12,7 @@ _PANELS = {
     "Read maps": "monitor.watch export.export verify.verify",
     "Analyse": "analysis.activity analysis.emissions analysis.occupancy enforcement.alerts "
     "enforcement.licences",
-    "Protect the map log": "backup.backup backup.restore",
+    "Protect the map log": "backup.backup backup.restore backup.replace_holder",
     "Test under faults": "chaos.chaos",
     "Manage receivers": "fleet.fleet fleet.receiver fleet.roster",
 }
@@ -29,13 +29,13 @@ def create_app(command_name: str | None = None) -> typer.Typer:
         pretty_exceptions_enable=False,
     )
     entries = [(panel, *path.split(".")) for panel in _PANELS for path in _PANELS[panel].split()]
-    requested = [entry for entry in entries if entry[-1] == command_name]
+    requested = [entry for entry in entries if entry[-1].replace("_", "-") == command_name]
     for panel, module_name, name in requested or entries:
         command = getattr(import_module(f"spectrum_watch.cli.{module_name}"), name)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
-            app.command(rich_help_panel=panel)(command)
+            app.command(name.replace("_", "-"), rich_help_panel=panel)(command)
     return app
 
 

@@ -1,16 +1,26 @@
-"""The `backup` and `restore` commands."""
+"""The `backup`, `restore` and `replace-holder` commands."""
 
 import os
+import sqlite3
 from collections.abc import Callable
+from contextlib import closing, suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from spectrum_watch.cli.cluster import check_hosts
 from spectrum_watch.cli.options import ClusterArgument, console, show_progress
-from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.cli.tables import format_ids
+from spectrum_watch.cluster.files import lock_directory, write_file
+from spectrum_watch.cluster.nodes import run_named_node
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.bitmaps import iterate_bits
+from spectrum_watch.protocol.records import Exclusion
+
+if TYPE_CHECKING:
+    from spectrum_watch.holder.backup import LogEnd
 
 HolderOption = Annotated[
     int, typer.Option("--holder", min=0, help="A holder whose data directory is on this machine.")
@@ -41,9 +51,75 @@ def restore(directory: ClusterArgument, path: BackupArgument, holder: HolderOpti
     data_directory = _get_data_directory(cluster, holder)
     descriptor = lock_directory(data_directory)
     try:
-        _run_copy(restore_backup, cluster, path, data_directory)
+        log_end = _run_copy(restore_backup, cluster, path, data_directory)
     finally:
         os.close(descriptor)
+    _report_undone_changes(cluster, log_end)
+
+
+def replace_holder(
+    directory: ClusterArgument,
+    holder: Annotated[int, typer.Argument(min=0, help="Its number.", show_default=False)],
+    host: Annotated[str | None, typer.Option(help="This machine, if the holder moves.")] = None,
+) -> None:
+    """Run an empty holder on this machine, instead of one whose disk or machine is lost."""
+    cluster = Cluster.load(directory)
+    data_directory = _get_data_directory(cluster, holder)
+    if (holder_count := len(cluster.configuration.holders)) < 3:
+        raise InputError(f"{holder_count} holders tolerate no lost disk; use `restore`")
+    if any(data_directory.glob("*.sqlite")):
+        raise InputError(
+            f"{data_directory} has a map log: start it with `spectrum-watch node`, or move it away"
+        )
+    if host not in (None, cluster.configuration.holders[holder].host):
+        _move_holder(directory / "cluster.toml", holder, str(host))
+    console.print(f"Starting holder-{holder}. It copies the log from the other holders.")
+    run_named_node(directory, f"holder-{holder}")
+
+
+def _move_holder(path: Path, holder: int, host: str) -> None:
+    import tomlkit
+
+    check_hosts([host])
+    document: Any = tomlkit.parse(path.read_text("utf-8-sig"))
+    document["holders"][holder]["host"] = host
+    write_file(path, document.as_string().encode())
+    print(f"Copy {path} to every server, and restart the coordinators, gateways and other holders.")
+
+
+def _report_undone_changes(cluster: Cluster, log_end: "LogEnd") -> None:
+    print("Restoring this file to every holder discards all later maps and changes.")
+    if record := log_end.last_saved_record:
+        retired = ((1 << len(cluster.configuration.receivers)) - 1) & ~record.get_roster()
+        quarantined = record.get_excluded(Exclusion.QUARANTINED)
+        for label, receivers in ("Outside the roster", retired), ("Quarantined", quarantined):
+            print(f"{label} in the backup: {format_ids(list(iterate_bits(receivers))) or 'none'}")
+    changes = _describe_later_changes(cluster, log_end.saved.frame)
+    for frame, description in sorted(changes):
+        print(f"Discarded: {cluster.configuration.band.format_time(frame)} {description}")
+    if not changes:
+        print("No gateway index on this machine has a later change; check /v1/changes elsewhere.")
+
+
+def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int, str]]:
+    """Return (frame, description) of the changes in this machine's gateway indexes."""
+    from spectrum_watch.gateway.history.changes import decode_attachment
+    from spectrum_watch.gateway.history.database import FILE_NAME
+
+    changes = set()
+    query = "SELECT frame, licence_count, attachment FROM changes WHERE frame >= ?"
+    for node in cluster.configuration.list_nodes(Role.GATEWAY):
+        uri = f"{(cluster.get_data_directory(node) / FILE_NAME).resolve().as_uri()}?mode=ro"
+        with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as database:
+            for frame, licence_count, data in database.execute(query, (from_frame,)):
+                if licence_count is not None:
+                    description = f"load of {licence_count:,} licences"
+                elif change := decode_attachment(data).roster_change:
+                    description = f"roster {change.action} {format_ids(change.receiver_ids)}"
+                else:
+                    description = "action on an incident"
+                changes.add((frame, description))
+    return changes
 
 
 def _find_local_holder(cluster: Cluster) -> int:
@@ -60,21 +136,23 @@ def _get_data_directory(cluster: Cluster, holder: int) -> Path:
 
 
 def _run_copy(
-    copy: Callable[..., tuple[int, bytes]], cluster: Cluster, source: Path, target: Path
-) -> None:
+    copy: Callable[..., "LogEnd"], cluster: Cluster, source: Path, target: Path
+) -> "LogEnd":
     from spectrum_watch.holder.store import get_genesis
 
     configuration = cluster.configuration
     with show_progress("Copying and verifying (%)", 100) as set_completed:
-        frame, chain_hash = copy(
+        log_end = copy(
             get_genesis(configuration),
             source,
             target,
             lambda count, total: set_completed(100 * count // total),
         )
         set_completed(100)
+    frame, chain_hash = log_end.saved
     console.print(
         f"{target} holds {frame - configuration.first_frame:,} saved frames, up to "
         f"{configuration.band.format_time(frame)}; chain hash {chain_hash.hex()}",
         soft_wrap=True,
     )
+    return log_end

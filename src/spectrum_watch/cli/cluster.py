@@ -74,7 +74,7 @@ def init(
     from spectrum_watch.cluster.locations import read_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
 
-    _check_hosts([*(host or ()), *(aggregator_host or ()), *(receiver_host or ())])
+    check_hosts([*(host or ()), *(aggregator_host or ()), *(receiver_host or ())])
     if locations_path is None:
         from spectrum_watch.simulation.geography import create_locations
 
@@ -118,7 +118,7 @@ def provision(
     """Add a receiver to the configuration and issue its certificates."""
     from spectrum_watch.cluster.provisioning import add_receiver
 
-    _check_hosts([host])
+    check_hosts([host])
     cluster = add_receiver(Cluster.load(directory), host, (latitude, longitude, region))
     number = len(cluster.configuration.receivers) - 1
     console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
@@ -129,8 +129,6 @@ def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
     from spectrum_watch.cluster.certificates import issue_certificates
 
     cluster = Cluster.load(directory)
-    if not cluster.configuration.tls:
-        raise InputError(f"{directory / 'cluster.toml'} has tls = false")
     with error_console.status("Issuing certificates"):
         issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
     listing = _list_names(issued)
@@ -187,7 +185,7 @@ def node(
     run_named_node(directory, name)
 
 
-def _check_hosts(hosts: Iterable[str]) -> None:
+def check_hosts(hosts: Iterable[str]) -> None:
     """Refuse a host that peers cannot dial, before it reaches certificates and other machines."""
     for host in hosts:
         try:

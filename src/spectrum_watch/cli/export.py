@@ -1,4 +1,4 @@
-"""The `export` command, and the part of `verify` that checks an evidence bundle."""
+"""The `export` command."""
 
 import os
 import sys
@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Annotated
 
 import httpx
-import msgspec
 import typer
 
 from spectrum_watch.api import ExportFormat
@@ -17,9 +16,7 @@ from spectrum_watch.cli.options import JsonOption, error_console, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.evidence import Bundle, verify_bundle
 
-_MAP_PREFIX = b'{"frame":'
 _SUFFIX_FORMATS: dict[str, ExportFormat] = {
     ".csv": "csv",
     ".evidence.jsonl": "evidence",
@@ -57,39 +54,6 @@ def export(
         print_json({"path": str(path), "format": export_format, "size_bytes": size})
     else:
         print(f"Wrote {size:,} bytes of {export_format} to {path}.")
-
-
-def report_bundle(path: Path, subscriber: Subscriber | None, as_json: bool) -> None:
-    """Verify a bundle offline, and against the service if there is a `subscriber`."""
-    with path.open("rb") as file:
-        if file.read(len(_MAP_PREFIX)) == _MAP_PREFIX:
-            raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
-    with error_console.status("Verifying"):
-        manifest, summary = bundle = verify_bundle(path)
-    if subscriber:
-        _compare_with_service(bundle, subscriber)
-    if as_json:
-        fields = {"from_frame": manifest.from_frame, "to_frame": manifest.to_frame}
-        print_json(fields | msgspec.structs.asdict(summary) | {"compared": bool(subscriber)})
-        return
-    start, end = map(manifest.band.format_time, (manifest.from_frame, manifest.to_frame))
-    print(f"The bundle is intact: {summary.record_count:,} records, {start} to {end}.")
-    print(f"Hash of frame {manifest.to_frame - 1}: {summary.final_hash}")
-    if subscriber:
-        print("The service has the same hash, cluster id and band.")
-    else:
-        print("To show that the service saved these maps, repeat with --url or -C.")
-
-
-def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
-    manifest, status = bundle.manifest, subscriber.get_status()
-    for name in ("cluster_id", "first_frame", "band"):
-        if (claimed := getattr(manifest, name)) != (actual := getattr(status, name)):
-            raise InputError(f"the bundle has {name} {claimed!r}, but the service has {actual!r}")
-    frame = manifest.to_frame - 1
-    hashes = [item.hash for item in subscriber.get_maps(frame, frame + 1)]
-    if hashes != [bundle.summary.final_hash]:
-        raise InputError(f"the bundle's hash of frame {frame} differs from the service's")
 
 
 def _infer_format(path: Path) -> ExportFormat:

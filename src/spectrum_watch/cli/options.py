@@ -41,7 +41,8 @@ TokenOption = Annotated[
 AuthorityOption = Annotated[
     Path | None,
     typer.Option(
-        envvar="SPECTRUM_WATCH_AUTHORITY", help="The cluster's CA certificate, for https."
+        envvar="SPECTRUM_WATCH_AUTHORITY",
+        help="The cluster's CA certificate, for https and signatures.",
     ),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]

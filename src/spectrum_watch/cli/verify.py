@@ -9,7 +9,7 @@ import msgspec
 import typer
 
 from spectrum_watch.api import OccupancyMap
-from spectrum_watch.cli.export import report_bundle
+from spectrum_watch.cli.evidence import report_bundle
 from spectrum_watch.cli.options import (
     AuthorityOption,
     ClusterOption,
@@ -55,8 +55,8 @@ def verify(
 ) -> None:
     """Check an evidence bundle, or compare saved maps with centralized SOMP and ground truth.
 
-    A bundle is checked offline, and against the service too if -C or --url names one. The
-    comparison with SOMP fails under 95% agreement.
+    A bundle is checked offline, with its signatures if --authority or -C is given, and against the
+    service too if -C or --url names one. The comparison with SOMP fails under 95% agreement.
     """
     if dataset is not None:
         summary = _verify_replay(path, dataset, sample_count)
@@ -69,11 +69,16 @@ def verify(
             if is_online
             else nullcontext() as client
         ):
-            report_bundle(path, client, as_json)
+            report_bundle(path, authority or _find_authority(cluster_directory), client, as_json)
         return
     (print_json if as_json else print_summary)(summary)
     if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:
         raise typer.Exit(1)
+
+
+def _find_authority(directory: Path | None) -> Path | None:
+    path = Cluster.load(directory).authority_path if directory else None
+    return path if path and path.exists() else None
 
 
 def _verify_cluster(directory: Path, sample_count: int) -> "Summary":

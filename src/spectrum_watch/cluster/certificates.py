@@ -13,6 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.signatures import HOLDER_COUNT_PREFIX
 
 VALIDITY = timedelta(days=3653)
 BACKDATING = timedelta(days=1)
@@ -30,7 +31,8 @@ RENEWAL_PERIOD = timedelta(days=90)
 def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> list[NodeId]:
     """Issue a key and certificate to each node and radio in `replaced` or without a current one.
 
-    A directory without an authority gets a new one, which replaces every certificate.
+    A directory without an authority gets a new one, which replaces every certificate. Without TLS,
+    only holders and gateways need one, to sign evidence.
     """
     if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
         _create_authority(cluster)
@@ -39,7 +41,8 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
     configuration = cluster.configuration
     radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
     issued = []
-    for node in configuration.list_nodes() + radios:
+    signers = configuration.list_nodes(Role.HOLDER, Role.GATEWAY)
+    for node in configuration.list_nodes() + radios if configuration.tls else signers:
         names: list[x509.GeneralName] = [x509.DNSName(str(node))]
         extensions: list[x509.ExtensionType] = [key_id]
         validity = VALIDITY
@@ -47,6 +50,9 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
             names.append(_describe_host(configuration.get_endpoint(node).host))
             extensions.append(GATEWAY_USAGE)
             validity = GATEWAY_VALIDITY
+        elif node.role is Role.HOLDER:
+            uri = f"{HOLDER_COUNT_PREFIX}{len(configuration.holders)}"
+            names.append(x509.UniformResourceIdentifier(uri))
         extensions.append(x509.SubjectAlternativeName(names))
         path = cluster.get_certificate_path(node)
         if node not in replaced and _is_current(path, extensions):

@@ -70,8 +70,7 @@ def create_cluster(directory: Path, layout: Layout) -> Cluster:
     sync_path(directory / "data")
     for path in (cluster.get_token_path("read"), cluster.get_token_path("admin")):
         write_file(path, f"{secrets.token_urlsafe(32)}\n".encode(), private=True)
-    if cluster.configuration.tls:
-        certificates.issue_certificates(cluster)
+    certificates.issue_certificates(cluster)
     return _save(cluster, msgspec.toml.encode(cluster.configuration))
 
 

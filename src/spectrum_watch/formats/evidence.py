@@ -1,25 +1,36 @@
-"""The evidence bundle (version 1): JSON Lines with a manifest, the log's records, and a summary.
+"""The evidence bundle (version 2): JSON Lines with a manifest, the log's records, and a summary.
 
 Every byte is a function of the manifest and the raw records, and the summary holds a checksum of
 all that precedes it. Verification writes the bundle again from those inputs and compares the bytes.
-The bundle is not signed: its final hash, compared with the service's, shows that it is authentic.
+The holders' checkpoints vouch for the records, and the gateway's signature of the checksum vouches
+for the rest. A version 1 bundle has neither, and lacks the fields that have defaults.
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
 from itertools import chain, tee
 from pathlib import Path
-from typing import Annotated, BinaryIO, Literal, NamedTuple
+from typing import Annotated, Any, BinaryIO, Literal, NamedTuple
 
 import msgspec
 
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES
-from spectrum_watch.configuration import Band, Configuration
+from spectrum_watch.configuration import Band, Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.formats.checkpoints import CheckpointAudit
 from spectrum_watch.formats.log_range import Entry, iterate_entries, join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import Frame, Status, extend_hash
+from spectrum_watch.protocol.records import (
+    Frame,
+    MapRecord,
+    Status,
+    compute_genesis_hash,
+    extend_hash,
+)
+from spectrum_watch.signatures import Authority, Signer
 
 MAX_LINE_BYTES = 64 * 2**20
 _SUMMARY_PREFIX = b'{"record_count":'
@@ -33,34 +44,65 @@ class Site(msgspec.Struct, frozen=True):
     region: str
 
 
-class Manifest(msgspec.Struct, frozen=True):
+_Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+
+class Section(msgspec.Struct):
+    """Consecutive records. A run of `insufficient` frames at either end is included whole."""
+
+    from_frame: Frame
+    to_frame: Frame
+    previous_hash: _Hash
+    checkpoint: bytes = b""
+    """The encoded checkpoint at `to_frame`. Earlier ones are inside the records."""
+
+
+class Manifest(msgspec.Struct, omit_defaults=True):
     format: Literal["spectrum-watch-evidence"]
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     cluster_id: str
     first_frame: Frame
     band: Band
     from_frame: Frame
     to_frame: Frame
-    previous_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    previous_hash: _Hash
     """The chain hash before the first record. A longer one could hide a part of that record."""
     receivers: list[Site]
     """Indexed by receiver id."""
+    exported_by: str = ""
+    exported_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+    description: list[str] = []
+    incident: dict[str, Any] | None = None
+    licences: list[dict[str, Any]] = []
+    sections: list[Section] = []
 
 
-class Summary(msgspec.Struct, frozen=True):
+class Summary(msgspec.Struct, omit_defaults=True):
     record_count: int
     final_hash: str
     """The `hash` of the map of frame `to_frame - 1`."""
     sha256: str
     """Of every line before this one."""
+    certificate: bytes = b""
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> str:
+        return f"spectrum-watch evidence 2 {self.sha256}"
 
 
 class Bundle(NamedTuple):
     manifest: Manifest
     summary: Summary
+    section_hashes: dict[int, str]
+    """The hash of each section's last frame."""
+    signed_by: str | None
+    """The gateway, if its signature was verified."""
+    unsigned_frames: list[range]
+    """The frames that no verified checkpoint covers."""
 
 
-class _RecordLine(msgspec.Struct, gc=False):
+class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
     frame: int
     frame_count: int
     time: str
@@ -69,84 +111,137 @@ class _RecordLine(msgspec.Struct, gc=False):
     scores: list[float] | None
     contributors: Ranges
     excluded: dict[str, Ranges]
-    hash: str
-    record: bytes
+    hash: str | None = None
+    record: bytes | None = None
+    recovered: "list[_MapLine] | None" = None
 
 
 class _RawRecord(msgspec.Struct):
     record: bytes
 
 
-def generate_bundle(
-    configuration: Configuration, segments: Iterable[Segment], from_frame: int, to_frame: int
-) -> Iterator[bytes]:
-    """Yield a bundle. A run of `insufficient` frames at either end is included whole."""
-    entries = iterate_entries(segments, from_frame, to_frame)
-    first_entry = next(entries)
-    manifest = Manifest(
-        "spectrum-watch-evidence",
-        1,
-        configuration.cluster_id,
-        configuration.first_frame,
-        configuration.band,
-        from_frame,
-        to_frame,
-        first_entry.previous_hash.hex(),
-        [
-            Site(float(site.latitude), float(site.longitude), site.region)
-            for site in configuration.receivers
+def create_manifest(
+    configuration: Configuration, receivers: Iterable[ReceiverSite], frames: range
+) -> Manifest:
+    """Return a manifest that still lacks its `sections`."""
+    return Manifest(
+        format="spectrum-watch-evidence",
+        format_version=2,
+        cluster_id=configuration.cluster_id,
+        first_frame=configuration.first_frame,
+        band=configuration.band,
+        from_frame=frames.start,
+        to_frame=frames.stop,
+        previous_hash="",
+        receivers=[
+            Site(float(site.latitude), float(site.longitude), site.region) for site in receivers
         ],
-    )
-    manifest_line = _encode(manifest) + b"\n"
-    yield from join_chunks(
-        _generate_lines(manifest_line, manifest.band, chain([first_entry], entries))
+        exported_at=datetime.now(UTC).replace(microsecond=0),
     )
 
 
-def verify_bundle(path: Path) -> Bundle:
-    """Check a bundle offline, in constant memory. Raises `InputError` naming the first fault."""
+def generate_bundle(
+    manifest: Manifest,
+    read_segments: Callable[[int, int], Iterable[Segment]],
+    signer: Signer | None,
+) -> Iterator[bytes]:
+    def sign_summary(summary: Summary) -> None:
+        if signer:
+            summary.certificate = signer.certificate
+            summary.signature = signer.sign_text(summary.statement)
+
+    manifest.previous_hash = manifest.sections[0].previous_hash
+    bounds = [(section.from_frame, section.to_frame) for section in manifest.sections]
+    entries = chain.from_iterable(iterate_entries(read_segments(*pair), *pair) for pair in bounds)
+    return join_chunks(_generate_lines(_encode(manifest) + b"\n", manifest, entries, sign_summary))
+
+
+def verify_bundle(path: Path, authority: Authority | None = None) -> Bundle:
+    """Check a bundle offline, in constant memory. Raises `InputError` naming the first fault.
+
+    Signatures are checked only with an `authority`.
+    """
     try:
         with path.open("rb") as file:
-            return _verify_file(file)
+            return _verify_file(file, authority)
     except (OSError, ValueError, OverflowError, RecursionError) as error:
         raise InputError(f"{path} failed verification: {error}") from None
 
 
-def _generate_lines(manifest_line: bytes, band: Band, entries: Iterable[Entry]) -> Iterator[bytes]:
+def _describe_map(band: Band, record: MapRecord) -> _MapLine:
+    is_observed = record.status is not Status.INSUFFICIENT
+    return _MapLine(
+        record.frame,
+        record.frame_count,
+        band.format_time(record.frame),
+        STATUS_NAMES[record.status],
+        record.channels if is_observed else None,
+        [tenths / 10 for tenths in record.score_tenths] if is_observed else None,
+        record.contributors,
+        {REASON_NAMES[reason]: ranges for reason, ranges in record.excluded},
+        recovered=[_describe_map(band, item) for item in record.recovered] or None,
+    )
+
+
+def _generate_lines(
+    manifest_line: bytes,
+    manifest: Manifest,
+    entries: Iterable[Entry],
+    add_signature: Callable[[Summary], None],
+) -> Iterator[bytes]:
     yield manifest_line
     checksum = hashlib.sha256(manifest_line)
-    record_count, final_hash = 0, ""
+    summary = Summary(0, "", "")
     for record, data, _, record_hash in entries:
-        is_observed = record.status is not Status.INSUFFICIENT
-        record_count, final_hash = record_count + 1, record_hash.hex()
-        fields = _RecordLine(
-            record.frame,
-            record.frame_count,
-            band.format_time(record.frame),
-            STATUS_NAMES[record.status],
-            record.channels if is_observed else None,
-            [tenths / 10 for tenths in record.score_tenths] if is_observed else None,
-            record.contributors,
-            {REASON_NAMES[reason]: ranges for reason, ranges in record.excluded},
-            final_hash,
-            data,
-        )
+        fields = _describe_map(manifest.band, record)
+        fields.hash, fields.record = record_hash.hex(), data
+        summary.record_count += 1
+        if record.frame < manifest.to_frame:
+            summary.final_hash = fields.hash
         line = _encode(fields) + b"\n"
         checksum.update(line)
         yield line
-    yield _encode(Summary(record_count, final_hash, checksum.hexdigest())) + b"\n"
+    summary.sha256 = checksum.hexdigest()
+    add_signature(summary)
+    yield _encode(summary) + b"\n"
 
 
-def _verify_file(file: BinaryIO) -> Bundle:
-    manifest_line = file.readline(MAX_LINE_BYTES)
+def _decode_manifest(line: bytes) -> Manifest:
     try:
-        manifest = msgspec.json.decode(manifest_line, type=Manifest)
+        manifest = msgspec.json.decode(line, type=Manifest)
     except msgspec.DecodeError as error:
-        raise InputError(f"line 1 is not a version 1 evidence manifest: {error}") from None
-    lines, record_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
-    segments = _read_segments(record_lines, bytes.fromhex(manifest.previous_hash))
-    entries = iterate_entries(segments, manifest.from_frame, manifest.to_frame)
-    expected_lines = _generate_lines(manifest_line, manifest.band, entries)
+        raise InputError(f"line 1 is not an evidence manifest of version 1 or 2: {error}") from None
+    start, end = manifest.from_frame, manifest.to_frame
+    manifest.sections = manifest.sections or [Section(start, end, manifest.previous_hash)]
+    if not any(item.from_frame <= start < end <= item.to_frame for item in manifest.sections):
+        raise InputError(f"no section holds frames {start} to {end}")
+    return manifest
+
+
+def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
+    manifest = _decode_manifest(manifest_line := file.readline(MAX_LINE_BYTES))
+    lines, unread_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
+    section_hashes: dict[int, str] = {}
+    unsigned_frames: list[range] = []
+
+    def audit_entries() -> Iterator[Entry]:
+        numbered_lines = enumerate(unread_lines, 2)
+        for section in manifest.sections:
+            audit = CheckpointAudit(authority, compute_genesis_hash(manifest), section.from_frame)
+            segments = _read_segments(numbered_lines, bytes.fromhex(section.previous_hash))
+            for entry in iterate_entries(segments, section.from_frame, section.to_frame):
+                yield entry
+                audit.add_entry(entry)
+            section_hashes[section.to_frame - 1] = entry.hash.hex()
+            audit.add_checkpoint(section.checkpoint)
+            unsigned_frames.extend(audit.list_unsigned_frames(section.to_frame))
+
+    def copy_signature(summary: Summary) -> None:
+        with suppress(msgspec.DecodeError):  # The comparison below names the line.
+            stored = msgspec.json.decode(next(unread_lines, b""), type=Summary)
+            summary.certificate, summary.signature = stored.certificate, stored.signature
+
+    expected_lines = _generate_lines(manifest_line, manifest, audit_entries(), copy_signature)
     line = next(expected_lines)
     for number, expected_line in enumerate(expected_lines, 2):
         line = next(lines, b"")
@@ -156,12 +251,25 @@ def _verify_file(file: BinaryIO) -> Bundle:
             raise InputError(f"line {number} does not match its raw record and the hash chain")
     if next(lines, None) is not None:
         raise InputError("data follows the summary line")
-    return Bundle(manifest, msgspec.json.decode(line, type=Summary))
+    summary = msgspec.json.decode(line, type=Summary)
+    signed_by = _identify_gateway(authority, manifest, summary) if authority else None
+    return Bundle(manifest, summary, section_hashes, signed_by, unsigned_frames)
 
 
-def _read_segments(lines: Iterable[bytes], previous_hash: bytes) -> Iterator[Segment]:
+def _identify_gateway(authority: Authority, manifest: Manifest, summary: Summary) -> str | None:
+    if not summary.signature or manifest.exported_at is None:
+        return None
+    name, _ = authority.identify_signer(
+        summary.statement, summary.signature, summary.certificate, manifest.exported_at
+    )
+    if not name.startswith("gateway-"):
+        raise InputError(f"it is signed by {name}, which is not a gateway")
+    return name
+
+
+def _read_segments(lines: Iterable[tuple[int, bytes]], previous_hash: bytes) -> Iterator[Segment]:
     decode = msgspec.json.Decoder(_RawRecord).decode
-    for number, line in enumerate(lines, 2):
+    for number, line in lines:
         try:
             data = decode(line).record
         except msgspec.DecodeError as error:

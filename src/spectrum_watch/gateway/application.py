@@ -19,6 +19,7 @@ from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.routes import (
     administration,
+    evidence,
     exports,
     history,
     licences,
@@ -79,7 +80,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     )
     application.add_exception_handler(405, _report_wrong_method)
     application.state.gateway = gateway
-    for module in (maps, history, licences, exports, operations):
+    for module in (maps, evidence, history, licences, exports, operations):
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)

@@ -12,8 +12,7 @@ from functools import partial
 from itertools import islice
 
 from spectrum_watch.api import ExportFormat
-from spectrum_watch.configuration import Configuration
-from spectrum_watch.formats import evidence, maps_csv, sigmf
+from spectrum_watch.formats import maps_csv, sigmf
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history import recovered
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
@@ -38,23 +37,31 @@ class Exporter:
         self._slots = asyncio.Semaphore(MAX_EXPORT_COUNT)
 
     async def generate_file(
-        self, configuration: Configuration, name: ExportFormat, frames: range, use_recovered: bool
+        self, name: ExportFormat, frames: range, use_recovered: bool
     ) -> AsyncGenerator[bytes]:
-        if self._slots.locked():
-            raise UnavailableError(f"this gateway is serving {MAX_EXPORT_COUNT} exports already")
-        if name == "evidence":
-            chunks = self._pool.iterate(generate_evidence, configuration, frames)
-        elif name == "sigmf":
+        if name == "sigmf":
             chunks = self._generate_parts(generate_sigmf_part, frames)
         else:
             job = partial(generate_maps_part, name=name, use_recovered=use_recovered)
             chunks = self._generate_parts(job, frames)
         has_extra_comma = name == "sigmf"  # No part knows that its annotation is the first.
-        async with self._slots, aclosing(chunks):
+        async with self._get_free_slot(), aclosing(chunks):
             async for chunk in chunks:
                 if has_extra_comma and chunk.startswith(b","):
                     chunk, has_extra_comma = chunk[1:], False
                 yield chunk
+
+    async def generate_bundle(
+        self, job: Callable[..., Iterator[bytes]], *arguments: object
+    ) -> AsyncGenerator[bytes]:
+        async with self._get_free_slot(), aclosing(self._pool.iterate(job, *arguments)) as chunks:
+            async for chunk in chunks:
+                yield chunk
+
+    def _get_free_slot(self) -> asyncio.Semaphore:
+        if self._slots.locked():
+            raise UnavailableError(f"this gateway is serving {MAX_EXPORT_COUNT} exports already")
+        return self._slots
 
     async def _generate_parts(self, job: PartJob, frames: range) -> AsyncGenerator[bytes]:
         async def encode_part(part: range) -> list[bytes]:
@@ -111,11 +118,3 @@ def generate_sigmf_part(reader: LogReader, frames: range, part: range) -> Iterat
     yield from sigmf.generate_annotations(band, frames, spans, emissions)
     if part.stop == frames.stop:
         yield sigmf.FOOTER
-
-
-def generate_evidence(
-    reader: LogReader, configuration: Configuration, frames: range
-) -> Iterator[bytes]:
-    """`configuration` may list more receivers than the reader's."""
-    segments = reader.iterate_segments(frames.start, frames.stop)
-    yield from evidence.generate_bundle(configuration, segments, frames.start, frames.stop)

@@ -38,6 +38,7 @@ Result = Segment | ChangeResult | UnavailableError
 class HolderView:
     status: HolderStatus | None = None
     heard_at: float = float("-inf")
+    status_received_at: float = 0.0
     end_frame: int = 0
     """The holder serves every frame before this one. Zero while it serves none."""
     disk_samples: deque[tuple[float, int]] = field(
@@ -137,7 +138,7 @@ class Follower(StateMachine):
         return min((request.retry_time for request in self._requests.values()), default=now + 1)
 
     def _handle_holder_status(self, holder: HolderView, status: HolderStatus, now: float) -> None:
-        holder.status, holder.heard_at = status, now
+        holder.status, holder.heard_at, holder.status_received_at = status, now, now
         samples = holder.disk_samples
         if status.recovering:
             holder.end_frame = 0

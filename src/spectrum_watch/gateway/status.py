@@ -15,6 +15,7 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.follower import Follower, HolderView
 from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.log_problems import list_log_problems
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
@@ -73,6 +74,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         problems=[],
     )
     status.problems = _list_problems(configuration, status, record, active)
+    status.problems += list_log_problems(follower.holders, now, time.time())
     if last_frame is not None and (
         problem := describe_map_age(configuration, last_frame, time.time())
     ):

@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
+from typing import NamedTuple
 
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
@@ -18,29 +19,35 @@ from spectrum_watch.holder.store import (
     SqliteStore,
     StoreError,
 )
+from spectrum_watch.protocol.records import MapRecord, decode_record
 from spectrum_watch.protocol.replication import Position
 
 ReportProgress = Callable[[int, int], None]
 """Called with the verified and the total frame count."""
 
 
+class LogEnd(NamedTuple):
+    saved: Position
+    last_saved_record: MapRecord | None
+
+
 def create_backup(
     genesis: Position, data_directory: Path, backup_path: Path, report_progress: ReportProgress
-) -> Position:
+) -> LogEnd:
     """Copy a running or stopped holder's database, and return the copy's commit index."""
     return _copy_database(genesis, data_directory / DATABASE_NAME, backup_path, report_progress)
 
 
 def restore_backup(
     genesis: Position, backup_path: Path, data_directory: Path, report_progress: ReportProgress
-) -> Position:
+) -> LogEnd:
     """Copy a backup into a data directory without a database, and return its commit index."""
     return _copy_database(genesis, backup_path, data_directory / DATABASE_NAME, report_progress)
 
 
 def _copy_database(
     genesis: Position, source: Path, target: Path, report_progress: ReportProgress
-) -> Position:
+) -> LogEnd:
     if not source.is_file() or not source.stat().st_size:
         raise InputError(f"{source} does not exist or is empty")
     for path in (target, target.with_name(f"{target.name}-wal")):
@@ -70,9 +77,9 @@ def _copy_database(
     return saved
 
 
-def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> Position:
+def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> LogEnd:
     with closing(SqliteStore(path, genesis)) as store:
-        state, _ = store.load()
+        state, window = store.load()
         position = genesis
         while position.frame < state.start.frame:
             block = store.read_block(position.frame)
@@ -83,4 +90,5 @@ def _verify_database(genesis: Position, path: Path, report_progress: ReportProgr
             report_progress(position.frame - genesis.frame, state.start.frame - genesis.frame)
     if position != state.start:
         raise CorruptStoreError(f"the hash chain breaks at frame {position.frame}")
-    return state.saved
+    records = window.records[: window.saved_count]
+    return LogEnd(state.saved, decode_record(records[-1]) if records else None)

@@ -33,7 +33,9 @@ from spectrum_watch.protocol.replication import (
     Synchronize,
 )
 from spectrum_watch.replication.acceptor import Acceptor
+from spectrum_watch.replication.checkpoints import CheckpointSigner
 from spectrum_watch.replication.lease import Lease
+from spectrum_watch.signatures import Signer
 
 STATUS_INTERVAL_S = 0.25
 WRITE_RETRY_INTERVAL_S = 0.1
@@ -53,8 +55,11 @@ class Holder(StateMachine):
         store: Store,
         read_wall_clock: Callable[[], float],
         random: Random,
+        signer: Signer | None = None,
     ) -> None:
         super().__init__()
+        self._configuration = configuration
+        self._signer = signer
         self._node = node
         self._store = store
         self._read_wall_clock = read_wall_clock
@@ -84,6 +89,7 @@ class Holder(StateMachine):
             )
         self.log.holder_count = len(self._holders)
         self.acceptor = Acceptor(self.log, self._create_nonce())
+        self._checkpoint_signer: CheckpointSigner | None = None
         self._read_error: str | None = None
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
@@ -127,8 +133,7 @@ class Holder(StateMachine):
         if type(message) is Probe:
             self._handle_probe(peer, message, now)
         elif type(message) is Commit:
-            if not self.log.window.commit(message.saved):
-                self._fetcher.target_frame = max(self._fetcher.target_frame, message.saved.frame)
+            self._handle_commit(peer, message)
         elif type(message) is Append:
             is_writable = self._write_error is None
             if accepted := self.acceptor.handle_append(message, is_writable=is_writable):
@@ -252,6 +257,20 @@ class Holder(StateMachine):
             self._replies.append((peer, accepted))
             if was_recovering:
                 self._published_frame = max(self.log.window.saved.frame - 1, self._first_frame)
+                if self._signer:
+                    self._checkpoint_signer = CheckpointSigner(
+                        self._configuration, self._signer, message.adopted_end_frame
+                    )
+
+    def _handle_commit(self, peer: NodeId, commit: Commit) -> None:
+        window, signer = self.log.window, self._checkpoint_signer
+        if not window.commit(commit.saved):
+            self._fetcher.target_frame = max(self._fetcher.target_frame, commit.saved.frame)
+        # Records from a peer's disk are signed only once the leader's hash has confirmed them.
+        if signer is None or window.saved != commit.saved:
+            return
+        if message := signer.sign_due_position(window, self._read_wall_clock()):
+            self.send(peer, message)
 
     # Readers.
 
@@ -320,6 +339,7 @@ class Holder(StateMachine):
             dict(self.counters),
             len(self._holders),
             self._read_wall_clock(),
+            self._signer is not None,
         )
         for gateway in gateways:
             self.send(gateway, status)

@@ -41,6 +41,7 @@ class HolderStatus(Message, frozen=True, tag=43):
     counters: dict[str, int]
     holder_count: int | None = None
     unix_time: float | None = None
+    signs_checkpoints: bool = True
 
 
 GatewayToHolder = Subscribe | Read

@@ -10,13 +10,13 @@ valid version 2 record, with the same hash.
 import hashlib
 from enum import IntEnum
 from functools import lru_cache
-from typing import Annotated
+from typing import Annotated, Protocol
 
 import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap
 from spectrum_watch.protocol.control import ReceiverId
@@ -77,6 +77,8 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     8 * length + state, for each run of ids with the same state, from id 0."""
     levels: Annotated[bytes, Meta(max_length=65_536)] = b""
     """An encoded `LevelReport` about earlier frames. Only gateways interpret it."""
+    checkpoint: Annotated[bytes, Meta(max_length=65_536)] = b""
+    """An encoded `Checkpoint` of earlier records."""
 
     @property
     def end_frame(self) -> int:
@@ -158,7 +160,16 @@ def _convert_from_runs(runs: tuple[int, ...]) -> tuple[Ranges, _Excluded]:
     return tuple(groups[_CONTRIBUTOR]), tuple(excluded)
 
 
-def compute_genesis_hash(configuration: Configuration) -> bytes:
+class LogIdentity(Protocol):
+    @property
+    def cluster_id(self) -> str: ...
+    @property
+    def first_frame(self) -> int: ...
+    @property
+    def band(self) -> Band: ...
+
+
+def compute_genesis_hash(configuration: LogIdentity) -> bytes:
     """Return the hash before the first record. It binds the log to its cluster and band."""
     band = configuration.band
     identity = (

@@ -7,9 +7,10 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
+from spectrum_watch.protocol.checkpoints import HolderSignature
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import Frame
+from spectrum_watch.protocol.records import FRAME_LIMIT, Frame
 
 Seconds = Annotated[float, Meta(ge=0, le=1e11)]
 """The bounds also refuse NaN."""
@@ -94,6 +95,8 @@ class Synchronize(Message, frozen=True, tag=35):
     nonce: int
     previous: Position
     records: list[bytes]
+    adopted_end_frame: Frame = FRAME_LIMIT - 1
+    """The leader computed the records from this frame on. Earlier ones came from a disk."""
 
 
 class Append(Message, frozen=True, tag=36):
@@ -113,6 +116,13 @@ class Commit(Message, frozen=True, tag=38):
     saved: Position
 
 
+class SignedPosition(Message, frozen=True, tag=39):
+    """A holder's part of a checkpoint."""
+
+    position: Position
+    signature: HolderSignature
+
+
 CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit
-HolderToCoordinator = PreVote | Promise | Refused | Accepted
+HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition
 HolderToHolder = Read | Segment

@@ -11,6 +11,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
@@ -29,8 +31,10 @@ from spectrum_watch.protocol.replication import (
     Probe,
     Promise,
     Refused,
+    SignedPosition,
     Synchronize,
 )
+from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
 from spectrum_watch.replication.stalls import StallMonitor
@@ -69,6 +73,7 @@ class Term:
     epoch: Epoch
     started_at: float
     confirmed_at: float
+    adopted_end_frame: int = 0
     round: int = 0
     confirmed_round: int = 0
     followers: dict[NodeId, Follower] = field(default_factory=dict)
@@ -92,6 +97,7 @@ class Proposer(StateMachine):
         self._random = random
         self._holders = configuration.list_nodes(Role.HOLDER)
         self._majority = compute_majority(len(self._holders))
+        self._checkpoints = CheckpointCollector(self._majority)
         self._stalls = StallMonitor(read_cpu_time)
         self._deadline = math.inf
         self._clock = ClusterClock(len(self._holders))
@@ -126,6 +132,8 @@ class Proposer(StateMachine):
         """Propose `records`, which continue from `last_record`, at the next `advance`."""
         assert self.epoch is not None
         if records:
+            if checkpoint := self._checkpoints.take_checkpoint():
+                records = [replace(records[0], checkpoint=checkpoint), *records[1:]]
             self._unsent += map(encode_record, records)
             self.last_record = records[-1]
 
@@ -145,6 +153,8 @@ class Proposer(StateMachine):
             self._clock.add_sample(peer.number, message.sent_at, message.unix_time, now)
             self._highest_epoch = max(self._highest_epoch, message.promise)
             self._pre_votes[peer] = message
+        elif type(message) is SignedPosition:
+            self._checkpoints.add_signature(peer, message)
         elif term is None:
             return
         elif type(message) is Accepted:
@@ -286,6 +296,7 @@ class Proposer(StateMachine):
             replies, key=lambda reply: (reply.log_epoch, reply.end.frame, -reply.saved.frame)
         )
         self._log = log = LogWindow(best.saved, best.records)
+        term.adopted_end_frame = log.end.frame
         last_record = best.records[-1] if best.records else best.last_saved_record
         self.last_record = None if last_record is None else decode_record(last_record)
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
@@ -317,7 +328,10 @@ class Proposer(StateMachine):
         if index is not None:
             follower.synchronized_round = term.round
             records = log.records[index:]
-            self.send(holder, Synchronize(term.epoch, promise.nonce, promise.saved, records))
+            message = Synchronize(
+                term.epoch, promise.nonce, promise.saved, records, term.adopted_end_frame
+            )
+            self.send(holder, message)
 
     def _commit(self, term: Term, log: LogWindow) -> None:
         positions = [follower.accepted for follower in term.followers.values()]

@@ -8,6 +8,8 @@ from pydantic import Field
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
+from spectrum_watch.gateway.evidence import generate_evidence
+from spectrum_watch.gateway.routes.evidence import CurrentAuthor
 from spectrum_watch.gateway.routes.parameters import END_OF_LOG, IntervalParameters, refuse_future
 from spectrum_watch.gateway.routes.responses import ChunkedResponse
 
@@ -33,6 +35,7 @@ class ExportParameters(IntervalParameters):
 )
 async def export_maps(
     gateway: CurrentGateway,
+    author: CurrentAuthor,
     export_format: ExportFormat,
     query: Annotated[ExportParameters, Query()],
 ) -> Response:
@@ -44,12 +47,13 @@ async def export_maps(
         refuse_future(log, end_frame)
         await log.wait_for_frame(end_frame - 1)
     frames = await query.get_saved_frames(log)
-    if query.recovered and export_format != "evidence":
+    if query.recovered:
         await gateway.index.wait_for_end(frames.stop)
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
-    chunks = gateway.exporter.generate_file(
-        gateway.load_configuration(), export_format, frames, query.recovered
-    )
+    if export_format == "evidence":
+        chunks = gateway.exporter.generate_bundle(generate_evidence, author, frames)
+    else:
+        chunks = gateway.exporter.generate_file(export_format, frames, query.recovered)
     return ChunkedResponse(chunks, media_type, headers)

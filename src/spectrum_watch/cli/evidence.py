@@ -1,0 +1,97 @@
+"""The part of `verify` that checks an evidence bundle."""
+
+from pathlib import Path
+
+from spectrum_watch.cli.options import error_console, print_json
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.evidence import Bundle, Site, verify_bundle
+from spectrum_watch.signatures import Authority
+
+_MAP_PREFIX = b'{"frame":'
+
+
+def report_bundle(
+    path: Path, authority_path: Path | None, subscriber: Subscriber | None, as_json: bool
+) -> None:
+    """Verify a bundle offline, and against the service if there is a `subscriber`."""
+    with path.open("rb") as file:
+        if file.read(len(_MAP_PREFIX)) == _MAP_PREFIX:
+            raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
+    with error_console.status("Verifying"):
+        bundle = verify_bundle(path, Authority(authority_path) if authority_path else None)
+    if bundle.signed_by and bundle.unsigned_frames:
+        ranges = ", ".join(f"{span.start} to {span[-1]}" for span in bundle.unsigned_frames[:10])
+        raise InputError(
+            f"{path} is not proven authentic: no checkpoint covers frames {ranges}. They were "
+            "edited on disk, or saved just before the holders restarted or before they could sign"
+        )
+    if subscriber:
+        _compare_with_service(bundle, subscriber)
+    elif authority_path and not bundle.signed_by:
+        raise InputError(f"{path} is intact, but has no signature; verify it with --url or -C")
+    manifest, summary = bundle.manifest, bundle.summary
+    if as_json:
+        print_json(
+            {
+                "from_frame": manifest.from_frame,
+                "to_frame": manifest.to_frame,
+                "record_count": summary.record_count,
+                "final_hash": summary.final_hash,
+                "sha256": summary.sha256,
+                "signed_by": bundle.signed_by,
+                "compared": bool(subscriber),
+            }
+        )
+    else:
+        _print_verdict(bundle, is_compared=bool(subscriber))
+
+
+def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
+    manifest, summary = bundle.manifest, bundle.summary
+    start, end = map(manifest.band.format_time, (manifest.from_frame, manifest.to_frame))
+    print(f"The bundle is intact: {summary.record_count:,} records, {start} to {end}.")
+    print(f"Hash of frame {manifest.to_frame - 1}: {summary.final_hash}")
+    if is_compared:
+        print("The service has the same hash, cluster id and band.")
+    if bundle.signed_by:
+        print("It is authentic: a majority of the holders signed every record.")
+        print(
+            f"{bundle.signed_by} signed the whole file at {manifest.exported_at}, "
+            f"for the token {manifest.exported_by!r}."
+        )
+        for line in manifest.description:
+            print("  " + "".join(item if item.isprintable() else " " for item in line))
+    elif is_compared:
+        print("The receivers' locations match too. No signature was checked.")
+    elif summary.signature:
+        print("Its origin is NOT verified: repeat with --authority to check the signatures.")
+    else:
+        print("Its origin is NOT verified: it has no signature, so repeat with --url or -C.")
+
+
+def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
+    manifest, status = bundle.manifest, subscriber.get_status()
+    for name in ("cluster_id", "first_frame", "band"):
+        if (claimed := getattr(manifest, name)) != (actual := getattr(status, name)):
+            raise InputError(f"the bundle has {name} {claimed!r}, but the service has {actual!r}")
+    for frame, expected_hash in bundle.section_hashes.items():
+        if [item.hash for item in subscriber.get_maps(frame, frame + 1)] != [expected_hash]:
+            cause = "; the bundle is authentic, so the service's log was replaced"
+            raise InputError(
+                f"the bundle's hash of frame {frame} differs from the service's"
+                + (cause if bundle.signed_by else "")
+            )
+    if bundle.signed_by:
+        return  # The signature covers the locations, which the operator may have corrected since.
+    if manifest.incident or manifest.licences or manifest.description:
+        raise InputError("only its signature can verify an incident's bundle; give --authority")
+    sites = [
+        Site(item.latitude, item.longitude, item.region)
+        for item in subscriber.get_fleet().receivers
+    ]
+    for number, site in enumerate(manifest.receivers):
+        if sites[number : number + 1] != [site]:
+            raise InputError(
+                f"the bundle's location of receiver {number} differs from the service's"
+            )

@@ -1,0 +1,86 @@
+"""Checkpoints as the API shows them, and their verification."""
+
+from collections import deque
+from datetime import UTC, datetime
+
+from spectrum_watch import api
+from spectrum_watch.configuration import Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.log_range import Entry
+from spectrum_watch.protocol.checkpoints import (
+    MAX_CHECKPOINT_DISTANCE,
+    Checkpoint,
+    HolderSignature,
+    decode_checkpoint,
+    format_statement,
+)
+from spectrum_watch.signatures import Authority
+
+
+def describe_checkpoint(
+    band: Band, genesis_hash: bytes, checkpoint: Checkpoint, log_frame: int
+) -> api.Checkpoint:
+    signatures = [
+        api.CheckpointSignature(
+            _get_statement(genesis_hash, checkpoint, item), item.signature, item.certificate
+        )
+        for item in checkpoint.signatures
+    ]
+    frame = checkpoint.to_frame - 1
+    time, chain_hash = band.format_time(frame), checkpoint.hash.hex()
+    return api.Checkpoint(frame, time, chain_hash, checkpoint.from_frame, log_frame, signatures)
+
+
+def verify_checkpoint(authority: Authority, genesis_hash: bytes, checkpoint: Checkpoint) -> None:
+    """Raise `InputError` unless a majority of the holders has signed `checkpoint`."""
+    holder_counts = {}
+    for item in checkpoint.signatures:
+        text = _get_statement(genesis_hash, checkpoint, item)
+        signed_at = datetime.fromtimestamp(item.unix_time, UTC)
+        name, count = authority.identify_signer(text, item.signature, item.certificate, signed_at)
+        if count is None:
+            raise InputError(f"the certificate of {name} does not permit signing checkpoints")
+        holder_counts[name] = count
+    if 2 * len(holder_counts) <= (holder_count := max(holder_counts.values())):
+        raise InputError(
+            f"only {len(holder_counts)} of {holder_count} holders signed the checkpoint "
+            f"before frame {checkpoint.to_frame}"
+        )
+
+
+class CheckpointAudit:
+    """Finds which of a run of consecutive records are covered by valid checkpoints."""
+
+    def __init__(self, authority: Authority | None, genesis_hash: bytes, from_frame: int) -> None:
+        self._authority = authority
+        self._genesis_hash = genesis_hash
+        self._audited_end_frame = from_frame
+        self._positions: deque[tuple[int, bytes]] = deque(maxlen=MAX_CHECKPOINT_DISTANCE)
+        self._gaps: list[range] = []
+
+    def add_entry(self, entry: Entry) -> None:
+        self._positions.appendleft((entry.record.end_frame, entry.hash))
+        self.add_checkpoint(entry.record.checkpoint)
+
+    def add_checkpoint(self, data: bytes) -> None:
+        if not data or self._authority is None:
+            return
+        checkpoint = decode_checkpoint(data)
+        if checkpoint.to_frame <= self._audited_end_frame:
+            return
+        verify_checkpoint(self._authority, self._genesis_hash, checkpoint)
+        if (checkpoint.to_frame, checkpoint.hash) not in self._positions:
+            raise InputError(
+                f"the records before frame {checkpoint.to_frame} are not those that were signed"
+            )
+        if gap := range(self._audited_end_frame, checkpoint.from_frame):
+            self._gaps.append(gap)
+        self._audited_end_frame = checkpoint.to_frame
+
+    def list_unsigned_frames(self, to_frame: int) -> list[range]:
+        return list(filter(None, [*self._gaps, range(self._audited_end_frame, to_frame)]))
+
+
+def _get_statement(genesis_hash: bytes, checkpoint: Checkpoint, item: HolderSignature) -> str:
+    frames = range(item.from_frame, checkpoint.to_frame)
+    return format_statement(genesis_hash, frames, checkpoint.hash, item.unix_time)

@@ -1,0 +1,102 @@
+"""Worker jobs that list checkpoints and assemble evidence bundles."""
+
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from spectrum_watch import api
+from spectrum_watch.formats.checkpoints import describe_checkpoint
+from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, generate_bundle
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.recovered import list_log_frames
+from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.checkpoints import (
+    CHECKPOINT_PERIOD_MS,
+    MAX_CHECKPOINT_DISTANCE,
+    decode_checkpoint,
+)
+from spectrum_watch.protocol.records import compute_genesis_hash
+from spectrum_watch.signatures import load_signer
+
+MAX_PAGE_RECORD_COUNT = 100_000
+CHECKPOINT_POLL_INTERVAL_S = 0.05
+MAX_SECTION_GAP_FRAMES = 100
+
+
+class Author(NamedTuple):
+    token_name: str
+    certificate_path: Path
+    """The gateway's."""
+
+
+def read_checkpoints(reader: LogReader, frames: range, limit: int) -> bytes:
+    """Return a page of the checkpoints that the records of `frames` carry."""
+    band, genesis_hash = reader.configuration.band, compute_genesis_hash(reader.configuration)
+    page = api.CheckpointPage([], frames.stop)
+    for index, record in enumerate(reader.iterate_records(frames.start, frames.stop)):
+        if len(page.checkpoints) == limit or index == MAX_PAGE_RECORD_COUNT:
+            page.next_frame = record.frame
+            break
+        if record.checkpoint and record.frame in frames:
+            checkpoint = decode_checkpoint(record.checkpoint)
+            page.checkpoints.append(
+                describe_checkpoint(band, genesis_hash, checkpoint, record.frame)
+            )
+    return encode_json(page)
+
+
+def generate_evidence(reader: LogReader, author: Author, frames: range) -> Iterator[bytes]:
+    manifest = create_manifest(reader.configuration, reader.list_receivers(), frames)
+    yield from generate_signed_bundle(reader, author, manifest, [])
+
+
+def generate_signed_bundle(
+    reader: LogReader, author: Author, manifest: Manifest, related_frames: list[range]
+) -> Iterator[bytes]:
+    """Yield a bundle of the manifest's frames, their recovered maps, and `related_frames`."""
+    frames = range(manifest.from_frame, manifest.to_frame)
+    with open_snapshot(reader, frames.stop) as database:
+        carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
+    signer = load_signer(author.certificate_path)
+    timeout_ms = 2 * (CHECKPOINT_PERIOD_MS + manifest.band.frame_period_ms) if signer else 0
+    deadline = time.monotonic() + timeout_ms / 1000
+    manifest.exported_by, manifest.sections = author.token_name, []
+    for span in _merge_ranges([frames, *carriers, *related_frames]):
+        checkpoint = _wait_for_checkpoint(reader, span.stop, deadline)
+        to_frame = decode_checkpoint(checkpoint).to_frame if checkpoint else span.stop
+        previous_hash = next(reader.iterate_segments(span.start, span.start + 1)).previous_hash
+        section = Section(span.start, to_frame, previous_hash.hex(), checkpoint)
+        if manifest.sections and manifest.sections[-1].to_frame >= span.start:
+            earlier = manifest.sections.pop()
+            section.from_frame, section.previous_hash = earlier.from_frame, earlier.previous_hash
+        manifest.sections.append(section)
+    yield from generate_bundle(manifest, reader.iterate_segments, signer)
+
+
+def _merge_ranges(ranges: Iterable[range]) -> list[range]:
+    merged: list[range] = []
+    for span in sorted(filter(None, ranges), key=lambda item: item.start):
+        if merged and span.start <= merged[-1].stop + MAX_SECTION_GAP_FRAMES:
+            merged[-1] = range(merged[-1].start, max(merged[-1].stop, span.stop))
+        else:
+            merged.append(span)
+    return merged
+
+
+def _wait_for_checkpoint(reader: LogReader, end_frame: int, deadline: float) -> bytes:
+    """Return the first encoded checkpoint that covers frame `end_frame - 1`, or no bytes."""
+    frame, record_count = end_frame, 0
+    while True:
+        for record in reader.iterate_records(frame, reader.get_end_frame()):
+            if record.checkpoint:
+                checkpoint = decode_checkpoint(record.checkpoint)
+                if checkpoint.to_frame >= end_frame:
+                    return record.checkpoint if checkpoint.from_frame < end_frame else b""
+            frame, record_count = record.end_frame, record_count + 1
+            if record_count > MAX_CHECKPOINT_DISTANCE:
+                return b""
+        if time.monotonic() >= deadline:
+            return b""
+        time.sleep(CHECKPOINT_POLL_INTERVAL_S)

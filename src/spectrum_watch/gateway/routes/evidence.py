@@ -1,0 +1,39 @@
+"""Signed checkpoints, and an incident's evidence bundle."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Depends, Query, Response
+from pydantic import Field
+
+from spectrum_watch import api
+from spectrum_watch.gateway.access import CurrentGateway, TokenName
+from spectrum_watch.gateway.evidence import Author, read_checkpoints
+from spectrum_watch.gateway.routes.parameters import Frame, IntervalParameters
+from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
+
+DEFAULT_INTERVAL_MS = 60_000
+
+router = APIRouter(tags=["evidence"])
+
+
+async def get_author(gateway: CurrentGateway, token_name: TokenName) -> Author:
+    return Author(token_name, gateway.cluster.get_certificate_path(gateway.node))
+
+
+CurrentAuthor = Annotated[Author, Depends(get_author)]
+
+
+class CheckpointParameters(IntervalParameters):
+    from_frame: Frame | None = Field(None, description="Default: one minute before the end.")
+    limit: int = Field(100, ge=1, le=1000)
+
+
+@router.get("/v1/checkpoints", responses=describe_responses(api.CheckpointPage))
+async def list_checkpoints(
+    gateway: CurrentGateway, query: Annotated[CheckpointParameters, Query()]
+) -> Response:
+    """List the checkpoints saved in an interval. A majority of the holders has signed each."""
+    frames = await query.get_saved_frames(gateway.log)
+    if query.from_frame is None and query.from_time is None:
+        frames = frames[-DEFAULT_INTERVAL_MS // gateway.log.configuration.band.frame_period_ms :]
+    return JsonResponse(await gateway.report_pool.call(read_checkpoints, frames, query.limit))

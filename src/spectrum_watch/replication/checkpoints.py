@@ -1,0 +1,69 @@
+"""Holders sign saved positions, and the leader stores a majority's signatures in a later record.
+
+No commit waits for a signature.
+"""
+
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.protocol.checkpoints import (
+    CHECKPOINT_PERIOD_MS,
+    Checkpoint,
+    HolderSignature,
+    format_statement,
+)
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.records import compute_genesis_hash
+from spectrum_watch.protocol.replication import SignedPosition
+
+if TYPE_CHECKING:
+    from spectrum_watch.signatures import Signer
+
+
+class CheckpointSigner:
+    """Signs for the records from `from_frame`, which running leaders have computed."""
+
+    def __init__(self, configuration: Configuration, signer: "Signer", from_frame: int) -> None:
+        self._signer = signer
+        self._genesis_hash = compute_genesis_hash(configuration)
+        self._period_frames = max(CHECKPOINT_PERIOD_MS // configuration.band.frame_period_ms, 1)
+        self._from_frame = from_frame
+        # A signature for a part of a period would narrow a checkpoint that others can sign whole.
+        self._next_frame = from_frame + self._period_frames
+
+    def sign_due_position(self, window: LogWindow, unix_time: float) -> SignedPosition | None:
+        """Sign the first record boundary from the last multiple of the period, once."""
+        frame = window.saved.frame - window.saved.frame % self._period_frames
+        if frame < self._next_frame or frame <= window.start.frame:
+            return None
+        position = window.positions[window.find_record(frame - 1) + 1]
+        self._next_frame = position.frame + 1
+        frames, seconds = range(self._from_frame, position.frame), int(unix_time)
+        text = format_statement(self._genesis_hash, frames, position.hash, seconds)
+        signer = self._signer
+        signature = HolderSignature(
+            frames.start, seconds, signer.certificate, signer.sign_text(text)
+        )
+        return SignedPosition(position, signature)
+
+
+class CheckpointCollector:
+    def __init__(self, majority: int) -> None:
+        self._majority = majority
+        self._latest: dict[NodeId, SignedPosition] = {}
+        self._collected_frame = 0
+        self._checkpoint = b""
+
+    def add_signature(self, holder: NodeId, message: SignedPosition) -> None:
+        self._latest[holder], position = message, message.position
+        signatures = [item.signature for item in self._latest.values() if item.position == position]
+        if len(signatures) >= self._majority and position.frame > self._collected_frame:
+            self._collected_frame = position.frame
+            self._checkpoint = msgspec.msgpack.encode(Checkpoint(*position, tuple(signatures)))
+
+    def take_checkpoint(self) -> bytes:
+        """Return the latest encoded checkpoint once, and otherwise no bytes."""
+        checkpoint, self._checkpoint = self._checkpoint, b""
+        return checkpoint

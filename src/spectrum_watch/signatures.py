@@ -1,0 +1,106 @@
+"""ECDSA signatures by a node's key, checked against the cluster's certificate authority."""
+
+import logging
+from datetime import datetime
+from functools import lru_cache
+from pathlib import Path
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from spectrum_watch.errors import InputError
+
+HOLDER_COUNT_PREFIX = "urn:spectrum-watch:holder-count:"
+"""A URI in each holder's certificate. Without it, one holder could claim to be a majority."""
+_ALGORITHM = ec.ECDSA(hashes.SHA256())
+
+logger = logging.getLogger(__name__)
+
+
+class Identity(NamedTuple):
+    name: str
+    holder_count: int | None
+    """None unless the certificate is a holder's."""
+
+
+class Signer:
+    def __init__(self, path: Path) -> None:
+        """`path` is a node's PEM file, with its private key and certificate."""
+        try:
+            data = path.read_bytes()
+            key = serialization.load_pem_private_key(data, None)
+            certificate = x509.load_pem_x509_certificate(data)
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot load {path}: {error}") from None
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise InputError(f"{path} has no elliptic-curve key")
+        self._key = key
+        self.identity = _get_identity(certificate)
+        self.certificate = certificate.public_bytes(serialization.Encoding.DER)
+
+    def sign_text(self, text: str) -> bytes:
+        return self._key.sign(text.encode(), _ALGORITHM)
+
+
+def load_signer(path: Path) -> Signer | None:
+    """Return None if the node has no usable key. It then works, but signs nothing."""
+    try:
+        return Signer(path)
+    except InputError as error:
+        logger.warning("signing is disabled: %s", error)
+        return None
+
+
+class Authority:
+    def __init__(self, path: Path) -> None:
+        """`path` may hold several certificates, for a cluster whose authority was replaced."""
+        try:
+            self._certificates = tuple(x509.load_pem_x509_certificates(path.read_bytes()))
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot load the authority's certificate {path}: {error}") from None
+
+    def identify_signer(
+        self, text: str, signature: bytes, certificate_data: bytes, signed_at: datetime
+    ) -> Identity:
+        """Return who signed `text`, or raise `InputError`."""
+        certificate = _load_issued_certificate(certificate_data, self._certificates)
+        identity, key = _get_identity(certificate), certificate.public_key()
+        if not certificate.not_valid_before_utc <= signed_at <= certificate.not_valid_after_utc:
+            raise InputError(f"the certificate of {identity.name} was not valid at {signed_at}")
+        if not isinstance(key, ec.EllipticCurvePublicKey):
+            raise InputError(f"the certificate of {identity.name} has no elliptic-curve key")
+        try:
+            key.verify(signature, text.encode(), _ALGORITHM)
+        except InvalidSignature:
+            raise InputError(f"the signature of {identity.name} does not match the data") from None
+        return identity
+
+
+@lru_cache(maxsize=64)
+def _load_issued_certificate(
+    data: bytes, issuers: tuple[x509.Certificate, ...]
+) -> x509.Certificate:
+    for issuer in issuers:
+        try:
+            certificate = x509.load_der_x509_certificate(data)
+            certificate.verify_directly_issued_by(issuer)
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+            continue
+        return certificate
+    raise InputError("a signer's certificate was not issued by this authority")
+
+
+def _get_identity(certificate: x509.Certificate) -> Identity:
+    names = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    counts = (
+        int(uri.removeprefix(HOLDER_COUNT_PREFIX))
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier)
+        if uri.startswith(HOLDER_COUNT_PREFIX)
+    )
+    return Identity(" ".join(str(name.value) for name in names), next(counts, None))

@@ -1,0 +1,148 @@
+"""Checkpoints from simulated holders with real keys, and bundles of their log."""
+
+import hashlib
+import time
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.cli.evidence import report_bundle
+from spectrum_watch.cluster.certificates import issue_certificates
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.checkpoints import verify_checkpoint
+from spectrum_watch.holder.log import HolderLog
+from spectrum_watch.holder.machine import Holder
+from spectrum_watch.holder.store import get_genesis
+from spectrum_watch.protocol.checkpoints import decode_checkpoint
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import decode_record, encode_record
+from spectrum_watch.signatures import Authority, Signer
+from tests.formats.bundles import create_bundle
+from tests.simulator.cluster import Settings, SimulatedCluster
+
+GATEWAY = NodeId(Role.GATEWAY, 0)
+
+
+class SigningCluster(SimulatedCluster):
+    def __init__(self, directory, restored_records=()):
+        super().__init__(0, Settings())
+        self.files = Cluster(directory, self.configuration)
+        self.genesis = get_genesis(self.configuration)
+        issue_certificates(self.files)
+        self.holders = self.list_processes(Role.HOLDER)
+        for process in self.holders:
+            process.create_machine = self._create_signing_holder
+            process.clock_step_s = time.time() - process.read_wall_clock()
+            log = HolderLog(process.store)
+            log.append(map(encode_record, restored_records))
+            log.flush()
+            process.store.sync()
+        self.start_processes()
+        self.world.run_for(1.5)
+
+    def _create_signing_holder(self, process):
+        signer = self.load_signer(process.node)
+        return Holder(
+            self.configuration,
+            process.node,
+            process.store,
+            process.read_wall_clock,
+            self.world.random,
+            signer,
+        )
+
+    def load_signer(self, node):
+        return Signer(self.files.get_certificate_path(node))
+
+    def read_records(self):
+        log = LogWindow(self.genesis)
+        while records := self.holders[0].machine.log.read_saved(log.end.frame)[1]:
+            log.extend(records)
+        return list(map(decode_record, log.records))
+
+    def export_records(self, records, node=GATEWAY):
+        """Return a bundle from the log's start to the last checkpoint in `records`."""
+        checkpoint = [record.checkpoint for record in records if record.checkpoint][-1]
+        frames = range(self.genesis.frame, decode_checkpoint(checkpoint).to_frame)
+        segment = Segment(0, self.genesis.hash, list(map(encode_record, records)))
+        return create_bundle(
+            self.configuration, segment, frames, checkpoint, node and self.load_signer(node)
+        )
+
+    def verify_bytes(self, data):
+        path = self.files.directory / "bundle"
+        path.write_bytes(data)
+        report_bundle(path, self.files.authority_path, None, as_json=False)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return SigningCluster(tmp_path)
+
+
+def test_every_record_stays_signed_through_rolling_restarts(cluster, capsys):
+    for process in cluster.list_processes(Role.HOLDER, Role.COORDINATOR):
+        process.stop()
+        cluster.world.run_for(0.1)
+        process.start()
+        cluster.world.run_for(0.5)
+    cluster.verify_bytes(cluster.export_records(cluster.read_records()))
+    assert "It is authentic" in capsys.readouterr().out
+
+
+def test_gateway_key_cannot_vouch_for_an_edited_map(cluster):
+    records = cluster.read_records()
+    records[3] = replace(records[3], channels=(17,))
+    with pytest.raises(InputError, match="not those that were signed"):
+        cluster.verify_bytes(cluster.export_records(records))
+
+
+@pytest.mark.parametrize("keeps_checkpoints", [True, False])
+def test_holders_do_not_sign_an_edited_backup(cluster, tmp_path, keeps_checkpoints):
+    records = cluster.read_records()
+    genuine_bundle = cluster.export_records(records)
+    records[3] = replace(records[3], channels=(17,))
+    if not keeps_checkpoints:
+        records = [replace(record, checkpoint=b"") for record in records]
+    restored = SigningCluster(tmp_path, records)
+    restored.verify_bytes(genuine_bundle)
+    cause = "not those that were signed" if keeps_checkpoints else "no checkpoint covers"
+    with pytest.raises(InputError, match=cause):
+        restored.verify_bytes(restored.export_records(restored.read_records()))
+
+
+def test_edited_location_fails_with_a_recomputed_checksum(cluster):
+    data = cluster.export_records(cluster.read_records())
+    *lines, summary = data.replace(b'"latitude":0.0', b'"latitude":1.0', 1).splitlines(
+        keepends=True
+    )
+    checksum = hashlib.sha256(b"".join(lines)).hexdigest()
+    summary = msgspec.json.encode(msgspec.json.decode(summary) | {"sha256": checksum})
+    with pytest.raises(InputError, match="signature of gateway-0 does not match"):
+        cluster.verify_bytes(b"".join([*lines, summary, b"\n"]))
+
+
+@pytest.mark.parametrize(
+    ("node", "cause"), [(None, "has no signature"), (NodeId(Role.HOLDER, 0), "not a gateway")]
+)
+def test_bundle_needs_a_gateway_signature(cluster, node, cause):
+    with pytest.raises(InputError, match=cause):
+        cluster.verify_bytes(cluster.export_records(cluster.read_records(), node))
+
+
+def test_bundle_of_another_authority_fails(cluster, tmp_path):
+    other = SigningCluster(tmp_path / "other")
+    with pytest.raises(InputError, match="not issued by this authority"):
+        cluster.verify_bytes(other.export_records(other.read_records()))
+
+
+def test_one_holder_counts_once(cluster):
+    checkpoint = decode_checkpoint(
+        next(filter(None, (r.checkpoint for r in cluster.read_records())))
+    )
+    repeated = replace(checkpoint, signatures=checkpoint.signatures[:2] * 2)
+    with pytest.raises(InputError, match="only 2 of 5 holders"):
+        verify_checkpoint(Authority(cluster.files.authority_path), cluster.genesis.hash, repeated)

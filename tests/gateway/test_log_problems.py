@@ -1,0 +1,32 @@
+from spectrum_watch.gateway.follower import HolderView
+from spectrum_watch.gateway.log_problems import list_log_problems
+from spectrum_watch.protocol.reads import HolderStatus
+
+UNIX_TIME = 1.8e9
+
+
+def create_view(recovering=False, clock_offset_s=0):
+    status = HolderStatus(recovering, 0, 0, 0, None, {}, 5, UNIX_TIME + clock_offset_s)
+    return HolderView(status, heard_at=10, status_received_at=10)
+
+
+def list_problems(holders):
+    return list_log_problems(holders, 10.9, UNIX_TIME + 0.9)
+
+
+def test_shortened_holder_list_is_reported():
+    (problem,) = list_problems([create_view()] * 3)
+    assert "has 5 holders, but this gateway's cluster.toml lists 3" in problem
+
+
+def test_clock_step_is_reported():
+    problems = list_problems([create_view()] * 2 + [create_view(clock_offset_s=30)] * 3)
+    assert [text[:36] for text in problems] == [
+        f"holder-{number}: its clock is 30 s ahead of" for number in (2, 3, 4)
+    ]
+
+
+def test_missing_holder_is_a_stall_only_after_a_restart_of_the_others():
+    assert list_problems([create_view()] * 4 + [HolderView()]) == []
+    (problem,) = list_problems([create_view(recovering=True)] * 4 + [HolderView()])
+    assert "spectrum-watch replace-holder CLUSTER 4" in problem
