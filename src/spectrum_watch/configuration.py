@@ -75,12 +75,35 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
 
     tick_period_ms: Milliseconds = 10
     ingest_delay_ms: Milliseconds = 1
-    straggler_timeout_ms: Milliseconds = 80
-    insufficient_timeout_ms: Milliseconds = 5000
+    latency_budget_ms: Milliseconds = 200
+    insufficient_timeout_ms: Milliseconds = 500
     election_timeout_ms: Milliseconds = 150
     link_timeout_ms: Milliseconds = 2000
     group_commit_ms: Milliseconds = 500
-    clock_tolerance_ms: Milliseconds = 500
+    clock_tolerance_ms: Milliseconds = 50
+
+    def __post_init__(self) -> None:
+        for name, minimum, reason in (
+            ("tick_period_ms", 1, "a timer is no more precise"),
+            ("election_timeout_ms", 20, "a shorter one deposes every coordinator"),
+            ("link_timeout_ms", max(100, self.election_timeout_ms), "healthy links would close"),
+            ("latency_budget_ms", 2 * self.tick_period_ms, "a map takes two of tick_period_ms"),
+            ("latency_budget_ms", 2 * self.ingest_delay_ms, "it includes ingest_delay_ms"),
+            ("insufficient_timeout_ms", 2 * self.tick_period_ms, "it is counted in tick_period_ms"),
+        ):
+            if (value := getattr(self, name)) < minimum:
+                raise InputError(f"{name} is {value:g}, but must be at least {minimum:g}: {reason}")
+
+    @classmethod
+    def from_tick_period(cls, tick_period_ms: float) -> Self:
+        """Return the defaults, with the timeouts that long ticks require."""
+        default = cls()
+        scale = max(1, 4 * tick_period_ms / default.latency_budget_ms)
+        return cls(
+            tick_period_ms=tick_period_ms,
+            latency_budget_ms=scale * default.latency_budget_ms,
+            insufficient_timeout_ms=scale * default.insufficient_timeout_ms,
+        )
 
 
 class Endpoint(Struct, frozen=True, forbid_unknown_fields=True):
@@ -168,6 +191,15 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         return [NodeId(Role.AGGREGATOR, number) for number in numbers]
 
 
+def _migrate_timing(timing: dict[str, object]) -> None:
+    """Replace the straggler timeout that 0.1.0 wrote by a budget that suits the file's ticks."""
+    tick_period_ms = timing.get("tick_period_ms")
+    if timing.pop("straggler_timeout_ms", None) and isinstance(tick_period_ms, int | float):
+        timing.setdefault(
+            "latency_budget_ms", Timing.from_tick_period(tick_period_ms).latency_budget_ms
+        )
+
+
 @dataclass(frozen=True)
 class Cluster:
     """A cluster directory and its parsed configuration."""
@@ -181,7 +213,10 @@ class Cluster:
         path = directory / "cluster.toml"
         try:
             text = path.read_text(encoding="utf-8-sig")
-            return cls(directory, msgspec.toml.decode(text, type=Configuration))
+            document = msgspec.toml.decode(text)
+            if isinstance(timing := document.get("timing"), dict):
+                _migrate_timing(timing)
+            return cls(directory, msgspec.convert(document, Configuration))
         except FileNotFoundError:
             raise InputError(f"{path} does not exist; `spectrum-watch init` writes it") from None
         except (OSError, ValueError, RecursionError) as error:

@@ -1,7 +1,8 @@
 """A coordinator that has just started waits for the receivers that are still connecting."""
 
-from spectrum_watch.configuration import Role
 from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S, Fleet
+
+from spectrum_watch.configuration import Role
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.fusion import Health, Membership
 from tests.simulator.cluster import create_configuration

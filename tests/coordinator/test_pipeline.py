@@ -4,9 +4,9 @@ import math
 
 import pytest
 from msgspec.structs import replace
+from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S
 
 from spectrum_watch.configuration import NodeId, Role
-from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick

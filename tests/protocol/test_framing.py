@@ -87,7 +87,7 @@ def test_unauthenticated_peer_may_send_only_a_small_hello():
 
 def test_message_of_another_channel_is_refused():
     with pytest.raises(ProtocolError, match="malformed"):
-        open_reader(Role.RECEIVER, Role.AGGREGATOR).read_messages(encode_message(fusion.Poll()))
+        open_reader(Role.RECEIVER, Role.AGGREGATOR).read_messages(encode_message(fusion.Poll(0.0)))
 
 
 def test_unknown_trailing_fields_are_ignored():

@@ -3,13 +3,12 @@
 import numpy as np
 from msgspec.structs import replace
 
-from spectrum_watch.protocol.fusion import Answer, Outcome, Request, Work
+from spectrum_watch.protocol.fusion import Answer, Outcome, Progress, Request, Task
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import (
     Query,
     State,
-    encode_queries,
 )
 from spectrum_watch.recovery.statistics import Shape
 from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix, generate_values
@@ -29,9 +28,11 @@ def create_constant(frame, value):
     return Measurement(frame, np.full(BAND.projection_count, value, "<f4").tobytes())
 
 
-def create_request(frames, saved_end_frame=0, probes=(), clock_frame=CLOCK_FRAME, query=QUERY):
-    queries = encode_queries([query] * len(frames))
-    return Request(1, Work(clock_frame, saved_end_frame, list(frames), queries, list(probes)))
+def create_request(frames, saved_end_frame=0, ranges=(), clock_frame=CLOCK_FRAME, query=QUERY):
+    """A task's id is its first frame."""
+    tasks = [Task(frame, frame - saved_end_frame, query.encoded) for frame in frames]
+    tasks += [Task(start, start - saved_end_frame, b"", end - start) for start, end in ranges]
+    return Request(1, Progress(clock_frame * BAND.frame_period_ms, saved_end_frame, 0), tasks)
 
 
 class Driver:
@@ -91,7 +92,7 @@ class Driver:
 
     def get_outcome(self, frame):
         (answer,) = self.deliver(AGGREGATOR, create_request([frame]))
-        return Outcome.STORED if answer.answered else next(iter(answer.outcomes))
+        return Outcome.STORED if answer.payloads else answer.outcomes[frame]
 
     def get_payload(self, frame):
-        return self.deliver(AGGREGATOR, create_request([frame]))[-1].payload
+        return self.deliver(AGGREGATOR, create_request([frame]))[-1].payloads[frame]

@@ -28,11 +28,11 @@ def test_request_that_precedes_its_measurement_is_answered_once_when_it_arrives(
     driver = Driver()
     driver.send_frames(4)
     (answer,) = driver.deliver(AGGREGATOR, create_request([3, 4, 5]))
-    assert answer.answered == 0b010
-    assert answer.outcomes == {Outcome.SKIPPED: 1, Outcome.WAITING: 4, Outcome.DELAYED: 4}
+    assert list(answer.payloads) == [4]
+    assert answer.outcomes == {3: Outcome.SKIPPED, 5: Outcome.IMMINENT}
     driver.send_frames(5)
     (answer,) = driver.take_answers()
-    assert (answer.answered, answer.outcomes) == (0b100, None)
+    assert (list(answer.payloads), answer.outcomes) == ([5], None)
     driver.send_frames(6)
     assert driver.take_answers() == []
 
@@ -46,10 +46,10 @@ def test_measurement_is_delayed_until_the_radio_is_absent_for_the_link_timeout(r
         driver.commit()
         driver.restart(peers=[AGGREGATOR])
     driver.now += driver.configuration.timing.link_timeout_ms / 1000 - 0.01
-    (answer,) = driver.deliver(AGGREGATOR, create_request([5]))
-    assert answer.outcomes == {Outcome.WAITING: 1, Outcome.DELAYED: 1}
+    (answer,) = driver.deliver(AGGREGATOR, create_request([50]))
+    assert answer.outcomes == {50: Outcome.DELAYED}
     driver.now += 0.011
-    assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {Outcome.WAITING: 1}
+    assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {6: Outcome.WAITING}
 
 
 def test_setup_after_a_pause_waits_for_a_current_request():
@@ -82,29 +82,37 @@ def test_held_request_is_dropped_with_its_link():
     assert driver.take_answers() == []
 
 
-def test_superseded_query_is_skipped():
+def test_queued_requests_get_one_answer_without_the_saved_frames():
     driver = Driver()
-    driver.send_frames(5, 6)
-    newer = replace(create_request([6]), sequence=2)
+    driver.send_frames(5, 6, 7)
+    newer = replace(create_request([7], saved_end_frame=6), sequence=2)
     answers = driver.deliver(AGGREGATOR, create_request([5, 6]), newer)
-    assert [(item.sequence, item.answered) for item in answers] == [(1, 0b01), (2, 0b1)]
+    assert [(item.sequence, list(item.payloads)) for item in answers] == [(2, [6, 7])]
 
 
-def test_probes_classify_ranges_of_any_length():
+def test_task_that_precedes_its_frames_end_waits_without_an_outcome():
+    driver = Driver()
+    (answer,) = driver.deliver(AGGREGATOR, create_request([CLOCK_FRAME]))
+    assert (answer.payloads, answer.outcomes) == ({}, None)
+    driver.send_frames(CLOCK_FRAME)
+    assert [list(item.payloads) for item in driver.take_answers()] == [[CLOCK_FRAME]]
+
+
+def test_range_queries_classify_ranges_of_any_length():
     driver = Driver()
     driver.send_frames(10, 11, 12)
-    probes = [(0, 10), (10, 12), (12, 14), (14, 2**40)]
-    (answer,) = driver.deliver(AGGREGATOR, create_request([], probes=probes))
-    expected = {Outcome.SKIPPED: 1, Outcome.STORED: 2, Outcome.MIXED: 4, Outcome.WAITING: 8}
-    assert answer.outcomes == expected | {Outcome.DELAYED: 8}
+    ranges = [(0, 10), (10, 12), (12, 14), (14, 2**40)]
+    (answer,) = driver.deliver(AGGREGATOR, create_request([], ranges=ranges))
+    expected = {0: Outcome.SKIPPED, 10: Outcome.STORED, 12: Outcome.MIXED, 14: Outcome.IMMINENT}
+    assert answer.outcomes == expected
 
 
 def test_malformed_query_is_counted_and_later_ones_are_answered():
     driver = Driver()
     driver.send_frames(5)
     request = create_request([5])
-    damaged = replace(request, work=replace(request.work, queries=b"\xff" * 14))
-    assert driver.deliver(AGGREGATOR, damaged) == []
+    damaged = replace(request, tasks=[replace(request.tasks[0], query=b"\xff" * 14)])
+    assert driver.deliver(AGGREGATOR, damaged)[0].payloads == {}
     assert driver.machine.counters["malformed_requests"] == 1
     assert driver.get_outcome(5) is Outcome.STORED
 
@@ -113,5 +121,5 @@ def test_skip_settles_held_requests_but_not_implausibly_distant_frames():
     driver = Driver()
     driver.deliver(AGGREGATOR, create_request([5]))
     driver.deliver(RADIO, Skip(2**40))
-    assert driver.take_answers()[0].outcomes == {Outcome.SKIPPED: 1}
-    assert driver.get_outcome(CLOCK_FRAME + 1000) is Outcome.WAITING
+    assert driver.take_answers()[0].outcomes == {5: Outcome.SKIPPED}
+    assert driver.get_outcome(CLOCK_FRAME + 1000) is Outcome.DELAYED

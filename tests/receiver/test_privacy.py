@@ -62,9 +62,9 @@ def ask_queries(radio, aggregator, measurements):
         radio.send(Measurement(frame, values.tobytes()))
         for query in QUERIES:
             aggregator.send(create_request([frame], clock_frame=frame + 1, query=query))
-            while not (answer := aggregator.receive(Answer, skip=Health)).answered:
+            while not (answer := aggregator.receive(Answer, skip=Health)).payloads:
                 pass
-            yield answer
+            yield answer.payloads[frame]
 
 
 @pytest.fixture(scope="module")
@@ -74,7 +74,7 @@ def baseline(capture_uplink):
 
 def test_uplink_holds_no_raw_value(baseline):
     uplink, _, answers = baseline
-    assert len({answer.payload for answer in answers}) == len(MEASUREMENTS) * len(QUERIES)
+    assert len(set(answers)) == len(MEASUREMENTS) * len(QUERIES)
     windows = {uplink[offset : offset + 4] for offset in range(len(uplink))}
     unit_columns = MATRIX / np.linalg.norm(MATRIX, axis=0)
     for array in (MEASUREMENTS, MATRIX, unit_columns):

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
-from spectrum_watch.protocol.fusion import Health, Poll, Request, Work
+from spectrum_watch.protocol.fusion import Health, Poll, Progress, Request, Task
 from spectrum_watch.protocol.session import NODE_PROTOCOL_VERSION, PACKAGE_VERSION, Hello
 from spectrum_watch.transport.server import Server
 from tests.live_cluster import wait_until
@@ -147,9 +147,9 @@ def test_radio_may_connect_only_to_its_own_receiver(cluster, start_server):
 def test_receiver_cannot_send_a_coordinators_message(cluster, start_server):
     machine = start_server(cluster).machine
     with connect_peer(cluster) as peer:
-        peer.open_session(RECEIVER).send(Poll())
+        peer.open_session(RECEIVER).send(Poll(0.0))
         assert "malformed" in peer.read_refusal()
-    assert (RECEIVER, Poll()) not in machine.events
+    assert (RECEIVER, Poll(0.0)) not in machine.events
 
 
 @pytest.mark.parametrize("claimed", [OTHER_RECEIVER, COORDINATOR], ids=str)
@@ -237,7 +237,7 @@ def test_dialer_connects_to_each_new_listener(tmp_path, start_server, tls):
 def test_peer_that_stops_reading_is_disconnected(cluster, start_server):
     class Flooder(Recorder):
         def advance(self, now):
-            self.send(RECEIVER, Request(0, Work(0, 0, [], bytes(4 << 20), [])))
+            self.send(RECEIVER, Request(0, Progress(0, 0, 0), [Task(0, 0, bytes(4 << 20))]))
             return now
 
     machine = start_server(cluster, machine=Flooder()).machine
@@ -259,8 +259,8 @@ def test_garbage_closes_only_its_own_link(tmp_path, start_server, tls):
                     peer.open_session(RECEIVER)
                 prefix = encode_message(HEALTH)[: random.randrange(6)]
                 peer.connection.sendall(prefix + random.randbytes(random.randrange(2000)))
-        bystander.send(Poll())
-        wait_until(lambda: (COORDINATOR, Poll()) in server.machine.events)
+        bystander.send(Poll(0.0))
+        wait_until(lambda: (COORDINATOR, Poll(0.0)) in server.machine.events)
     check_still_serving(cluster, server)
     assert server.machine.counters["refused_connections"] > 30
 

@@ -141,7 +141,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
 
     band = Band(frame_period_ms=load.frame_period_ms)
     frame_count = None if duration_s is None else count_frames(duration_s, band)
-    timing = Timing(tick_period_ms=load.frame_period_ms)
+    timing = Timing.from_tick_period(load.frame_period_ms)
     layout = Layout(create_locations(range(load.receiver_count)), band, timing)
     console.print(f"Starting {load}. The first run also compiles for about 20 s.")
     with tempfile.TemporaryDirectory(prefix="spectrum-watch-") as directory:

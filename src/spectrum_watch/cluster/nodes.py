@@ -21,7 +21,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
 
     A process that calls this before it forks lets its children start in milliseconds.
     """
-    if role in (Role.RECEIVER, Role.AGGREGATOR):
+    if role in (Role.RECEIVER, Role.AGGREGATOR, Role.COORDINATOR):
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
     run: Callable[[Cluster, NodeId], None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"

@@ -1,97 +1,119 @@
-"""One frame in flight, or one range of frames that is being probed for measurements."""
+"""One frame in flight, or one range of frames whose measurements are being looked up. No I/O."""
 
-from collections import defaultdict
 from dataclasses import dataclass, field
 
+from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.coordinator.roster import Roster
-from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_ranges
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import Query
-from spectrum_watch.recovery.sums import ScoreSum
+
+PART_COUNT = 16
 
 
 @dataclass(slots=True, eq=False)
-class Attempt:
-    """One query, sent in one tick, and what has come back."""
+class Exchange:
+    """One task and its replies. Late replies join it for as long as its attempt lasts."""
 
-    sent_at: float
-    asked: int
-    total: ScoreSum | None = None
-    outcomes: defaultdict[Outcome, int] = field(default_factory=lambda: defaultdict(int))
-    settled: int = 0
-    """The receivers that will send nothing further."""
+    task_id: int
+    query: Query | None
+    """None for a range."""
+    asked_at: float
+    """When it was sent, or the frame's end if that is later."""
+    replies: Replies
     quorum_at: float | None = None
-    looks_final: bool = False
+    evaluated_count: int = 0
+    """How many contributors it had when it was last verified."""
+    _iteration: Iteration | None = None
 
-    @property
-    def contributors(self) -> int:
-        return self.total.contributors if self.total else 0
-
-    @property
-    def pending(self) -> int:
-        return self.asked & ~self.settled
-
-    @property
-    def without_radio(self) -> int:
-        """The receivers that lack the measurement, and whose radio is not sending."""
-        return self.outcomes[Outcome.WAITING] & ~self.outcomes[Outcome.DELAYED]
+    def get_iteration(self) -> Iteration:
+        assert self.query is not None and self.replies.total is not None
+        if self._iteration is None or self._iteration.total is not self.replies.total:
+            self._iteration = Iteration(self.query, self.replies.total)
+        return self._iteration
 
 
 @dataclass(slots=True, eq=False)
 class Job:
     frame: int
     end_frame: int
-    iterations: list[Iteration] = field(default_factory=list)
-    query: Query | None = None
-    """None for a range, and for a frame until its first query."""
-    attempt: Attempt | None = None
-    """None while the job waits for the next tick."""
-    retry_count: int = 0
+    roster: Roster
+    end_time: float | None = None
+    """The frame's end, from which its latency budget runs. None for backlog and recovery."""
+    is_recovery: bool = False
+    exchanges: list[Exchange] = field(default_factory=list)
+    """The iterations of the current attempt."""
+    next_query: Query | None = None
+    verified: tuple[Occupancy, int] | None = None
+    """The result so far of the last iteration, and its contributors."""
     record: MapRecord | None = None
+    is_recoverable: bool = False
+    """Whether `record` is `insufficient` without proof that the measurements do not exist."""
 
     @property
-    def is_probe(self) -> bool:
+    def is_range(self) -> bool:
         return self.end_frame - self.frame > 1
 
-    def split(self, part_count: int) -> list["Job"]:
-        size = -(-(self.end_frame - self.frame) // part_count)
-        starts = range(self.frame, self.end_frame, size)
-        return [Job(start, min(start + size, self.end_frame)) for start in starts]
+    @property
+    def needs_task(self) -> bool:
+        return not self.exchanges or self.next_query is not None
 
-    def create_record(
-        self, attempt: Attempt, occupancy: Occupancy | None, roster: Roster, duplicates: int
-    ) -> MapRecord:
-        """Return the map that `attempt` verified, or `insufficient` if there is no `occupancy`."""
-        outcomes = attempt.outcomes
-        contributors = outcomes[Outcome.STORED] if self.is_probe else attempt.contributors
-        remaining = roster.members & ~contributors
+    @property
+    def replies(self) -> Replies:
+        return self.exchanges[-1].replies
+
+    def is_quorum(self, receivers: int) -> bool:
+        return receivers.bit_count() >= self.roster.quorum
+
+    def list_parts(self) -> list[tuple[int, int]]:
+        size = -(-(self.end_frame - self.frame) // PART_COUNT)
+        starts = range(self.frame, self.end_frame, size)
+        return [(start, min(start + size, self.end_frame)) for start in starts]
+
+    def create_insufficient_record(self, duplicates: int) -> MapRecord:
+        answered = self.replies.contributors | self.replies.outcomes[Outcome.STORED]
+        return MapRecord(
+            self.frame,
+            self.end_frame - self.frame,
+            Status.INSUFFICIENT,
+            convert_to_ranges(answered),
+            self._list_exclusions(answered, duplicates),
+        )
+
+    def create_map(self, occupancy: Occupancy, contributors: int, duplicates: int) -> MapRecord:
+        return MapRecord(
+            self.frame,
+            1,
+            Status.SATURATED if occupancy.saturated else Status.OK,
+            convert_to_ranges(contributors),
+            self._list_exclusions(contributors, duplicates),
+            channels=occupancy.channels,
+            score_tenths=tuple([round(10 * score) for score in occupancy.scores]),
+            supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
+            residual_level_tenths_db=round(10 * occupancy.residual_level_db),
+            iterations=len(self.exchanges),
+        )
+
+    def _list_exclusions(
+        self, contributors: int, duplicates: int
+    ) -> tuple[tuple[Exclusion, Ranges], ...]:
+        replies, remaining = self.replies, self.roster.members & ~contributors
+        outcomes, asked = replies.outcomes, 0
+        for exchange in self.exchanges:
+            asked |= exchange.replies.asked
+        without_radio = outcomes[Outcome.WAITING] & ~replies.contributors
         excluded = []
         for reason, receivers in (
-            (Exclusion.QUARANTINED, roster.quarantined),
+            (Exclusion.QUARANTINED, self.roster.quarantined),
             (Exclusion.INVALID, outcomes[Outcome.INVALID] | duplicates),
-            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | attempt.without_radio),
-            (Exclusion.LATE, attempt.asked),
+            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | without_radio),
+            (Exclusion.LATE, asked),
             (Exclusion.OFFLINE, remaining),
         ):
             if remaining & receivers:
                 excluded.append((reason, convert_to_ranges(remaining & receivers)))
                 remaining &= ~receivers
-        accounting = convert_to_ranges(contributors), tuple(excluded)
-        if occupancy is None:
-            return MapRecord(
-                self.frame, self.end_frame - self.frame, Status.INSUFFICIENT, *accounting
-            )
-        return MapRecord(
-            self.frame,
-            1,
-            Status.SATURATED if occupancy.saturated else Status.OK,
-            *accounting,
-            channels=occupancy.channels,
-            score_tenths=tuple([round(10 * score) for score in occupancy.scores]),
-            supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
-            residual_level_tenths_db=round(10 * occupancy.residual_level_db),
-            iterations=len(self.iterations) + 1,
-        )
+        return tuple(excluded)

@@ -1,51 +1,60 @@
 """A coordinator's state machine. It has no durable state.
 
-Every coordinator tracks the fleet and takes part in elections. The elected one runs a `Pipeline`
+Every coordinator tracks the fleet and takes part in elections. The elected one runs a `Scheduler`
 from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
 """
 
+import math
+from collections.abc import Callable
 from random import Random
-
-from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.changes import ChangeSchedule
-from spectrum_watch.coordinator.fleet import Fleet
-from spectrum_watch.coordinator.pipeline import Pipeline
-from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.outage_policy import OutageTimer
+from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import Epoch, Membership, Poll, Sums, Tick
+from spectrum_watch.protocol.fusion import Membership, Poll, Progress, Sums, Task, Tick
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.replication import Epoch
 from spectrum_watch.replication.proposer import Proposer
 
-POLL_PERIOD_S = 0.04
-WINDOW_RETRY_S = 0.005
+POLLS_PER_TIMEOUT = 6
 STATUS_PERIOD_S = 0.25
 
 
 class Coordinator(StateMachine):
-    def __init__(self, configuration: Configuration, node: NodeId, random: Random) -> None:
+    def __init__(
+        self,
+        configuration: Configuration,
+        node: NodeId,
+        random: Random,
+        read_cpu_time: Callable[[], float] = float,
+    ) -> None:
         super().__init__()
         self._configuration = configuration
-        self._proposer = Proposer(configuration, node, random)
+        self._tick_period_s = configuration.timing.tick_period_ms / 1000
+        self._poll_period_s = configuration.timing.election_timeout_ms / 1000 / POLLS_PER_TIMEOUT
+        self._proposer = Proposer(configuration, node, random, read_cpu_time)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
-        self._fleet = Fleet(configuration)
-        self._roster = Roster.from_configuration(configuration)
-        self._epoch: Epoch | None = None
-        self._pipeline: Pipeline | None = None
-        self._tick_number = 0
-        self._tick_time = self._poll_time = self._status_time = 0.0
-        self._gateways: list[NodeId] = []
+        self._routing = Routing(configuration)
+        self._health = FleetHealth(configuration)
+        self._outage_timer = OutageTimer(configuration)
         self._changes = ChangeSchedule(configuration, None)
+        self._roster = self._changes.get_roster(configuration.first_frame)
+        self._epoch: Epoch | None = None
+        self._scheduler: Scheduler | None = None
+        self._tick_time = self._poll_time = self._status_time = self._idle_tick_time = 0.0
+        self._gateways: list[NodeId] = []
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
             self._proposer.handle_connect(peer, now)
         elif peer.role is Role.AGGREGATOR:
-            self._fleet.add_aggregator(peer)
+            self._routing.add_aggregator(peer)
         else:
             self._gateways.append(peer)
 
@@ -53,17 +62,18 @@ class Coordinator(StateMachine):
         if peer.role is Role.HOLDER:
             self._proposer.handle_disconnect(peer, now)
         elif peer.role is Role.AGGREGATOR:
-            self._fleet.remove_aggregator(peer)
+            self._routing.remove_aggregator(peer)
         else:
             self._gateways.remove(peer)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
-            self._fleet.note_answer(peer)
-            if self._pipeline and message.epoch == self._epoch:
-                self._pipeline.add_sums(message, now)
+            self._routing.note_answer(peer)
+            if self._scheduler and message.epoch == self._epoch:
+                self._scheduler.solver.add_sums(message, now)
         elif type(message) is Membership:
-            self._fleet.apply_membership(peer, message)
+            self._routing.apply_membership(peer, message, now)
+            self._health.apply_membership(peer, message)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -71,113 +81,102 @@ class Coordinator(StateMachine):
 
     def advance(self, now: float) -> float:
         self._follow_election(now)
-        if now >= self._poll_time:
-            self._poll_time = now + POLL_PERIOD_S
-            poll = Poll()
-            self.outbox += [(aggregator, poll) for aggregator in self._fleet.start_poll(now)]
-        rerouted = self._fleet.update_assignments(self._roster)
-        self._proposer.eligible = self._fleet.usable.bit_count() >= self._roster.quorum
-        if self._proposer.eligible and not self._fleet.has_gathered:
-            self._wait_for_fleet(now)
-        elif self._pipeline:
-            if rerouted:
-                self._pipeline.forget_routes(rerouted, now)
-            self._run_pipeline(self._pipeline, now)
-        deadline = self._proposer.advance(now)
+        self._follow_fleet(now)
+        deadline = self._run_scheduler(self._scheduler, now) if self._scheduler else math.inf
+        deadline = min(deadline, self._proposer.advance(now), self._poll_time)
+        self.outbox += self._changes.confirm_changes(self._proposer.saved_end_frame)
         self._follow_election(now)
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
-        if self._pipeline is None:
-            return min(deadline, self._poll_time)
-        tick_time = self._tick_time if self._tick_time > now else now + WINDOW_RETRY_S
-        return min(deadline, self._poll_time, tick_time)
+        return min(deadline, self._tick_time) if self._scheduler else deadline
 
-    def _wait_for_fleet(self, now: float) -> None:
-        """After a power loss, the backlog must not close with the first 60% that reconnect."""
-        self._tick_time = now + POLL_PERIOD_S
-        self._fleet.update_gathering(self._roster, now)
-        if self._fleet.has_gathered and self._pipeline:
-            self._start_pipeline(now)
+    def _follow_fleet(self, now: float) -> None:
+        routing, health = self._routing, self._health
+        if now >= self._poll_time:
+            self._poll_time, poll = now + self._poll_period_s, Poll(now)
+            self.outbox += [(aggregator, poll) for aggregator in routing.start_poll(now)]
+        lost_routes = routing.update_assignments()
+        if self._scheduler:
+            self._roster = self._changes.get_roster(self._scheduler.next_frame)
+            for aggregator, receivers in lost_routes.items():
+                self._scheduler.solver.forget_routes(aggregator, receivers)
+        health.update_state(routing.connected, self._roster, now)
+        usable = routing.connected & self._roster.enabled & ~health.duplicates
+        self._proposer.eligible = usable.bit_count() >= self._roster.quorum
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:
             return
-        self._epoch, self._pipeline = self._proposer.epoch, None
-        if self._epoch is not None:
-            self._changes = ChangeSchedule(self._configuration, self._proposer.last_record)
-            self._start_pipeline(now)
-
-    def _get_end_frame(self) -> int:
+        self._epoch, self._scheduler = self._proposer.epoch, None
         record = self._proposer.last_record
-        return record.end_frame if record else self._configuration.first_frame
+        self._changes, self._tick_time = ChangeSchedule(self._configuration, record), now
+        if self._epoch is not None:
+            self._scheduler = Scheduler(
+                self._configuration,
+                self._routing,
+                self._health,
+                self._outage_timer,
+                self._changes,
+                record,
+                self.counters,
+            )
 
-    def _start_pipeline(self, now: float) -> None:
-        first_frame = self._get_end_frame()
-        roster = self._changes.get_roster(first_frame)
-        self._roster, self._tick_time = roster, now
-        self._fleet.update_assignments(roster)
-        self._pipeline = Pipeline(
-            self._configuration, self._fleet, roster, first_frame, self.counters, now
-        )
+    def _run_scheduler(self, scheduler: Scheduler, now: float) -> float:
+        """Return `now` if there is more to do at once."""
+        is_tick = now >= self._tick_time
+        has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
+        if is_tick:
+            self._send_tick(scheduler, now)
+        if self._proposer.has_capacity and (records := scheduler.take_records()):
+            self._health.count_late_receivers(records)
+            self._proposer.append(records)
+        return now if has_work else math.inf
 
-    def _run_pipeline(self, pipeline: Pipeline, now: float) -> None:
-        if now >= self._tick_time and pipeline.window.is_open(now):
-            self._send_tick(pipeline, now)
-        else:
-            pipeline.settle_jobs(now)
-        if self._proposer.has_capacity:
-            self._append_records(pipeline.take_records(now), now)
-        self.outbox += self._changes.confirm_changes(self._proposer.saved_end_frame)
-
-    def _append_records(self, records: list[MapRecord], now: float) -> None:
-        for record in records:
-            while (frame := self._get_end_frame()) < record.end_frame:
-                if self._changes.get_roster(frame) != self._roster:
-                    self._start_pipeline(now)  # Frames in flight start again under the new roster.
-                    return
-                end_frame = min(record.end_frame, self._changes.get_next_change_frame(frame))
-                part = replace(record, frame=frame, frame_count=end_frame - frame)
-                self._proposer.append([self._changes.annotate_record(part)])
-
-    def _send_tick(self, pipeline: Pipeline, now: float) -> None:
+    def _send_tick(self, scheduler: Scheduler, now: float) -> None:
         """Ticks are aligned to frame ends, `ingest_delay_ms` later, by the cluster's clock."""
-        timing = self._configuration.timing
-        period_s = timing.tick_period_ms / 1000
+        period_s, routing = self._tick_period_s, self._routing
         cluster_time = self._proposer.get_cluster_time(now)
         if cluster_time is None or self._epoch is None:
             self._tick_time = now + period_s
             return
-        cluster_time += pipeline.window.get_lead_time() - timing.ingest_delay_ms / 1000
         # The margin keeps a correction of the clock estimate from landing just before a frame end.
-        self._tick_time = now + period_s - (cluster_time + period_s / 10) % period_s + period_s / 10
-        clock_frame = self._configuration.band.get_frame(cluster_time + period_s / 10)
-        number = self._tick_number + 1
-        work = pipeline.start_tick(number, clock_frame, self._proposer.saved_end_frame, now)
-        if work is not None:
-            self._tick_number = number
-            for aggregator, assigned in self._fleet.assignments.items():
-                if assigned:
-                    lagging = encode_bitmap(assigned & pipeline.stragglers.lagging)
-                    tick = Tick(self._epoch, number, encode_bitmap(assigned), work, lagging)
-                    self.send(aggregator, tick)
+        margin_s = period_s / 10
+        phase_time = cluster_time - self._configuration.timing.ingest_delay_ms / 1000 + margin_s
+        self._tick_time = now + period_s - phase_time % period_s + margin_s
+        saved_end_frame = self._proposer.saved_end_frame
+        tasks: list[tuple[Task, bytes]] = []
+        if not self._health.is_starting:
+            end_frame = self._configuration.band.get_frame(phase_time + routing.deadlines.lead_s)
+            tasks = scheduler.start_tick(cluster_time, end_frame, saved_end_frame, now)
+        if not (tasks or scheduler.has_live_jobs or now >= self._idle_tick_time):
+            return
+        self._idle_tick_time = now + STATUS_PERIOD_S
+        unclosed_count = saved_end_frame - scheduler.backfill.get_closed_end_frame(saved_end_frame)
+        progress = Progress(round(1000 * cluster_time), saved_end_frame, unclosed_count)
+        for aggregator, assigned in routing.assignments.items():
+            bitmaps = encode_bitmap(assigned), encode_bitmap(assigned & routing.lagging)
+            tick = Tick(self._epoch, progress, tasks, *bitmaps, routing.deadlines.iteration_s)
+            self.send(aggregator, tick)
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)
-        if self._pipeline and (cluster_time := self._proposer.get_cluster_time(now)) is not None:
-            frame = self._configuration.band.get_frame(cluster_time) + 1
-            self._changes.accept(gateway, change, max(frame, self._get_end_frame()))
+        cluster_time = self._proposer.get_cluster_time(now)
+        if self._scheduler and cluster_time is not None:  # Otherwise the gateway repeats it.
+            next_frame = self._configuration.band.get_frame(cluster_time) + 1
+            self._changes.accept(gateway, change, max(self._scheduler.next_frame, next_frame))
 
     def _report_status(self) -> None:
-        problems, counters = self._fleet.collect_health()
-        counters.update({f"coordinator_{name}": count for name, count in self.counters.items()})
-        lagging = self._pipeline.stragglers.lagging & self._fleet.usable if self._pipeline else 0
+        routing = self._routing
         status = CoordinatorStatus(
-            active=self._pipeline is not None,
-            aggregators=sorted(node.number for node in self._fleet.assignments),
-            connected=convert_to_ranges(self._fleet.connected),
-            lagging=convert_to_ranges(lagging),
-            problems=problems,
-            counters=dict(counters),
+            active=self._scheduler is not None,
+            aggregators=sorted(node.number for node in routing.assignments),
+            connected=convert_to_ranges(routing.connected),
+            lagging=convert_to_ranges(routing.lagging),
+            problems={},
+            counters={f"coordinator_{name}": count for name, count in self.counters.items()},
+            slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
+            round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
         )
+        status = self._health.add_reports(status, routing.connected)
         self.outbox += [(gateway, status) for gateway in self._gateways]

@@ -1,6 +1,7 @@
 """The coordinator process. It connects to holders and aggregators; gateways connect to it."""
 
 import random
+import time
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
@@ -9,6 +10,6 @@ from spectrum_watch.transport.server import Server
 
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     configuration = cluster.configuration
-    machine = Coordinator(configuration, node, random.SystemRandom())
+    machine = Coordinator(configuration, node, random.SystemRandom(), time.process_time)
     peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     Server(cluster, node, machine, dial=peers, listen=True).run()

@@ -53,11 +53,16 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     connected: Ranges
     """The receivers that those aggregators reach."""
     lagging: Ranges
-    """Connected receivers that missed a deadline and are not waited for."""
+    """Connected receivers that are too slow, or silent, to be waited for."""
     problems: dict[int, str]
     """What is wrong, by receiver id: a full disk, a skewed clock, a duplicate matrix."""
     counters: dict[str, int]
     """Event totals, prefixed with the role: `coordinator_`, `aggregator_` or `receiver_`."""
+    slow_aggregators: list[int] = field(default_factory=list)
+    """Those whose receivers have moved to their backups."""
+    round_trips_ms: dict[int, int] = field(default_factory=dict)
+    late_shares: dict[int, float] = field(default_factory=dict)
+    """The share of recent maps that exclude the receiver as `late`, unless it is zero."""
     radio_faults: dict[int, str] = field(default_factory=dict)
     """The kind of each faulty radio's fault, by receiver id."""
     clock_offsets_ms: dict[int, int] = field(default_factory=dict)

@@ -1,7 +1,7 @@
-"""Messages of the fusion tree: coordinator, aggregators, receivers.
+"""Messages of the fusion tree: coordinator, aggregators, receivers. See docs/scheduling.md.
 
-A tick carries one iteration of every frame in flight. (epoch, tick number, span index) therefore
-names one (epoch, frame, iteration), and a reissued query always has a new name.
+A task is one iteration of one frame, or one range query. Its id is never reused on a link, so an
+answer to an abandoned attempt cannot enter another attempt's sum.
 """
 
 from enum import IntEnum
@@ -11,84 +11,96 @@ from msgspec import Meta, Struct
 
 from spectrum_watch.protocol.control import ReceiverId
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.records import Frame
+from spectrum_watch.protocol.records import FRAME_LIMIT, Frame
+from spectrum_watch.protocol.replication import Epoch
 
-MAX_SPAN_COUNT = 60
+MAX_TASK_COUNT = 64
+"""In one message."""
 
-Epoch = tuple[int, int]
-SpanMask = Annotated[int, Meta(ge=0, lt=1 << MAX_SPAN_COUNT)]
-"""Bit i refers to span i of a tick."""
+Number = Annotated[int, Meta(ge=0, lt=2**62)]
 
 
 class Outcome(IntEnum):
-    """Why a receiver has no score terms for a span."""
+    """Why a receiver has no score terms for a task."""
 
     INVALID = 0
-    """The measurement is non-finite or all zero."""
+    """The measurement is non-finite, all zero or a repetition."""
     SKIPPED = 1
-    """The radio has moved past the span without a measurement."""
+    """The receiver will never have a measurement."""
     WAITING = 2
-    """No measurement yet. The receiver answers again if one arrives."""
+    """No measurement yet, and the radio is absent."""
     STORED = 3
-    """Every frame of a multi-frame span has a valid measurement."""
+    """Every frame of a range has a valid measurement."""
     MIXED = 4
-    """The frames of a multi-frame span differ."""
+    """The frames of a range differ."""
     DELAYED = 5
-    """Accompanies `WAITING` while the radio is sending, so the measurement may be on its way."""
+    """No measurement yet, and the radio is reconnecting or far behind."""
+    IMMINENT = 6
+    """No measurement yet, but the radio is near enough to this frame to be waited for."""
 
 
-class Work(Struct, array_like=True, frozen=True, gc=False):
-    """The part of a tick that receivers see."""
+PROVISIONAL_OUTCOMES = frozenset({Outcome.WAITING, Outcome.DELAYED, Outcome.IMMINENT})
+"""After one of these, a receiver answers a live frame's task again when its radio gets there."""
 
-    clock_frame: Frame
-    """The frame in progress by the cluster's clock."""
-    saved_end_frame: Frame
-    """Every earlier frame has a saved map."""
-    frames: Annotated[list[Frame], Meta(max_length=MAX_SPAN_COUNT)]
-    """The first spans: single frames, each with a query."""
-    queries: bytes
-    probes: Annotated[list[tuple[Frame, Frame]], Meta(max_length=MAX_SPAN_COUNT)]
-    """The remaining spans: half-open frame ranges that only need an `Outcome`."""
+
+class Task(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
+    id: Number
+    frame_offset: Annotated[int, Meta(gt=-FRAME_LIMIT, lt=FRAME_LIMIT)]
+    """The first frame minus `Progress.saved_end_frame`. It is negative for a frame in recovery."""
+    query: bytes
+    """Empty for a range query, which only asks for an `Outcome`."""
+    frame_count: Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)] = 1
 
     @property
-    def spans(self) -> list[tuple[int, int]]:
-        return [(frame, frame + 1) for frame in self.frames] + self.probes
+    def is_live(self) -> bool:
+        """Whether a receiver holds the task until it has the measurement or the frame is saved."""
+        return self.frame_offset >= 0 and self.frame_count == 1
+
+
+class Progress(Struct, array_like=True, frozen=True, gc=False):
+    clock_time_ms: Number
+    """Unix time by the cluster's clock."""
+    saved_end_frame: Frame
+    """Every earlier frame has a saved record."""
+    unclosed_frame_count: Frame
+    """How far before `saved_end_frame` the first frame lies that may still be recovered."""
 
 
 class Tick(Message, frozen=True, tag=20):
     epoch: Epoch
-    number: int
+    progress: Progress
+    tasks: Annotated[list[tuple[Task, bytes]], Meta(max_length=MAX_TASK_COUNT)]
+    """Each task, with the bitmap of the receivers that must not be asked."""
     assigned: bytes
-    """The receivers to ask. Assignments of different aggregators are disjoint."""
-    work: Work
-    lagging: bytes = b""
-    """The receivers that the coordinator does not wait for."""
+    """This aggregator's receivers. Assignments of different aggregators are disjoint."""
+    lagging: bytes
+    """The receivers that no live frame waits for."""
+    deadline_s: Annotated[float, Meta(ge=0)]
+    """How long the aggregator may hold answers to these tasks."""
 
 
 class Request(Message, frozen=True, tag=21):
-    sequence: int
-    """Names the tick on this link, in fewer bytes than (epoch, number)."""
-    work: Work
+    sequence: Number
+    progress: Progress
+    tasks: Annotated[list[Task], Meta(max_length=MAX_TASK_COUNT)]
 
 
 class Answer(Message, frozen=True, omit_defaults=True, tag=22):
-    sequence: int
-    answered: SpanMask
-    payload: bytes
-    outcomes: dict[Outcome, SpanMask] | None = None
+    sequence: Number
+    """The latest request read from this link. It returns the credits of all up to it."""
+    payloads: dict[Number, bytes]
+    """By task id, as are the outcomes."""
+    outcomes: dict[Number, Outcome] | None = None
 
 
 class Sums(Message, frozen=True, tag=23):
-    """The answers that an aggregator received for a tick since its previous `Sums`."""
+    """Answers that an aggregator has not reported before."""
 
     epoch: Epoch
-    number: int
-    sums: list[tuple[int, bytes, bytes]]
-    """(span index, contributor bitmap, score sum)."""
-    outcomes: list[tuple[int, Outcome, bytes]]
-    """(span index, outcome, receiver bitmap)."""
-    held_s: Annotated[float, Meta(ge=0)] = 0
-    """How long the aggregator held the first of these answers."""
+    sums: list[tuple[Number, bytes, bytes]]
+    """(task id, contributor bitmap, score sum)."""
+    outcomes: list[tuple[Number, Outcome, bytes]]
+    """(task id, outcome, receiver bitmap)."""
 
 
 Counters = Annotated[
@@ -100,21 +112,32 @@ Counters = Annotated[
 class Health(Message, frozen=True, tag=24):
     """A receiver's state, sent on connection and on change."""
 
-    fingerprint: Annotated[bytes, Meta(max_length=32)] | None
+    fingerprint: Annotated[bytes, Meta(max_length=128)] | None
     """None until the radio has supplied a matrix."""
     problem: Annotated[str, Meta(max_length=256)] | None
     counters: Counters
+    is_radio_sending: bool = False
+    clock_offset_ms: Annotated[int, Meta(gt=-(2**62), lt=2**62)] | None = None
+    radio_condition: Annotated[str, Meta(max_length=32)] | None = None
 
 
 class Poll(Message, frozen=True, tag=25):
     """A coordinator's liveness check. The aggregator answers with `Membership`."""
 
+    sent_at: float
+
 
 class Membership(Message, frozen=True, tag=26):
-    """Changes since the previous `Membership` on this link. None marks a disconnected receiver."""
+    """Changes since the previous `Membership` on this link."""
 
     changes: dict[ReceiverId, Health | None]
+    """None marks a disconnected receiver."""
     counters: Counters
+    round_trips_ms: dict[ReceiverId, Annotated[int, Meta(ge=0, lt=2**31)]]
+    stalled: bytes
+    """The receivers whose answers are long overdue."""
+    poll_sent_at: float | None
+    """That of the `Poll` which this message answers, if any."""
 
 
 CoordinatorToAggregator = Tick | Poll

@@ -4,23 +4,20 @@ Aggregators get only `Answer` (score terms and proposals) and `Health` (a finger
 """
 
 import math
-from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request
-from spectrum_watch.protocol.ingest import Matrix, Measurement
+from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request, Task
+from spectrum_watch.protocol.ingest import Matrix
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.storage import Files, Write
 
-MAX_HELD_COUNT = 256
-"""The oldest held requests beyond this are dropped; the coordinator reissues what it needs."""
+MAX_HELD_COUNT = 1024
+"""The oldest held tasks beyond this are dropped, and count as late."""
 
 COMMIT_SLACK_S = 0.025
 """A group commit may wait this long for a request to wake the process."""
@@ -33,13 +30,8 @@ MAX_REQUEST_AGE_S = 0.2
 
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
-
-@dataclass(slots=True)
-class _OpenRequest:
-    aggregator: NodeId
-    request: Request
-    open_spans: int
-    was_held: bool = False
+_OpenTask = tuple[NodeId, int, Task]
+"""The aggregator that asked, the first frame, and the task."""
 
 
 class Receiver(StateMachine):
@@ -65,7 +57,9 @@ class Receiver(StateMachine):
             self.counters,
             read_wall_clock,
         )
-        self._frame_period_ms = configuration.band.frame_period_ms
+        self._frame_period_ms = period_ms = configuration.band.frame_period_ms
+        self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
+        self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
         self._clock_frame = 0
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
@@ -73,12 +67,18 @@ class Receiver(StateMachine):
         self.commit_time = 0.0
         """When the next group commit is due."""
         self._is_committing = False
-        self._requests: list[_OpenRequest] = []
-        self._held: deque[_OpenRequest] = deque(maxlen=MAX_HELD_COUNT)
-        self._has_new_measurement = False
+        self._tasks: list[_OpenTask] = []
+        """New tasks, and those of frames that had not ended."""
+        self._held: list[_OpenTask] = []
+        """Tasks that have had a provisional outcome."""
+        self._answers: dict[NodeId, tuple[dict[int, bytes], dict[int, Outcome]]] = {}
+        self._sequences: dict[NodeId, int] = {}
+        self._has_radio_data = False
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._radio_active_at: float | None = None
-        self._is_radio_active = False
+        self._newest_frame = -1
+        self._sending_until = -math.inf
+        self._is_radio_sending = False
         self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
 
@@ -91,24 +91,27 @@ class Receiver(StateMachine):
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._aggregators.pop(peer, None)
-        for item in (*self._requests, *self._held):
-            if item.aggregator == peer:  # Sequence numbers do not carry over to another link.
-                item.open_spans = 0
+        self._answers.pop(peer, None)
+        # Task ids do not carry over to another link.
+        self._tasks = [item for item in self._tasks if item[0] != peer]
+        self._held = [item for item in self._held if item[0] != peer]
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Request:
-            work = message.work
-            self._clock_frame, end_frame = work.clock_frame, work.saved_end_frame
-            clock_time_ms = work.clock_frame * self._frame_period_ms
-            self.ingest.observe_cluster(clock_time_ms, end_frame, end_frame, now)
-            spans = (1 << len(work.frames) + len(work.probes)) - 1
-            self._requests.append(_OpenRequest(peer, message, spans))
+            progress = message.progress
+            saved_end_frame = progress.saved_end_frame
+            closed_end_frame = saved_end_frame - progress.unclosed_frame_count
+            self.ingest.observe_cluster(
+                progress.clock_time_ms, closed_end_frame, saved_end_frame, now
+            )
+            self._clock_frame = progress.clock_time_ms // self._frame_period_ms
+            self._sequences[peer], self._answers[peer] = message.sequence, ({}, {})
+            for task in message.tasks:
+                self._tasks.append((peer, saved_end_frame + task.frame_offset, task))
             return
         self.ingest.handle_message(message, now)
-        self._has_new_measurement = True
-        if type(message) is Measurement:
-            self._radio_active_at = now
-        elif type(message) is Matrix:
+        self._has_radio_data, self._radio_active_at = True, now
+        if type(message) is Matrix:
             self._send_setup(now)
             self._report_health()
 
@@ -118,21 +121,28 @@ class Receiver(StateMachine):
 
     def has_latest_frame(self) -> bool:
         """Return whether the radio can have nothing newer than what the last request needs."""
-        return self.ingest.newest_frame + 1 == self._clock_frame
+        return self.ingest.newest_frame + 1 >= self._clock_frame
 
     def advance(self, now: float) -> float:
-        requests = self._requests
         if self._radio_active_at is None:  # The radio of a restarted receiver has yet to redial.
             self._radio_active_at = now
-        self._is_radio_active = now < self._radio_active_at + self._link_timeout_s
-        if self._held and self._has_new_measurement:
-            requests[:0] = self._held
-            self._held.clear()
-        self._has_new_measurement = False
-        if len(requests) > 1:
-            self._close_superseded_spans()
-        while requests:
-            self._answer(requests.pop(0))
+        tasks, self._tasks = self._tasks, []
+        if self._has_radio_data:
+            self._has_radio_data = False
+            if self.ingest.newest_frame > self._newest_frame:
+                self._newest_frame = self.ingest.newest_frame
+                self._sending_until = now + self._sending_timeout_s
+            if held := self._held:
+                self._held = []
+                self._answer_tasks(held, now, were_held=True)
+        self._answer_tasks(tasks, now, were_held=False)
+        for aggregator, (payloads, outcomes) in self._answers.items():
+            answer = Answer(self._sequences[aggregator], payloads, outcomes or None)
+            self.outbox.append((aggregator, answer))
+        self._answers.clear()
+        if self._is_radio_sending != (now < self._sending_until):
+            self._is_radio_sending = not self._is_radio_sending
+            self._report_health()
         if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
             self._send_setup(now)
         self.is_waiting_for_radio = (
@@ -141,6 +151,9 @@ class Receiver(StateMachine):
         if now >= self.commit_time and not self._is_committing:
             period = self._commit_period_s
             self.commit_time = now + period - (now - self.phase * period) % period
+            saved_end_frame = self.ingest.saved_end_frame
+            held = self._held[-MAX_HELD_COUNT:]
+            self._held = [item for item in held if item[1] >= saved_end_frame]
             self._report_health()
             self.writes = self.ingest.start_commit(now)
             self._is_committing = bool(self.writes)
@@ -155,65 +168,50 @@ class Receiver(StateMachine):
         self._setup_deadline, self._radio_active_at = None, now
         self.send(self.radio, self.ingest.describe_setup())
 
-    def _close_superseded_spans(self) -> None:
-        """Keep only the newest query of each frame that has no saved map."""
-        requests, saved_end_frame = self._requests, self.ingest.saved_end_frame
-        # A shortcut for the hundreds of requests that queue during a pause.
-        requests[:] = [
-            item
-            for item in requests
-            if (work := item.request.work).probes or max(work.frames, default=0) >= saved_end_frame
-        ]
-        claimed_frames = set()
-        for item in reversed(requests):
-            for index, (start, end) in enumerate(item.request.work.spans):
-                if start in claimed_frames or end <= saved_end_frame:
-                    item.open_spans &= ~(1 << index)
-                claimed_frames.add(start)
+    def _answer_tasks(self, tasks: list[_OpenTask], now: float, *, were_held: bool) -> None:
+        """Answer in the order asked, so that votes never follow the same frame's later terms."""
+        ingest, pursuit = self.ingest, self.ingest.pursuit
+        for item in tasks:
+            aggregator, frame, task = item
+            if pursuit is None or (frame < ingest.saved_end_frame and task.frame_offset >= 0):
+                continue
+            if task.query and (measurement := ingest.get_measurement(frame)):
+                try:
+                    payload = pursuit.answer_query(task.query, measurement)
+                except ProtocolError:
+                    self.counters["malformed_requests"] += 1
+                else:
+                    self._answers.setdefault(aggregator, ({}, {}))[0][task.id] = payload
+                continue
+            if 0 <= frame - self._clock_frame <= self._imminent_frame_count and task.query:
+                self._tasks.append(item)
+                continue
+            outcome = ingest.classify_span(frame, frame + task.frame_count)
+            if outcome is Outcome.WAITING:
+                outcome = self._classify_wait(frame, now)
+                if task.is_live:
+                    self._held.append(item)
+                if were_held:
+                    continue
+            self._answers.setdefault(aggregator, ({}, {}))[1][task.id] = outcome
 
-    def _answer(self, item: _OpenRequest) -> None:
-        """Answer what is possible, and hold the request if some span waits for the radio."""
-        work, pursuit = item.request.work, self.ingest.pursuit
-        measurements = [*map(self.ingest.get_measurement, work.frames)]
-        answered = (1 << len(measurements)) - 1
-        outcomes = None
-        if item.open_spans != answered or None in measurements:
-            answered, outcomes = self._classify_spans(item)
-            measurements = [measurements[index] for index in iterate_bits(answered)]
-        if pursuit is None or not (answered or outcomes):
-            return
-        try:
-            payload = pursuit.answer(work.queries, answered, b"".join(measurements))  # type: ignore[arg-type]
-        except ProtocolError:
-            self.counters["malformed_requests"] += 1
-        else:
-            answer = Answer(item.request.sequence, answered, payload, outcomes)
-            self.outbox.append((item.aggregator, answer))
-
-    def _classify_spans(self, item: _OpenRequest) -> tuple[int, dict[Outcome, int] | None]:
-        """Return the spans to answer, and the outcomes of the others unless nothing is new."""
-        work = item.request.work
-        spans = work.spans
-        outcomes: dict[Outcome, int] = {}
-        for index in iterate_bits(item.open_spans):
-            outcome = self.ingest.classify_span(*spans[index])
-            outcomes[outcome] = outcomes.get(outcome, 0) | 1 << index
-        stored = outcomes.pop(Outcome.STORED, 0)
-        answered = stored & (1 << len(work.frames)) - 1
-        if stored != answered:
-            outcomes[Outcome.STORED] = stored & ~answered
-        waiting = outcomes.get(Outcome.WAITING, 0)
-        is_unchanged = item.was_held and waiting == item.open_spans
-        if waiting:
-            item.open_spans, item.was_held = waiting, True
-            self._held.append(item)
-            if self._is_radio_active:
-                outcomes[Outcome.DELAYED] = waiting
-        return answered, None if is_unchanged else outcomes or None
+    def _classify_wait(self, frame: int, now: float) -> Outcome:
+        assert self._radio_active_at is not None
+        if now >= self._radio_active_at + max(self._link_timeout_s, self._sending_timeout_s):
+            return Outcome.WAITING
+        is_near = frame - self._newest_frame <= self._imminent_frame_count
+        return Outcome.IMMINENT if is_near else Outcome.DELAYED
 
     def _report_health(self) -> None:
-        problem = self.ingest.problem
-        health = Health(self.ingest.fingerprint, problem and problem[:256], dict(self.counters))
+        ingest = self.ingest
+        health = Health(
+            ingest.fingerprint,
+            ingest.problem and ingest.problem[:256],
+            dict(self.counters),
+            self._is_radio_sending,
+            ingest.clock_offset_ms,
+            ingest.radio_condition,
+        )
         for aggregator, reported in self._aggregators.items():
             if reported != health:
                 self._aggregators[aggregator] = health

@@ -1,0 +1,50 @@
+"""Deadlines, from the latency budget and the receivers' measured round trips."""
+
+import numpy as np
+
+from spectrum_watch.protocol.bitmaps import decode_bitmap
+
+TARGET_FRACTION = 0.45
+"""Until this share of its budget is spent, a frame waits for every receiver that is not lagging."""
+LIMIT_FRACTION = 0.8
+"""The same for a frame whose result depends on the missing receivers. The rest of the budget is
+for the commit and the delivery."""
+
+DEADLINE_QUANTILE = 0.98
+QUORUM_QUANTILE = 0.6
+
+
+class Deadlines:
+    def __init__(self, latency_budget_s: float) -> None:
+        self._budget_s = latency_budget_s
+        self.iteration_s = 0.0
+        """The round trip within which nearly all receivers that are not `slow` typically answer."""
+        self.slow = 0
+        """Receivers too slow for two iterations in the budget, and much slower than a quorum."""
+
+    @property
+    def lead_s(self) -> float:
+        """How long before its end a frame opens, so that its first query is there in time."""
+        return min(self.iteration_s / 2, self._budget_s / 4)
+
+    def set_round_trips(self, round_trips_ms: dict[int, int]) -> None:
+        if not round_trips_ms:
+            return
+        ids = np.fromiter(round_trips_ms, np.int64)
+        values_s = np.fromiter(round_trips_ms.values(), np.float64) / 1000
+        ordered_s = np.sort(values_s)
+        limit_s = max(self._budget_s / 2, 2 * ordered_s[int(QUORUM_QUANTILE * len(ids))])
+        timely_count = np.count_nonzero(ordered_s <= limit_s)
+        self.iteration_s = float(ordered_s[int(DEADLINE_QUANTILE * timely_count)])
+        is_slow = np.zeros(ids.max() + 1, bool)
+        is_slow[ids] = values_s > limit_s
+        self.slow = decode_bitmap(np.packbits(is_slow, bitorder="little").tobytes())
+
+    def get_target_time(self, budget_start: float, asked_at: float) -> float:
+        """Return when a last iteration ends if excluding the missing receivers is cheap."""
+        return max(budget_start + TARGET_FRACTION * self._budget_s, asked_at + self.iteration_s)
+
+    def get_limit_time(self, budget_start: float, asked_at: float, quorum_at: float) -> float:
+        """Return when it ends in any case. It scales with a fleet that is slow as a whole."""
+        round_trip_s = max(self.iteration_s, quorum_at - asked_at)
+        return max(budget_start + LIMIT_FRACTION * self._budget_s, asked_at + 2 * round_trip_s)

@@ -1,0 +1,146 @@
+"""An aggregator's open tasks, and when their answers go to the coordinator. No I/O.
+
+Each answer enters exactly one sum. A frame is reported when most receivers have answered its latest
+task, so that the next query can be planned; when all have; and from the task's deadline on.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from spectrum_watch.protocol.bitmaps import encode_bitmap
+from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Answer, Outcome, Sums, Task
+from spectrum_watch.protocol.replication import Epoch
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import sum_payloads
+
+MIN_REPLY_FRACTION = 0.85
+
+MAX_OPEN_TASK_COUNT = 4096
+"""Beyond this the oldest task is dropped, and its missing answers count as late."""
+
+
+@dataclass(slots=True, eq=False)
+class OpenTask:
+    id: int
+    """On the receivers' links, which outlive any coordinator's ids."""
+    task: Task
+    frame: int
+    deadline: float
+    pending_receivers: set[int]
+    awaited_receivers: set[int]
+    """Those pending receivers that are not lagging, and are not known to lack the measurement."""
+    report_count: int
+    """The task is reported as soon as no more than this many receivers are awaited."""
+    payloads: dict[int, bytes] = field(default_factory=dict)
+    outcomes: dict[Outcome, int] = field(default_factory=dict)
+
+    def forward(self, saved_end_frame: int) -> Task:
+        return Task(self.id, self.frame - saved_end_frame, self.task.query, self.task.frame_count)
+
+
+class TaskTable:
+    def __init__(self, shape: Shape, counters: Counter[str]) -> None:
+        self._shape = shape
+        self._counters = counters
+        self.next_id = 0
+        self.tasks: dict[int, OpenTask] = {}
+        self._frames: dict[int, list[OpenTask]] = {}
+        self._due_frames: set[int] = set()
+
+    def open_task(
+        self, task: Task, frame: int, receivers: set[int], lagging: set[int], deadline: float
+    ) -> OpenTask:
+        awaited = receivers - lagging
+        report_count = len(awaited) - math.ceil(MIN_REPLY_FRACTION * len(awaited))
+        entry = OpenTask(self.next_id, task, frame, deadline, receivers, awaited, report_count)
+        self.next_id += 1
+        if receivers:
+            self.tasks[entry.id] = entry
+            self._frames.setdefault(frame, []).append(entry)
+        if len(self.tasks) > MAX_OPEN_TASK_COUNT:
+            self._close_task(next(iter(self.tasks.values())))
+        return entry
+
+    def close_saved_tasks(self, saved_end_frame: int) -> None:
+        for entry in list(self.tasks.values()):
+            if entry.frame < saved_end_frame and entry.task.frame_offset >= 0:
+                self._close_task(entry)
+
+    def close_all_tasks(self) -> None:
+        self.tasks, self._frames = {}, {}
+
+    def add_answer(self, receiver_id: int, answer: Answer) -> None:
+        tasks = self.tasks
+        for task_id, payload in answer.payloads.items():
+            entry = tasks.get(task_id)
+            if entry is not None and receiver_id in entry.pending_receivers:
+                entry.payloads[receiver_id] = payload
+                entry.pending_receivers.remove(receiver_id)
+                self._stop_awaiting(entry, receiver_id)
+        if answer.outcomes:
+            for task_id, outcome in answer.outcomes.items():
+                entry = tasks.get(task_id)
+                if entry is not None and receiver_id in entry.pending_receivers:
+                    self._add_outcome(entry, receiver_id, outcome)
+
+    def remove_receiver(self, receiver_id: int) -> None:
+        for entry in self.tasks.values():
+            entry.pending_receivers.discard(receiver_id)
+            self._stop_awaiting(entry, receiver_id)
+
+    def expire_deadlines(self, time: float) -> None:
+        """Make the frames due whose latest task has a deadline up to `time`."""
+        self._due_frames.update(
+            [frame for frame, entries in self._frames.items() if entries[-1].deadline <= time]
+        )
+
+    def take_sums(self, epoch: Epoch) -> Sums | None:
+        """Return what is new for the due frames.
+
+        A frame's earlier tasks come too, so a receiver's votes never arrive after its later terms.
+        """
+        if not self._due_frames:
+            return None
+        message = Sums(epoch, [], [])
+        for frame in sorted(self._due_frames):
+            for entry in list(self._frames.get(frame, ())):
+                self._report_task(entry, message)
+        self._due_frames.clear()
+        return message if message.sums or message.outcomes else None
+
+    def _add_outcome(self, entry: OpenTask, receiver_id: int, outcome: Outcome) -> None:
+        entry.outcomes[outcome] = entry.outcomes.get(outcome, 0) | 1 << receiver_id
+        if not (entry.task.is_live and outcome in PROVISIONAL_OUTCOMES):
+            entry.pending_receivers.remove(receiver_id)
+        elif outcome is Outcome.IMMINENT:
+            return
+        self._stop_awaiting(entry, receiver_id)
+
+    def _stop_awaiting(self, entry: OpenTask, receiver_id: int) -> None:
+        awaited = entry.awaited_receivers
+        awaited.discard(receiver_id)
+        if len(awaited) <= entry.report_count or not entry.pending_receivers:
+            entry.report_count = 0 if awaited else -1
+            self._due_frames.add(entry.frame)
+
+    def _report_task(self, entry: OpenTask, message: Sums) -> None:
+        task, outcomes = entry.task, entry.outcomes
+        if entry.payloads and task.query:
+            total, malformed = sum_payloads(self._shape, task.query, entry.payloads)
+            if total is not None:
+                message.sums.append((task.id, encode_bitmap(total.contributors), total.encode()))
+            for receiver_id in malformed:
+                self._counters["malformed_answers"] += 1
+                outcomes[Outcome.INVALID] = outcomes.get(Outcome.INVALID, 0) | 1 << receiver_id
+        for outcome, receivers in outcomes.items():
+            message.outcomes.append((task.id, outcome, encode_bitmap(receivers)))
+        entry.payloads, entry.outcomes = {}, {}
+        if not entry.pending_receivers:
+            self._close_task(entry)
+
+    def _close_task(self, entry: OpenTask) -> None:
+        del self.tasks[entry.id]
+        self._frames[entry.frame].remove(entry)
+        if not self._frames[entry.frame]:
+            del self._frames[entry.frame]

@@ -1,0 +1,115 @@
+"""What the receivers say about themselves, and whether more of them are still arriving. No I/O."""
+
+from collections import Counter, deque
+
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.coordinator.radio_faults import find_radio_faults
+from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.coordinator.similarity import SimilarityIndex
+from spectrum_watch.protocol.bitmaps import iterate_bits
+from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.fusion import Health, Membership
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+
+STABILITY_PERIOD_S = 1.0
+"""Longer than the longest delay between a running node's attempts to connect."""
+
+LATE_SAMPLE_COUNT = 500
+"""The maps over which each receiver's share of `late` exclusions is measured."""
+
+
+class FleetHealth:
+    """Every set of receivers is a bitmap."""
+
+    def __init__(self, configuration: Configuration) -> None:
+        self._sites = configuration.receivers
+        self._receivers: dict[int, Health] = {}
+        self._aggregator_counters: dict[NodeId, dict[str, int]] = {}
+        self._receiver_counters: Counter[str] = Counter()
+        self._late_counts: Counter[int] = Counter()
+        self._late_shares: dict[int, float] = {}
+        self._map_count = 0
+        self._similarity = SimilarityIndex()
+        self._compared: int | None = None
+        self._link_counts: deque[tuple[float, int]] = deque()
+        self.sending = 0
+        """The receivers whose radios were sending at their last report."""
+        self.duplicates = 0
+        """Receivers with the matrix of a lower id. Their terms would break the null law."""
+        self.is_membership_stable = False
+        """Whether the roster is complete, or its links have not grown in number for a while."""
+        self.is_startup_complete = False
+        """Whether a quorum has been stable at some time since this coordinator started."""
+
+    @property
+    def is_starting(self) -> bool:
+        """While set, no frame advances: a backlog must not close with the first 60% to connect."""
+        return not (self.is_startup_complete or self.is_membership_stable)
+
+    def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
+        self._aggregator_counters[aggregator] = membership.counters
+        for receiver_id, health in membership.changes.items():
+            if health is None or health.fingerprint is None:
+                continue
+            previous = self._receivers.get(receiver_id, Health(None, None, {}))
+            self._receivers[receiver_id] = health
+            for name in health.counters.keys() | previous.counters.keys():
+                change = health.counters.get(name, 0) - previous.counters.get(name, 0)
+                self._receiver_counters[f"receiver_{name}"] += change
+            self.sending &= ~(1 << receiver_id)
+            self.sending |= health.is_radio_sending << receiver_id
+            if previous.fingerprint != health.fingerprint:
+                self._similarity.add_fingerprint(receiver_id, health.fingerprint)
+                self._compared = None
+
+    def update_state(self, connected: int, roster: Roster, now: float) -> None:
+        enabled = connected & roster.enabled
+        if enabled != self._compared:
+            self._compared, self.duplicates = enabled, self._similarity.find_duplicates(enabled)
+        counts = self._link_counts
+        link_count = enabled.bit_count() + (enabled & self.sending).bit_count()
+        if not counts or counts[-1][1] != link_count:
+            counts.append((now, link_count))
+        while len(counts) > 1 and counts[1][0] <= now - STABILITY_PERIOD_S:
+            counts.popleft()
+        self.is_membership_stable = link_count == 2 * roster.enabled.bit_count() or (
+            counts[0][0] <= now - STABILITY_PERIOD_S and link_count <= counts[0][1]
+        )
+        if self.is_membership_stable and enabled.bit_count() >= roster.quorum:
+            self.is_startup_complete = True
+
+    def count_late_receivers(self, records: list[MapRecord]) -> None:
+        for record in records:
+            if record.status is not Status.INSUFFICIENT:
+                self._late_counts.update(iterate_bits(record.get_excluded(Exclusion.LATE)))
+                self._map_count += 1
+        if self._map_count >= LATE_SAMPLE_COUNT:
+            counts = self._late_counts.items()
+            self._late_shares = {key: round(count / self._map_count, 3) for key, count in counts}
+            self._late_counts, self._map_count = Counter(), 0
+
+    def add_reports(self, status: CoordinatorStatus, connected: int) -> CoordinatorStatus:
+        """Return `status` with what the `connected` receivers and the aggregators report."""
+        counters = Counter(status.counters) + self._receiver_counters
+        for totals in self._aggregator_counters.values():
+            counters.update({f"aggregator_{name}": count for name, count in totals.items()})
+        receivers = {key: item for key, item in self._receivers.items() if connected >> key & 1}
+        conditions = {key: item.radio_condition for key, item in receivers.items()}
+        faults = find_radio_faults(self._sites, conditions)
+        kinds: dict[int, str] = {key: fault.kind for key, fault in faults.items()}
+        problems = {key: fault.description for key, fault in faults.items()}
+        problems |= {key: item.problem for key, item in receivers.items() if item.problem}
+        for receiver_id in iterate_bits(self.duplicates):
+            problems[receiver_id] = "another receiver has the same matrix, or nearly the same"
+            kinds[receiver_id] = "duplicate_matrix"
+        offsets_ms = {key: item.clock_offset_ms for key, item in receivers.items()}
+        return replace(
+            status,
+            problems=problems,
+            counters=dict(counters),
+            late_shares=self._late_shares,
+            radio_faults=kinds,
+            clock_offsets_ms={key: value for key, value in offsets_ms.items() if value is not None},
+        )

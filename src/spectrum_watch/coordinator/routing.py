@@ -1,0 +1,147 @@
+"""Which receivers a coordinator reaches, and through which aggregator. No I/O.
+
+Every receiver keeps a link to two aggregators. The coordinator assigns it to exactly one, so sums
+are disjoint by construction and an aggregator loses its work without any receiver reconnecting.
+"""
+
+import math
+from dataclasses import dataclass
+from statistics import median_low
+
+from spectrum_watch.aggregation.deadline import Deadlines
+from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
+from spectrum_watch.protocol.fusion import Membership
+
+QUEUEING_WEIGHT = 1 / 8
+"""Of each poll in an aggregator's mean queueing delay."""
+SLOW_FACTOR = 3
+SLOW_BUDGET_FRACTION = 1 / 25
+"""An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
+DEMOTION_S = 5.0
+"""Receivers return to an aggregator once it has not been slow for this long."""
+
+
+@dataclass(slots=True)
+class _AggregatorView:
+    members: int = 0
+    """The receivers that are connected and have a matrix."""
+    primaries: int = 0
+    """The receivers that prefer this aggregator."""
+    stalled: int = 0
+    unanswered_since: float = math.inf
+    is_responsive: bool = True
+    min_round_trip_s: float = math.inf
+    queueing_s: float = 0.0
+    demoted_until: float | None = None
+
+
+class Routing:
+    """Every set of receivers is a bitmap."""
+
+    def __init__(self, configuration: Configuration) -> None:
+        self._configuration = configuration
+        self._timeout_s = configuration.timing.election_timeout_ms / 1000
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
+        self._views: dict[NodeId, _AggregatorView] = {}
+        self._is_stale = self._has_new_round_trips = False
+        self._lost_routes: dict[NodeId, int] = {}
+        self.assignments: dict[NodeId, int] = {}
+        """By responsive aggregator. It is replaced, never modified."""
+        self.connected = 0
+        """The union of `assignments`, in the roster or not."""
+        self.lagging = 0
+        """The receivers that no live frame waits for. Their answers count if they are in time."""
+        self.stalled = 0
+        self.round_trips_ms: dict[int, int] = {}
+        self.deadlines = Deadlines(self._budget_s)
+
+    def add_aggregator(self, aggregator: NodeId) -> None:
+        self._views[aggregator] = _AggregatorView()
+
+    def remove_aggregator(self, aggregator: NodeId) -> None:
+        self._lose_routes(aggregator, self._views.pop(aggregator).members)
+
+    def list_slow_aggregators(self) -> list[NodeId]:
+        return [node for node, view in self._views.items() if view.demoted_until is not None]
+
+    def start_poll(self, now: float) -> list[NodeId]:
+        """Judge the aggregators by their earlier polls, and return those to poll again."""
+        delays_s = [view.queueing_s for view in self._views.values()]
+        limit_s = SLOW_FACTOR * median_low(delays_s or [0]) + SLOW_BUDGET_FRACTION * self._budget_s
+        for node, view in self._views.items():
+            if view.is_responsive and now - view.unanswered_since > self._timeout_s:
+                view.is_responsive = False
+                self._lose_routes(node, view.members)
+            if view.queueing_s > limit_s:
+                self._is_stale |= view.demoted_until is None
+                view.demoted_until = now + DEMOTION_S
+            elif view.demoted_until is not None and now >= view.demoted_until:
+                view.demoted_until, self._is_stale = None, True
+            view.unanswered_since = min(view.unanswered_since, now)
+        if self._has_new_round_trips:
+            self._has_new_round_trips = False
+            self.deadlines.set_round_trips(self.round_trips_ms)
+        return list(self._views)
+
+    def note_answer(self, aggregator: NodeId) -> None:
+        """Any answer counts: under load, that to a poll queues behind the sums."""
+        view = self._views[aggregator]
+        view.unanswered_since = math.inf
+        if not view.is_responsive:
+            view.is_responsive = self._is_stale = True
+
+    def apply_membership(self, aggregator: NodeId, membership: Membership, now: float) -> None:
+        self.note_answer(aggregator)
+        view = self._views[aggregator]
+        view.stalled = decode_bitmap(membership.stalled)
+        self._is_stale |= aggregator not in self.assignments
+        if membership.poll_sent_at is not None and 0 <= membership.poll_sent_at <= now:
+            round_trip_s = now - membership.poll_sent_at
+            view.min_round_trip_s = min(view.min_round_trip_s, round_trip_s)
+            queueing_s = round_trip_s - view.min_round_trip_s
+            view.queueing_s += QUEUEING_WEIGHT * (queueing_s - view.queueing_s)
+        if membership.round_trips_ms:
+            self.round_trips_ms |= membership.round_trips_ms
+            self._has_new_round_trips = True
+        for receiver_id, health in membership.changes.items():
+            bit = 1 << receiver_id
+            if health is None or health.fingerprint is None:
+                view.members &= ~bit
+                self._lose_routes(aggregator, bit)
+            elif not view.members & bit:
+                view.members |= bit
+                self._is_stale = True
+                if self._configuration.get_aggregators(receiver_id)[0] == aggregator:
+                    view.primaries |= bit
+
+    def update_assignments(self) -> dict[NodeId, int]:
+        """Return by aggregator the receivers whose requests in flight may never be answered."""
+        if self._is_stale:
+            self._is_stale = False
+            self._assign_receivers()
+        self.stalled = 0
+        for node, assigned in self.assignments.items():
+            self.stalled |= self._views[node].stalled & assigned
+        self.lagging = self.stalled | self.deadlines.slow
+        lost_routes, self._lost_routes = self._lost_routes, {}
+        return lost_routes
+
+    def _lose_routes(self, aggregator: NodeId, receivers: int) -> None:
+        self._lost_routes[aggregator] = self._lost_routes.get(aggregator, 0) | receivers
+        self._is_stale = True
+
+    def _assign_receivers(self) -> None:
+        """Prefer an aggregator that is not slow, and then the receiver's primary."""
+        views = {node: view for node, view in self._views.items() if view.is_responsive}
+        previous, self.assignments, self.connected = self.assignments, dict.fromkeys(views, 0), 0
+        for may_be_slow, is_primary in ((False, True), (False, False), (True, True), (True, False)):
+            for node, view in views.items():
+                if may_be_slow or view.demoted_until is None:
+                    taken = view.members & ~self.connected & (view.primaries if is_primary else -1)
+                    self.assignments[node] |= taken
+                    self.connected |= taken
+        for node, assigned in previous.items():
+            for receiver_id in iterate_bits(assigned & ~self.assignments.get(node, 0)):
+                self.round_trips_ms.pop(receiver_id, None)
+                self._has_new_round_trips = True

@@ -1,0 +1,232 @@
+"""The frames in flight under one epoch: which to open, and which leave for the log. No I/O.
+
+Frames finish in any order and leave in frame order. Live frames come first; spare capacity recovers
+`insufficient` ones. docs/scheduling.md specifies the rules.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.coordinator.backfill import Backfill
+from spectrum_watch.coordinator.changes import ChangeSchedule
+from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.job import Job
+from spectrum_watch.coordinator.outage_policy import OutageTimer, Shortfall, classify_shortfall
+from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.coordinator.solver import Solver
+from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
+from spectrum_watch.protocol.records import MapRecord, Status
+
+MAX_UNFINISHED_COUNT = 128
+MAX_JOB_COUNT = 2000
+"""No further frame opens while this many wait behind an unfinished one, or for the holders."""
+
+BACKLOG_SPEED = 6
+RECOVERY_SPEED = 2.5
+"""How fast old frames open, in multiples of real time."""
+
+MAX_EVALUATION_COUNT = 16
+"""In one step, so that a backlog cannot delay the heartbeats that keep this coordinator elected."""
+
+
+class Scheduler:
+    def __init__(
+        self,
+        configuration: Configuration,
+        routing: Routing,
+        health: FleetHealth,
+        outage_timer: OutageTimer,
+        changes: ChangeSchedule,
+        last_record: MapRecord | None,
+        counters: Counter[str],
+    ) -> None:
+        self._band = configuration.band
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
+        self._frames_per_tick = configuration.timing.tick_period_ms / self._band.frame_period_ms
+        self._routing = routing
+        self._health = health
+        self._outage_timer = outage_timer
+        self._changes = changes
+        self._counters = counters
+        self._jobs: list[Job] = []
+        self._recovery_jobs: list[Job] = []
+        self._recovery_allowance = 0.0
+        self._follows_insufficient = False
+        self.next_frame = last_record.end_frame if last_record else configuration.first_frame
+        self.solver = Solver(configuration, routing, health, counters)
+        self.backfill = Backfill(last_record, counters)
+        outage_timer.reset()
+
+    @property
+    def has_live_jobs(self) -> bool:
+        return bool(self._jobs)
+
+    def start_tick(
+        self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
+    ) -> list[tuple[Task, bytes]]:
+        """Open the frames before `end_frame`, and return the tasks that are due."""
+        self._open_live_frames(cluster_time, end_frame, now)
+        self._open_recovery_frames(end_frame, saved_end_frame, now)
+        due = [job for job in self._list_unfinished_jobs() if job.needs_task]
+        return [self.solver.create_task(job, saved_end_frame, now) for job in due[:MAX_TASK_COUNT]]
+
+    def evaluate_jobs(self, now: float, is_tick: bool) -> bool:
+        """Act on the answers so far. Return whether another call would do more at once."""
+        limit = self.solver.evaluation_count + MAX_EVALUATION_COUNT
+        is_oldest = True
+        for job in self._list_unfinished_jobs():
+            if self.solver.evaluation_count >= limit:
+                return True
+            if job.needs_task:
+                pass
+            elif job.is_recovery and self._is_resend_pending(job):
+                self._postpone_recovery(job)
+            elif job.exchanges[-1].quorum_at is not None:
+                self.solver.evaluate_job(job, now, is_tick)
+                if is_oldest and not job.is_recovery:
+                    self._outage_timer.note_map(job)
+            elif is_tick:
+                self._handle_missing_quorum(job, is_oldest, now)
+            is_oldest &= job.record is not None
+        return False
+
+    def take_records(self) -> list[MapRecord]:
+        """Remove the finished frames at the head, and return their records."""
+        for job in self._recovery_jobs:
+            if job.record and job.record.status is Status.INSUFFICIENT:
+                self.backfill.close_range(job.frame, job.end_frame)
+            elif job.record:
+                self.backfill.add_map(job.record)
+        self._recovery_jobs = [job for job in self._recovery_jobs if job.record is None]
+        records, jobs = [], self._jobs
+        while jobs and (record := jobs[0].record):
+            self._follows_insufficient = record.status is Status.INSUFFICIENT
+            if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
+                continue
+            record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
+            records.append(self._changes.annotate_record(record))
+        return records
+
+    def _join_next_job(self) -> bool:
+        """Extend the oldest job's record by the next one's, if they differ only in their frames."""
+        first, second = self._jobs[:2]
+        if first.record is None or second.record is None:
+            return False
+        joined = replace(second.record, frame=first.frame, frame_count=first.record.frame_count)
+        if (
+            joined != first.record
+            or first.is_recoverable != second.is_recoverable
+            or self._changes.get_next_change_frame(first.frame) == second.frame
+        ):
+            return False
+        first.end_frame = self._jobs.pop(1).end_frame
+        first.record = replace(joined, frame_count=first.end_frame - first.frame)
+        return True
+
+    def _list_unfinished_jobs(self) -> list[Job]:
+        live = [job for job in self._jobs if job.record is None][:MAX_UNFINISHED_COUNT]
+        return live + [job for job in self._recovery_jobs if job.record is None]
+
+    def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
+        unfinished = [job for job in self._jobs if job.record is None]
+        free_slot_count = min(
+            MAX_UNFINISHED_COUNT - len(unfinished),
+            MAX_JOB_COUNT - len(self._jobs),
+            round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
+        )
+        for _ in range(free_slot_count):
+            frame = self.next_frame
+            if frame >= end_frame:
+                break
+            job = Job(frame, frame + 1, self._changes.get_roster(frame))
+            age_s = cluster_time - self._band.get_start_time(job.end_frame)
+            if age_s < self._budget_s:
+                job.end_time = now - age_s
+            elif self._follows_insufficient and end_frame - frame > MAX_UNFINISHED_COUNT:
+                # After an outage of any length, one range query can close the whole backlog.
+                job.end_frame = self._band.get_frame(cluster_time - self._budget_s)
+                job.end_frame = min(job.end_frame, self._changes.get_next_change_frame(frame))
+            self._jobs.append(job)
+            self.next_frame = job.end_frame
+
+    def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
+        roster = self._changes.get_roster(self.next_frame)
+        if (
+            self.next_frame < end_frame
+            or len(self._jobs) > MAX_UNFINISHED_COUNT // 2
+            or not self._health.is_membership_stable
+            or (self._routing.connected & roster.enabled).bit_count() < roster.quorum
+        ):
+            return
+        if not self._recovery_jobs:
+            self.backfill.start_pass(saved_end_frame, now)
+        per_tick = RECOVERY_SPEED * self._frames_per_tick
+        self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
+        while self._recovery_allowance >= 1 and len(self._recovery_jobs) < MAX_UNFINISHED_COUNT:
+            if (frames := self.backfill.take_range()) is None:
+                break
+            self._recovery_jobs.append(Job(*frames, roster, is_recovery=True))
+            self._recovery_allowance -= 1
+
+    def _is_resend_pending(self, job: Job) -> bool:
+        outcomes = job.replies.outcomes
+        return bool((outcomes[Outcome.DELAYED] | outcomes[Outcome.IMMINENT]) & self._health.sending)
+
+    def _postpone_recovery(self, job: Job) -> None:
+        self.solver.abandon_attempt(job)
+        self._recovery_jobs.remove(job)
+
+    def _handle_missing_quorum(self, job: Job, is_oldest: bool, now: float) -> None:
+        solver = self.solver
+        usable = solver.get_usable_receivers(job)
+        shortfall = classify_shortfall(job, usable, self._health.duplicates)
+        is_overdue = now >= solver.get_deadlines(job)[1]
+        is_complete = is_overdue or not solver.get_awaited_receivers(job)
+        if shortfall is Shortfall.RESTART:
+            self._counters["restarted_frames"] += 1
+            solver.abandon_attempt(job)
+            job.end_time = None
+        elif shortfall is Shortfall.SPLIT:
+            self._split_range(job)
+        elif shortfall is Shortfall.PROVEN:
+            if is_complete:
+                self._close_job(job, is_recoverable=False)
+        elif job.is_recovery:
+            if is_complete:
+                self._postpone_recovery(job)
+        elif not self._routing.assignments:
+            self._outage_timer.reset()  # This coordinator may be the one that is cut off.
+        elif is_oldest:
+            is_expired = self._outage_timer.is_expired(self._routing.deadlines.iteration_s, now)
+            if is_expired and is_overdue:
+                self._expire_job(job, usable, now)
+
+    def _expire_job(self, job: Job, usable: int, now: float) -> None:
+        end_frame = self._outage_timer.limit_end_frame(job.end_frame, now)
+        if end_frame <= job.frame:
+            self.solver.abandon_attempt(job)
+            return
+        if end_frame < job.end_frame:
+            self._jobs.insert(self._jobs.index(job) + 1, Job(end_frame, job.end_frame, job.roster))
+            job.end_frame = end_frame
+        if job.is_quorum(usable & self._health.sending & ~self._routing.stalled):
+            self._outage_timer.reset()  # This is no outage, so the next frame gets a whole timeout.
+        self._close_job(job, is_recoverable=True)
+
+    def _close_job(self, job: Job, *, is_recoverable: bool) -> None:
+        job.record = job.create_insufficient_record(self._health.duplicates)
+        job.is_recoverable = is_recoverable
+        self.solver.abandon_attempt(job)
+
+    def _split_range(self, job: Job) -> None:
+        parts = job.list_parts()
+        if job.is_recovery:
+            self._postpone_recovery(job)
+            for part in parts:
+                self.backfill.queue_range(*part)
+        else:
+            self.solver.abandon_attempt(job)
+            index = self._jobs.index(job)
+            self._jobs[index : index + 1] = [Job(*part, job.roster) for part in parts]

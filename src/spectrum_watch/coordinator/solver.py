@@ -1,0 +1,201 @@
+"""Takes jobs through their iterations: whom to ask, and when to go on without the rest. No I/O.
+
+The next query is planned as soon as most receivers have answered, and goes to all of them. Late
+answers still join the earlier iterations, so only the last iteration excludes anyone.
+"""
+
+from collections import Counter
+
+from spectrum_watch.aggregation.merge import Replies
+from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.job import Exchange, Job
+from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
+from spectrum_watch.protocol.fusion import Outcome, Sums, Task
+from spectrum_watch.recovery.crowding import CrowdingMonitor
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import (
+    Policy,
+    plan_first_query,
+    plan_query,
+    requires_all_replies,
+)
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import decode_sum
+from spectrum_watch.recovery.verifier import verify_frame
+
+HINT_FRAME_COUNT = 8
+
+MIN_PLANNING_FRACTION = 0.72
+"""The share of the asked receivers from whose answers the next query is planned. It is below the
+share at which an aggregator reports, so that one aggregator in eight may be behind."""
+
+MAX_MISSING_FRACTION = 0.02
+MAX_CHANGE_PROBABILITY = 0.03
+"""Excluding the missing receivers is cheap if they are this few, and this unlikely to matter."""
+
+
+class _History:
+    """The latest results of one sequence of frames: the live one, or the one in recovery."""
+
+    def __init__(self) -> None:
+        self.crowding = CrowdingMonitor()
+        self._results: dict[int, Occupancy] = {}
+
+    def add_result(self, frame: int, occupancy: Occupancy) -> None:
+        self._results[frame] = occupancy
+        if len(self._results) > HINT_FRAME_COUNT:
+            del self._results[min(self._results)]
+
+    def list_results(self) -> list[Occupancy]:
+        return [self._results[frame] for frame in sorted(self._results)]
+
+
+class Solver:
+    def __init__(
+        self,
+        configuration: Configuration,
+        routing: Routing,
+        health: FleetHealth,
+        counters: Counter[str],
+    ) -> None:
+        self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
+        self._tick_period_s = configuration.timing.tick_period_ms / 1000
+        self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._routing = routing
+        self._health = health
+        self._counters = counters
+        self._next_task_id = 0
+        self._tasks: dict[int, tuple[Job, Exchange, dict[NodeId, int]]] = {}
+        """Each open task, with the assignments under which it was sent."""
+        self._histories = _History(), _History()
+        self.evaluation_count = 0
+
+    def create_task(self, job: Job, saved_end_frame: int, now: float) -> tuple[Task, bytes]:
+        """Start `job`'s next iteration. Return its task, and the receivers that are not asked."""
+        connected = self._routing.connected
+        asked = self.get_usable_receivers(job)
+        if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
+            asked &= job.replies.asked
+        query, job.next_query = job.next_query, None
+        if query is None and not job.is_range:
+            recent = self._histories[job.is_recovery].list_results()
+            query = plan_first_query(self._shape, recent, self._choose_policy(job, asked))
+        task = Task(
+            self._next_task_id,
+            job.frame - saved_end_frame,
+            query.encoded if query else b"",
+            job.end_frame - job.frame,
+        )
+        self._next_task_id += 1
+        asked_at = max(now, job.end_time or now)
+        exchange = Exchange(task.id, query, asked_at, Replies(asked, task.is_live))
+        job.exchanges.append(exchange)
+        self._tasks[task.id] = job, exchange, self._routing.assignments
+        return task, encode_bitmap(connected & ~asked)
+
+    def get_usable_receivers(self, job: Job) -> int:
+        return self._routing.connected & job.roster.enabled & ~self._health.duplicates
+
+    def abandon_attempt(self, job: Job) -> None:
+        """Ignore further answers for `job`. Its next task, if any, starts again."""
+        for exchange in job.exchanges:
+            del self._tasks[exchange.task_id]
+        job.exchanges, job.next_query, job.verified = [], None, None
+
+    def add_sums(self, message: Sums, now: float) -> None:
+        for task_id, bitmap, data in message.sums:
+            if task_id not in self._tasks:
+                continue
+            job, exchange, _ = self._tasks[task_id]
+            contributors, replies = decode_bitmap(bitmap), exchange.replies
+            if not exchange.query or contributors & (replies.contributors | ~job.roster.enabled):
+                # A sum cannot be taken apart, so ask again rather than lose the others in it.
+                self._counters["refused_sums"] += 1
+                self.abandon_attempt(job)
+                continue
+            replies.add_sum(decode_sum(self._shape, exchange.query, contributors, data))
+            if exchange.quorum_at is None and job.is_quorum(replies.contributors):
+                exchange.quorum_at = now
+        for task_id, outcome, bitmap in message.outcomes:
+            if task_id in self._tasks:
+                job, exchange, _ = self._tasks[task_id]
+                exchange.replies.add_outcome(outcome, decode_bitmap(bitmap) & job.roster.enabled)
+
+    def forget_routes(self, aggregator: NodeId, receivers: int) -> None:
+        for _, exchange, assignments in self._tasks.values():
+            exchange.replies.remove_receivers(receivers & assignments.get(aggregator, 0))
+
+    def evaluate_job(self, job: Job, now: float, is_tick: bool) -> None:
+        """Set `job.next_query` or `job.record` if it is time. Its last iteration has a quorum."""
+        exchange, replies = job.exchanges[-1], job.replies
+        awaited = self.get_awaited_receivers(job)
+        if awaited and not is_tick:
+            return
+        count = replies.contributors.bit_count()
+        expected_count = count + awaited.bit_count()
+        target_time, limit_time = self.get_deadlines(job)
+        is_due = not awaited or now >= target_time
+        if not is_due and (
+            job.is_recovery
+            or count - exchange.evaluated_count <= MAX_MISSING_FRACTION * expected_count
+            or (
+                count < MIN_PLANNING_FRACTION * expected_count
+                and now < exchange.asked_at + self._routing.deadlines.iteration_s
+            )
+        ):
+            return
+        if count != exchange.evaluated_count or job.verified is None:
+            exchange.evaluated_count = count
+            self.evaluation_count += 1
+            iterations = [item.get_iteration() for item in job.exchanges]
+            if occupancy := verify_frame(self._shape, iterations):
+                job.verified = occupancy, replies.contributors
+                self._histories[job.is_recovery].add_result(job.frame, occupancy)
+            else:
+                policy = self._choose_policy(job, replies.contributors | awaited)
+                job.verified = None
+                if is_due or not requires_all_replies(self._shape, iterations, policy):
+                    job.next_query = plan_query(self._shape, iterations, policy)
+        if job.verified is None or not is_due:
+            return
+        occupancy, contributors = job.verified
+        if not awaited or now >= limit_time or _is_cheap(occupancy, awaited.bit_count(), count):
+            occupancy = self._histories[job.is_recovery].crowding.classify_frame(occupancy)
+            self._counters["unverified_maps"] += not (occupancy.is_verified or occupancy.saturated)
+            job.record = job.create_map(occupancy, contributors, self._health.duplicates)
+            self.abandon_attempt(job)
+
+    def get_awaited_receivers(self, job: Job) -> int:
+        """Return the receivers whose answers to the last iteration are worth waiting for."""
+        replies = job.replies
+        if job.is_recovery:
+            return replies.pending
+        awaited = replies.pending & ~self._routing.lagging & ~replies.outcomes[Outcome.WAITING]
+        return awaited if job.end_time is None else awaited & ~replies.outcomes[Outcome.DELAYED]
+
+    def get_deadlines(self, job: Job) -> tuple[float, float]:
+        """Return when the last iteration ends if exclusion is cheap, and when it ends anyway."""
+        exchange, deadlines = job.exchanges[-1], self._routing.deadlines
+        asked_at, quorum_at = exchange.asked_at, exchange.quorum_at or exchange.asked_at
+        if job.end_time is None:
+            limit_time = deadlines.get_limit_time(asked_at, asked_at, quorum_at)
+            if job.is_recovery:  # Only a receiver that keeps its link without answering gets here.
+                limit_time += 2 * self._link_timeout_s
+            return limit_time, limit_time
+        return (
+            deadlines.get_target_time(job.end_time, asked_at),
+            deadlines.get_limit_time(job.end_time, asked_at, quorum_at),
+        )
+
+    def _choose_policy(self, job: Job, expected: int) -> Policy:
+        is_distant = self._routing.deadlines.iteration_s > 2 * self._tick_period_s
+        return Policy(expected.bit_count(), is_distant and job.end_time is not None)
+
+
+def _is_cheap(occupancy: Occupancy, missing_count: int, contributor_count: int) -> bool:
+    return (
+        missing_count <= MAX_MISSING_FRACTION * contributor_count
+        and occupancy.estimate_change_probability(missing_count) <= MAX_CHANGE_PROBABILITY
+    )
