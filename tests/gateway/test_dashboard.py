@@ -85,7 +85,7 @@ def find_burst(page):
 
 def test_waterfall_tells_the_four_states_apart(page):
     page.goto("/")
-    expect(page.get_by_role("status")).to_have_text("stale")
+    expect(page.locator("#state")).to_have_text("stale")
 
     def find_first_rows():
         pixels = capture_plot(page)
@@ -128,7 +128,7 @@ def test_go_to_time(page):
     ):
         field.fill(text)
         field.press("Enter")
-        expect(page.locator("aside")).to_contain_text(expected)
+        expect(page.locator("main")).to_contain_text(expected)
 
 
 def test_activity_form(page):
@@ -145,7 +145,8 @@ def test_activity_form(page):
 
 def test_emission_links_to_its_frame(page):
     page.goto("/#emissions?from=-1d")
-    page.locator("tbody a").click()
+    page.locator("tbody a").first.click()
+    expect(page.get_by_label("Low frequency")).to_have_value("480.46875 MHz")
     expect(page.locator("aside")).to_contain_text(str(BURST_FRAME))
 
 
@@ -160,7 +161,7 @@ def test_fleet(page):
     expect(page.locator("circle.offline")).to_have_count(2)
     expect(page.get_by_role("row", name="north 8/10")).to_contain_text("80.0%")
     page.get_by_role("link", name="3", exact=True).click()
-    expect(page.locator("main")).to_contain_text("Measurements of receiver 3")
+    expect(page.locator("main")).to_contain_text("Measurements of the last hour")
 
 
 def test_token_entry_and_download(page, tmp_path):
@@ -171,7 +172,7 @@ def test_token_entry_and_download(page, tmp_path):
         page.get_by_label("Token").fill(token)
         page.get_by_role("button", name="Continue").click()
     with page.expect_download() as download:
-        page.get_by_role("link", name="Evidence bundle").click()
+        page.get_by_role("button", name="Evidence bundle").click()
     download.value.save_as(tmp_path / "bundle")
     assert verify_bundle(tmp_path / "bundle").manifest.from_frame == FIRST_FRAME
 
@@ -187,8 +188,9 @@ def test_alerts_arrive_live_and_licence_text_stays_text(page, mock):
         trust_env=False,
         timeout=30,
     ).raise_for_status()
-    page.goto("/#alerts")
+    page.goto("/#licences")
     expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
+    page.goto("/#alerts")
     record = mock.log.append([205, 3000])
     expect(page.get_by_role("cell", name=f"{record.frame}-3000")).to_be_visible()
     expect(page.get_by_role("cell", name=f"{record.frame}-205")).to_have_count(0)
@@ -196,14 +198,14 @@ def test_alerts_arrive_live_and_licence_text_stays_text(page, mock):
 
 def test_view_turns_live_when_maps_resume(page, mock):
     page.goto("/")
-    expect(page.get_by_role("status")).to_have_text("stale")
+    expect(page.locator("#state")).to_have_text("stale")
     # Frames ahead of the clock keep the log current however slowly this test runs.
     frame_count = BAND.get_frame(time.time() + 60) - mock.log.end_frame
     mock.log.append(status=Status.INSUFFICIENT, frame_count=frame_count)
 
     def is_live():
         mock.log.append([7])
-        return page.get_by_role("status").text_content() == "live"
+        return page.locator("#state").text_content() == "live"
 
     wait_until(is_live)
     expect(page.locator("aside").get_by_role("link", name="3.662")).to_be_visible()

@@ -1,90 +1,95 @@
-// The alerts view: unlicensed emissions, live or in an interval, and the licences.
+// The alerts view: unlicensed emissions, live or in an interval.
 
 import { followEvents, getJson } from "./api.js";
-import { createElement, createLink, createPanel, createTable } from "./dom.js";
-import { formatCount, formatMegahertz, formatTime } from "./format.js";
+import { createOriginLink, createRegionField, FREQUENCY_COLUMNS } from "./columns.js";
+import { createBadge, createElement, createError, createItemTable, createPanel } from "./dom.js";
+import { convertToIso, formatInterval, formatTime } from "./format.js";
 import * as forms from "./forms.js";
+import { followIncidents } from "./incidents.js";
+import { createNoLicencesNote } from "./licences.js";
+import { renderPagedList } from "./paging.js";
+import { updateChildren } from "./refresh.js";
+import { createSpectrumLink } from "./spectrum-link.js";
 
 const MAX_ROW_COUNT = 200;
 const RENDER_PERIOD_MS = 500;
 const LIVE_LOOKBACK_MS = 10_000;
+const ORIGIN_DURATION_MS = 1000;
 
 export function showAlerts(context) {
-  const fields = forms.listIntervalFields("");
+  const { live, signal } = context;
+  const fields = [...forms.listIntervalFields(""), createRegionField(live)];
   fields[0].hint = "empty for live alerts";
-  forms.showForm(context, fields, async (values) => {
-    const { frame, licences } = await getJson("v1/licences");
-    const parameters = { ...forms.parseSelection(values, context.live), limit: MAX_ROW_COUNT };
-    const getPage = (position) => getJson("v1/alerts", { ...parameters, ...position });
-    const alertPanel =
-      parameters.from_time || parameters.to_time
-        ? createPanel("Unlicensed emissions", await forms.createPagedTable(getPage, renderAlerts))
-        : createPanel(`Unlicensed emissions, latest ${MAX_ROW_COUNT}`, followAlerts(context));
-    const note =
-      frame === null
-        ? "Alerts start once licences are loaded: spectrum-watch licences load FILE"
-        : licences.length > MAX_ROW_COUNT &&
-          `The first ${MAX_ROW_COUNT}; spectrum-watch licences list prints all.`;
-    const licencePanel = createPanel(
-      `${formatCount(licences.length)} licences`,
-      note && createElement("p.muted", {}, note),
-      renderLicences(licences.slice(0, MAX_ROW_COUNT)),
+  forms.showForm(context, fields, async (values, pinTimes) => {
+    const { frame } = await getJson("v1/licences", { limit: 0 });
+    if (frame === null) return [createNoLicencesNote()];
+    if (values.from === null && values.to === null && !values.region) {
+      const fromFrame = Math.max(live.endFrame - 1 - live.band.getFrame(LIVE_LOOKBACK_MS), 0);
+      const ongoing = followIncidents({ from_frame: fromFrame, ongoing: true }, {}, signal);
+      const panels = [
+        createPanel("Unlicensed and on the air", ongoing),
+        createPanel(`New alerts, latest ${MAX_ROW_COUNT}`, followAlerts(fromFrame, context)),
+      ];
+      return [createElement("div.columns.wide", {}, panels)];
+    }
+    const parameters = {
+      ...forms.convertSelection(values),
+      region: values.region,
+      limit: MAX_ROW_COUNT,
+    };
+    const page = await getJson("v1/alerts", parameters);
+    pinTimes(forms.formatIntervalFields(page.interval));
+    const elements = renderPagedList(
+      "alerts",
+      parameters,
+      page,
+      renderAlerts.bind(null, live.band),
     );
-    return [createElement("div.columns", {}, alertPanel, licencePanel)];
+    return [createPanel(`Alerts, ${formatInterval(page.interval)}`, ...elements)];
   });
 }
 
-export function renderLicences(licences) {
-  const formatLimit = (time) => (time ? formatTime(time) : "–");
-  return createTable(
-    ["Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until (exclusive)"],
-    licences.map((item) => [
-      item.id,
-      item.holder,
-      formatMegahertz(item.low_hz),
-      formatMegahertz(item.high_hz),
-      formatLimit(item.valid_from),
-      formatLimit(item.valid_until),
-    ]),
-  );
-}
-
-function followAlerts({ live, signal }) {
-  const container = createElement("div", {}, renderAlerts({ alerts: [] }));
+function followAlerts(fromFrame, { live, signal }) {
+  const container = createElement("div", {}, "Connecting…");
   const alerts = [];
-  let hasChanged = false;
-  const fromFrame = Math.max(
-    live.endFrame - Math.ceil(LIVE_LOOKBACK_MS / live.band.framePeriodMs),
-    0,
-  );
-  const addAlert = (alert) => {
-    if (alerts.unshift(alert) > MAX_ROW_COUNT) alerts.pop();
-    hasChanged = true;
-  };
-  followEvents("v1/alerts/stream", { from_frame: fromFrame }, addAlert, signal);
+  let [failure, hasChanged] = [null, false];
+  const handleEvent = (alert) => alerts.unshift(alert) > MAX_ROW_COUNT && alerts.pop();
+  const handleState = (cause) => ([failure, hasChanged] = [cause, true]);
+  followEvents("v1/alerts/stream", { from_frame: fromFrame }, { handleEvent, handleState, signal });
   const timer = setInterval(() => {
     if (signal.aborted) clearInterval(timer);
-    // Rows hold still while the pointer is on a link.
-    if (!hasChanged || container.querySelector("a:hover")) return;
-    container.replaceChildren(renderAlerts({ alerts }));
+    if (!hasChanged) return;
+    const emptyText = failure
+      ? "Unknown"
+      : `No new alert since ${formatTime(live.band.getTime(fromFrame))}.`;
+    updateChildren(container, [
+      failure &&
+        createError({
+          message: `The alert stream failed (${failure}), so alerts may be missing. Retrying.`,
+        }),
+      renderAlerts(live.band, alerts, emptyText),
+    ]);
     hasChanged = false;
   }, RENDER_PERIOD_MS);
   return container;
 }
 
-function renderAlerts({ alerts }) {
-  return createTable(
-    ["Time (UTC)", ">Centre MHz", ">Bandwidth kHz", ">Score σ", "Alert id"],
-    alerts.map((item) => [
-      createLink(
-        "spectrum",
-        { frame: item.frame, channel: item.first_channel },
-        formatTime(item.time),
-      ),
-      formatMegahertz((item.low_hz + item.high_hz) / 2),
-      ((item.high_hz - item.low_hz) / 1e3).toFixed(1),
-      item.score.toFixed(1),
-      item.id,
-    ]),
-  );
+function renderAlerts(band, alerts, emptyText) {
+  const columns = {
+    "Time (UTC)": (item) => createSpectrumLink(band, item, formatTime(item.time)),
+    ...FREQUENCY_COLUMNS,
+    ">Score σ": (item) => item.score.toFixed(1),
+    "Alert id": (item) => item.id,
+    Origin: (item) => [
+      createOriginLink({
+        ...item,
+        start_time: item.time,
+        end_time: convertToIso(Date.parse(item.time) + ORIGIN_DURATION_MS),
+      }),
+      " ",
+      item.outside_licence_area && createBadge("new", "outside its area"),
+      item.recovered && createBadge("recovered"),
+    ],
+  };
+  return createItemTable(columns, alerts, emptyText);
 }

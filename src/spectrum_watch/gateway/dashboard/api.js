@@ -2,11 +2,18 @@
 
 const TOKEN_KEY = "spectrum-watch-token";
 const RETRY_DELAY_MS = 1000;
-const STALL_TIMEOUT_MS = 25_000; // Gateways send a heartbeat every 10 s.
+const STALL_TIMEOUT_MS = 15_000; // Gateways send a heartbeat every 10 s.
+
+const QUERY_TIMEOUT_MS = 60_000;
 
 let pendingToken = null;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+
+export function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+}
 
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
@@ -21,38 +28,48 @@ export async function sendRequest(path, parameters, options = {}) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const headers = { ...options.headers, ...(token && { authorization: `Bearer ${token}` }) };
     const signal = options.timeoutMs ? AbortSignal.timeout(options.timeoutMs) : options.signal;
-    const response = await fetch(buildUrl(path, parameters), { headers, signal });
+    const response = await fetch(buildUrl(path, parameters), { ...options, headers, signal });
     if (response.ok) return response;
-    if (response.status !== 401) {
+    if (![401, 403].includes(response.status)) {
       const body = await response.json().catch(() => ({}));
       throw new Error(body.detail ?? `HTTP status ${response.status}`);
     }
-    if (token === sessionStorage.getItem(TOKEN_KEY)) await (pendingToken ??= promptForToken(token));
+    if (token === sessionStorage.getItem(TOKEN_KEY)) {
+      await (pendingToken ??= promptForToken(token, Boolean(options.method)));
+    }
   }
 }
 
-export async function getJson(path, parameters, options) {
+export const postJson = (path, body) =>
+  getJson(path, {}, { method: "POST", body: JSON.stringify(body) });
+
+export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
   return (await sendRequest(path, parameters, options)).json();
 }
 
-/** Call `handleEvent` with each event's JSON, resuming after the last event id for ever. */
-export async function followEvents(path, parameters, handleEvent, signal) {
+/**
+ * Call `handleEvent` with each event's JSON, resuming after the last event id for ever.
+ * `handleState` gets null whenever data arrives, and the cause whenever the stream fails.
+ */
+export async function followEvents(path, parameters, { handleEvent, handleState, signal }) {
   let lastEventId = null;
-  while (!signal?.aborted) {
+  while (!signal.aborted) {
     const stall = new AbortController();
-    let timer = null;
+    const startTimer = () => setTimeout(() => stall.abort(new Error("no data")), STALL_TIMEOUT_MS);
+    let timer = startTimer();
     try {
       const response = await sendRequest(path, parameters, {
         headers: lastEventId === null ? {} : { "last-event-id": lastEventId },
-        signal: signal ? AbortSignal.any([signal, stall.signal]) : stall.signal,
+        signal: AbortSignal.any([signal, stall.signal]),
       });
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       let partialEvent = "";
       for (;;) {
         clearTimeout(timer);
-        timer = setTimeout(() => stall.abort(), STALL_TIMEOUT_MS);
+        timer = startTimer();
         const { value, done } = await reader.read();
-        if (done) break;
+        if (done) throw new Error("closed by the gateway");
+        handleState?.(null);
         const events = (partialEvent + value).split("\n\n");
         partialEvent = events.pop();
         for (const event of events) {
@@ -62,7 +79,7 @@ export async function followEvents(path, parameters, handleEvent, signal) {
         }
       }
     } catch (error) {
-      if (!signal?.aborted) console.warn(`${path}: ${error.message}`);
+      if (!signal.aborted) handleState?.(error.message);
     }
     clearTimeout(timer);
     stall.abort();
@@ -70,17 +87,20 @@ export async function followEvents(path, parameters, handleEvent, signal) {
   }
 }
 
-function promptForToken(rejectedToken) {
+function promptForToken(rejectedToken, needsAdmin) {
   const dialog = document.getElementById("token-dialog");
   const form = dialog.querySelector("form");
+  dialog.querySelector("b").textContent = needsAdmin ? "an admin" : "a read or admin";
   dialog.querySelector(".error").hidden = !rejectedToken;
+  dialog.querySelector("[type=button]").onclick = () => dialog.close();
   form.reset();
+  dialog.returnValue = "";
   dialog.showModal();
-  return new Promise((resolve) => {
+  return new Promise((resolve, reject) => {
     dialog.onclose = () => {
-      const token = form.elements.token.value.trim();
-      if (token && form.checkValidity()) sessionStorage.setItem(TOKEN_KEY, token);
       pendingToken = null;
+      if (!dialog.returnValue) return reject(new Error("no token was given"));
+      sessionStorage.setItem(TOKEN_KEY, form.elements.token.value.trim());
       resolve();
     };
   });

@@ -3,6 +3,7 @@
 import { createSvgElement } from "./dom.js";
 import { listTicks } from "./format.js";
 
+const KM_PER_DEGREE = 111.2;
 const PLOT = { left: 62, right: 28, top: 10, bottom: 24, height: 170 };
 
 /**
@@ -45,11 +46,11 @@ export function createBarChart({ width, low, high, ticks, layers, formatValue })
   );
 }
 
-/** Plot receivers by location, with equal distances on both axes. */
-export function createLocationChart(receivers, createMarker) {
+/** Plot receivers by location, with equal distances on both axes, and an emitter's `position`. */
+export function createLocationChart(receivers, position = null) {
   const [width, height, margin] = [720, 560, 52];
   const [[south, north], [west, east]] = ["latitude", "longitude"].map((axis) => {
-    const values = receivers.map((receiver) => receiver[axis]);
+    const values = receivers.concat(position ?? []).map((item) => item[axis]);
     return [Math.min(...values) - 0.01, Math.max(...values) + 0.01];
   });
   const aspect = Math.cos(((south + north) / 360) * Math.PI);
@@ -79,5 +80,34 @@ export function createLocationChart(receivers, createMarker) {
     receivers.map((item) =>
       createMarker(item, { cx: getX(item.longitude), cy: getY(item.latitude), r: radius }),
     ),
+    position
+      ? createPositionMarker(
+          position,
+          getX(position.longitude),
+          getY(position.latitude),
+          scale / KM_PER_DEGREE,
+        )
+      : [],
+  );
+}
+
+function createMarker({ id, region, state }, geometry) {
+  const title = createSvgElement("title", {}, `Receiver ${id}, ${region}: ${state}`);
+  const circle = createSvgElement("circle", { ...geometry, class: state }, title);
+  return createSvgElement("a", { href: `#fleet?receiver=${id}`, tabindex: -1 }, circle);
+}
+
+function createPositionMarker(
+  { semi_major_km, semi_minor_km, bearing_degrees },
+  x,
+  y,
+  pixelsPerKm,
+) {
+  const radii = { rx: semi_minor_km * pixelsPerKm, ry: semi_major_km * pixelsPerKm };
+  return createSvgElement(
+    "g",
+    { class: "position", transform: `translate(${x} ${y})` },
+    createSvgElement("ellipse", { ...radii, transform: `rotate(${bearing_degrees})` }),
+    createSvgElement("path", { d: "M-6 0H6M0 -6V6" }),
   );
 }

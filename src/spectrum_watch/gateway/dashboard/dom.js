@@ -16,13 +16,13 @@ export function createSvgElement(tagName, attributes = {}, ...children) {
   return element;
 }
 
-/** A heading that starts with ">" marks a right-aligned column. */
-export function createTable(headings, rows, emptyText = "None") {
+/** A heading that starts with ">" marks a right-aligned column. `keys` identify rows across refreshes. */
+export function createTable(headings, rows, emptyText = "None", keys = []) {
   if (!rows.length) return createElement("p.muted", {}, emptyText);
-  const createRow = (tagName, cells) =>
+  const createRow = (tagName, cells, key) =>
     createElement(
       "tr",
-      {},
+      { key },
       cells.map((cell, index) =>
         createElement(headings[index].startsWith(">") ? `${tagName}.number` : tagName, {}, cell),
       ),
@@ -35,16 +35,31 @@ export function createTable(headings, rows, emptyText = "None") {
     createElement(
       "tbody",
       {},
-      rows.map((cells) => createRow("td", cells)),
+      rows.map((cells, index) => createRow("td", cells, keys[index])),
     ),
   );
 }
+
+/** Return a table of API objects. `columns` maps each heading to a function that gives its cell. */
+export function createItemTable(columns, items, emptyText) {
+  const rows = items.map((item) => Object.values(columns).map((getCell) => getCell(item)));
+  return createTable(
+    Object.keys(columns),
+    rows,
+    emptyText,
+    items.map((item) => item.id),
+  );
+}
+
+export const createError = (error) => createElement("p.error", { role: "alert" }, error.message);
+
+export const createMetrics = (...metrics) => createElement("div.metrics", {}, ...metrics);
 
 export const createBadge = (state, text = state.replaceAll("_", " ")) =>
   createElement(`span.badge.${state}`, {}, text);
 
 export const createPanel = (title, ...children) =>
-  createElement("section.panel", {}, createElement("h2", {}, title), ...children);
+  createElement("section.panel", { key: title }, createElement("h2", {}, title), ...children);
 
 export function createMetric(label, value, note = "") {
   return createElement(

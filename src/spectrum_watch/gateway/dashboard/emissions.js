@@ -1,48 +1,87 @@
 // The activity and emissions views.
 
 import { getJson } from "./api.js";
-import { renderLicences } from "./alerts.js";
+import { createOriginLink, createRegionField, EXTENT_COLUMNS } from "./columns.js";
 import {
   createBadge,
   createElement,
+  createItemTable,
   createLink,
   createMetric,
   createPanel,
-  createTable,
 } from "./dom.js";
 import {
+  convertToIso,
   formatCount,
-  formatDuration,
+  formatInterval,
   formatMegahertz,
   formatPercent,
   formatTime,
 } from "./format.js";
 import * as forms from "./forms.js";
+import { renderLicences } from "./licences.js";
+import { describeEmptyList, renderObservation } from "./observation.js";
+import { renderPagedList } from "./paging.js";
+import { parseBandFrequency, parseDuration, parseFrequency, parseSavedTime } from "./parsing.js";
+import { createSpectrumLink } from "./spectrum-link.js";
 
 const PAGE_SIZE = 200;
 const VERDICT_REASONS = {
   active: "A map lists this frequency.",
   idle: "Every frame was observed, and no map lists this frequency.",
-  unknown: "No map lists this frequency, but some frames are insufficient, saturated or not saved.",
+  unknown: "No map lists this frequency, but not everything was observed.",
 };
 
 export function showActivity(context) {
   const fields = [
-    { name: "frequency", label: "Frequency", hint: "such as 433.92 MHz" },
-    { name: "time", label: "Time (UTC)", value: "now", hint: forms.TIME_HINT },
-    { name: "tolerance", label: "Time tolerance", value: "1 s", isShort: true },
-    { name: "bandwidth", label: "Bandwidth", hint: "one channel", isShort: true },
+    {
+      name: "frequency",
+      label: "Frequency",
+      hint: "such as 433.92 MHz",
+      parse: parseBandFrequency,
+    },
+    { ...forms.TIME_FIELD, name: "time", label: "Time (UTC)", value: "now", parse: parseSavedTime },
+    {
+      name: "tolerance",
+      label: "Time tolerance",
+      value: "1 s",
+      parse: parseDuration,
+      isShort: true,
+    },
+    {
+      name: "bandwidth",
+      label: "Bandwidth",
+      hint: "one channel",
+      parse: parseFrequency,
+      isShort: true,
+    },
   ];
-  forms.showForm(context, fields, async (values) => {
-    if (!values.frequency)
+  forms.showForm(context, fields, async (values, pinTimes) => {
+    if (values.frequency === null)
       return [createElement("p.muted", {}, "Was a frequency active at a time?")];
     const answer = await getJson("v1/activity", {
-      frequency_hz: forms.parseFrequency(values.frequency),
-      bandwidth_hz: forms.parseFrequency(values.bandwidth),
-      time: forms.parseTime(values.time, context.live),
-      tolerance_s: forms.parseDuration(values.tolerance) / 1000,
+      frequency_hz: values.frequency,
+      bandwidth_hz: values.bandwidth,
+      time: convertToIso(values.time),
+      tolerance_s: values.tolerance / 1000,
     });
+    const { band } = context.live;
+    // "Now" looks only back, so its absolute form is the interval's middle with half the tolerance.
+    const { from_frame, to_frame } = answer.interval;
+    const halfCount = Math.floor((to_frame - 1 - from_frame) / 2);
+    pinTimes(
+      values.time === null
+        ? {
+            time: formatTime(band.getTime(to_frame - 1 - halfCount)),
+            tolerance: `${halfCount * band.framePeriodMs} ms`,
+          }
+        : { time: formatTime(convertToIso(values.time)) },
+    );
     const { low_hz, high_hz } = answer.channel_range;
+    const selection = {
+      ...forms.formatIntervalFields(answer.interval),
+      ...forms.formatEdgeFields(answer.channel_range),
+    };
     return [
       createPanel(
         "Answer",
@@ -66,8 +105,19 @@ export function showActivity(context) {
           createMetric("Occupancy", formatPercent(answer.samples.occupancy)),
           createMetric("Coverage", formatPercent(answer.samples.coverage)),
         ),
+        renderObservation(answer.observation),
       ),
-      createPanel("Emissions", renderEmissions(answer)),
+      createPanel(
+        "Emissions",
+        answer.next_cursor !== null &&
+          createElement(
+            "p.warning",
+            {},
+            `Only the first ${answer.emissions.length} are shown. `,
+            createLink("emissions", selection, "List all"),
+          ),
+        renderEmissions(band, answer.emissions, describeEmptyList(answer.observation)),
+      ),
       createPanel("Licences at that time", renderLicences(answer.licences)),
     ];
   });
@@ -77,46 +127,45 @@ export function showEmissions(context) {
   const fields = [
     ...forms.listIntervalFields("-1m"),
     ...forms.EDGE_FIELDS,
-    { name: "duration", label: "Minimum duration", hint: "such as 500 ms", isShort: true },
+    {
+      name: "duration",
+      label: "Minimum duration",
+      hint: "such as 500 ms",
+      parse: parseDuration,
+      isShort: true,
+    },
+    createRegionField(context.live),
   ];
-  forms.showForm(context, fields, async (values) => {
+  forms.showForm(context, fields, async (values, pinTimes) => {
     const parameters = {
-      ...forms.parseSelection(values, context.live),
-      min_duration_s: forms.parseDuration(values.duration) / 1000,
+      ...forms.convertSelection(values),
+      min_duration_s: values.duration / 1000,
+      region: values.region,
       limit: PAGE_SIZE,
     };
-    const getPage = (position) => getJson("v1/emissions", { ...parameters, ...position });
-    return [createPanel("Emissions", await forms.createPagedTable(getPage, renderEmissions))];
+    const page = await getJson("v1/emissions", parameters);
+    pinTimes(forms.formatIntervalFields(page.interval));
+    const elements = renderPagedList(
+      "emissions",
+      parameters,
+      page,
+      renderEmissions.bind(null, context.live.band),
+    );
+    return [createPanel(`Emissions, ${formatInterval(page.interval)}`, ...elements)];
   });
 }
 
-function renderEmissions({ emissions }) {
-  const rows = emissions.map((item) => [
-    createLink(
-      "spectrum",
-      { frame: item.start_frame, channel: item.first_channel },
-      formatTime(item.start_time),
-    ),
-    item.ongoing ? createBadge("active", "ongoing") : formatTime(item.end_time),
-    formatDuration(1000 * item.duration_s),
-    formatMegahertz((item.low_hz + item.high_hz) / 2),
-    (item.bandwidth_hz / 1e3).toFixed(1),
-    item.peak_score.toFixed(1),
-    [
+function renderEmissions(band, emissions, emptyText) {
+  const columns = {
+    "Start (UTC)": (item) => createSpectrumLink(band, item, formatTime(item.start_time)),
+    ...EXTENT_COLUMNS,
+    Origin: createOriginLink,
+    Flags: (item) => [
       item.gap_frame_count > 0 &&
         createBadge("insufficient", `${formatCount(item.gap_frame_count)} unobserved frames`),
       item.start_uncertain && createBadge("unknown", "may start earlier"),
       item.end_uncertain && !item.ongoing && createBadge("unknown", "may end later"),
     ],
-  ]);
-  const headings = [
-    "Start (UTC)",
-    "End (UTC)",
-    ">Duration",
-    ">Centre MHz",
-    ">Bandwidth kHz",
-    ">Peak score σ",
-    "Flags",
-  ];
-  return createTable(headings, rows);
+  };
+  return createItemTable(columns, emissions, emptyText);
 }

@@ -1,40 +1,40 @@
 // The fleet view: receivers by location and state, coverage, margin, latency and holders.
 
-import { getJson, sleep } from "./api.js";
+import { getJson } from "./api.js";
 import { createLocationChart } from "./charts.js";
-import * as dom from "./dom.js";
 import {
   createBadge,
   createElement,
+  createItemTable,
   createLink,
+  createMeter,
   createMetric,
   createPanel,
   createTable,
 } from "./dom.js";
-import { formatBytes, formatCount, formatPercent, formatTime } from "./format.js";
-import { createError } from "./forms.js";
+import { formatBytes, formatCount, formatPercent } from "./format.js";
+import { showForm } from "./forms.js";
+import { describeProblem, renderReceiver } from "./receiver.js";
+import { refreshPeriodically } from "./refresh.js";
 
-const REFRESH_PERIOD_MS = 2000;
-const HISTORY_DURATION_MS = 3_600_000;
 const MAX_LISTED_RECEIVER_COUNT = 200;
 
-export async function showFleet({ root, live, query, signal }) {
-  const container = createElement("div.stack");
-  const history = createElement("div", { hidden: !query.receiver });
-  root.append(history, container);
-  if (query.receiver) {
-    renderHistory(Number(query.receiver), live)
-      .catch(createError)
-      .then((element) => history.append(element));
-  }
-  while (!signal.aborted) {
-    const elements = await getJson("v1/fleet", {}, { timeoutMs: 5000 }).then(
-      (fleet) => renderFleet(fleet, live),
-      (error) => [createError(error)],
-    );
-    if (!container.matches(":active")) container.replaceChildren(...elements);
-    await sleep(REFRESH_PERIOD_MS);
-  }
+export function showFleet(context) {
+  const { live, signal } = context;
+  showForm(context, [{ name: "receiver", label: "Receiver id", isShort: true }], async (values) => {
+    const [panel, overview] = [createElement("div"), createElement("div.stack")];
+    const getFleet = () => getJson("v1/fleet", {}, { timeoutMs: 5000 });
+    refreshPeriodically(overview, async () => renderFleet(await getFleet(), live), signal);
+    if (!values.receiver) return [overview];
+    const renderPanel = async () => {
+      const { receivers } = await getFleet();
+      const receiver = receivers[Number(values.receiver)];
+      if (!receiver) throw new Error(`Receiver ids run from 0 to ${receivers.length - 1}.`);
+      return [await renderReceiver(receiver, live)];
+    };
+    refreshPeriodically(panel, renderPanel, signal);
+    return [panel, overview];
+  });
 }
 
 function renderFleet(fleet, live) {
@@ -57,6 +57,7 @@ function renderFleet(fleet, live) {
     createMetric("Latency p50", formatLatency("p50_ms"), "ms"),
     createMetric("Latency p99", formatLatency("p99_ms"), "ms"),
     createMetric("Latency maximum", formatLatency("max_ms"), "ms"),
+    createMetric("Awaiting recovery", formatCount(status.awaiting_recovery_count), "frames"),
     createMetric("Aggregators", status.connected_aggregator_count),
     createMetric("Active coordinator", status.active_coordinator ?? "none"),
   );
@@ -72,23 +73,17 @@ function renderFleet(fleet, live) {
           {},
           counts.map(([state, items]) => createBadge(state, `${items.length} ${state}`)),
         ),
-        createLocationChart(fleet.receivers, createMarker),
+        createLocationChart(fleet.receivers),
       ),
       createElement(
         "div.stack",
         {},
         createPanel("Coverage by region", renderRegions(fleet)),
-        createPanel("Receivers that need attention", renderFaultyReceivers(fleet)),
         createPanel("Record holders", renderHolders(status)),
+        createPanel("Receivers that need attention", renderFaultyReceivers(fleet)),
       ),
     ),
   ];
-}
-
-function createMarker({ id, region, state }, geometry) {
-  const title = dom.createSvgElement("title", {}, `Receiver ${id}, ${region}: ${state}`);
-  const circle = dom.createSvgElement("circle", { ...geometry, class: state }, title);
-  return dom.createSvgElement("a", { href: `#fleet?receiver=${id}` }, circle);
 }
 
 function renderRegions({ regions }) {
@@ -97,68 +92,32 @@ function renderRegions({ regions }) {
     region,
     `${contributor_count}/${roster_size}`,
     formatPercent(coverage),
-    dom.createMeter(coverage ?? 0, getState(coverage)),
+    createMeter(coverage ?? 0, getState(coverage)),
   ]);
   return createTable(["Region", ">Contributing", ">Coverage", ""], rows);
 }
 
 function renderFaultyReceivers({ receivers }) {
-  const faulty = receivers.filter(
-    (item) =>
-      item.state !== "retired" && (item.state !== "contributing" || item.lagging || item.problem),
-  );
-  const rows = faulty
-    .slice(0, MAX_LISTED_RECEIVER_COUNT)
-    .map((item) => [
-      createLink("fleet", { receiver: item.id }, item.id),
-      item.region,
-      [createBadge(item.state), item.lagging && createBadge("lagging")],
-      item.problem ?? "",
-    ]);
-  const table = createTable([">Id", "Region", "State", "Problem"], rows);
-  const note =
-    faulty.length > rows.length &&
-    createElement("p.muted", {}, `and ${faulty.length - rows.length} more`);
+  const faulty = receivers.filter((item) => item.state !== "retired" && describeProblem(item));
+  const columns = {
+    ">Id": ({ id }) => createLink("fleet", { receiver: id }, id),
+    Region: (item) => item.region,
+    State: (item) => createBadge(item.state),
+    Problem: (item) => createElement("span.text", {}, describeProblem(item)),
+  };
+  const table = createItemTable(columns, faulty.slice(0, MAX_LISTED_RECEIVER_COUNT));
+  const omittedCount = faulty.length - MAX_LISTED_RECEIVER_COUNT;
+  const note = omittedCount > 0 && createElement("p.muted", {}, `and ${omittedCount} more`);
   return createElement("div", {}, table, note);
 }
 
 function renderHolders({ holders }) {
   const rows = holders.map((item) => [
     item.id,
-    [createBadge(item.state), item.problem],
+    [createBadge(item.state), createElement("span.text", {}, item.problem)],
     formatBytes(item.used_bytes),
     formatBytes(item.free_bytes),
     item.days_until_full === null ? "–" : formatCount(Math.round(item.days_until_full)),
   ]);
   return createTable([">Id", "State", ">Used", ">Free", ">Days until full"], rows);
-}
-
-async function renderHistory(receiverId, live) {
-  const fromFrame = Math.max(
-    live.endFrame - Math.ceil(HISTORY_DURATION_MS / live.band.framePeriodMs),
-    0,
-  );
-  const history = await getJson(`v1/receivers/${receiverId}`, { from_frame: fromFrame });
-  const counts = Object.entries(history.frame_counts).filter(([, count]) => count);
-  const rows = history.spans.map((span) => [
-    createLink("spectrum", { frame: span.from_frame }, formatTime(span.from_time)),
-    formatTime(span.to_time),
-    formatCount(span.to_frame - span.from_frame),
-    createBadge(span.fate),
-  ]);
-  return createPanel(
-    `Measurements of receiver ${receiverId}, last hour`,
-    createElement(
-      "div.metrics",
-      {},
-      counts.map(([fate, count]) => createMetric(fate.replaceAll("_", " "), formatCount(count), "frames")),
-    ),
-    createElement(
-      "div.scroll",
-      {},
-      createTable(["From (UTC)", "To (UTC)", ">Frames", "Outcome"], rows),
-    ),
-    history.next_frame !== null &&
-      createElement("p.muted", {}, `Only the first ${rows.length} spans are listed.`),
-  );
 }

@@ -19,6 +19,11 @@ export const formatMegahertz = (frequencyHz) => (frequencyHz / 1e6).toFixed(3);
 
 export const formatTime = (time) => time.replace("T", " ").replace("Z", "");
 
+export const formatInterval = ({ from_time, to_time }) =>
+  `${formatTime(from_time)} to ${formatTime(to_time)} UTC`;
+
+export const convertToIso = (timeMs) => (timeMs == null ? null : new Date(timeMs).toISOString());
+
 export function formatDuration(durationMs) {
   const units = [
     ["d", 86_400_000],
@@ -74,6 +79,10 @@ export class Band {
 
   formatCentre(channel) {
     return formatMegahertz(this.getFrequency(channel + 0.5));
+  }
+
+  getFrame(timeMs) {
+    return Math.floor(timeMs / this.framePeriodMs);
   }
 
   /** Return the frame's start in RFC 3339. */

@@ -1,117 +1,153 @@
-// Query forms. A form's values live in the URL's fragment, so every answer has a link.
+// Forms. A query's values live in the URL's fragment, so every answer has a link.
+// A field is `{name, label, value, hint, parse, after, options, type, isShort, isTime}`, where
+// `after` is the field whose value it must not precede.
 
-import { createElement } from "./dom.js";
+import { createElement, createError } from "./dom.js";
+import { convertToIso, formatTime } from "./format.js";
+import { parseBandFrequency, parseEndTime, parseStartTime } from "./parsing.js";
 
-const UNIT_HZ = { hz: 1, khz: 1e3, mhz: 1e6, ghz: 1e9 };
-const UNIT_MS = { ms: 1, s: 1000, m: 60_000, min: 60_000, h: 3_600_000, d: 86_400_000 };
-const TIME_PATTERN =
-  /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(Z|[+-]\d\d:\d\d)?$/;
-
-export const TIME_HINT = "YYYY-MM-DD hh:mm:ss or -15m";
+export const TIME_FIELD = { hint: "YYYY-MM-DD hh:mm:ss or -15m", isTime: true };
+const FREQUENCY_FIELD = { parse: parseBandFrequency, isShort: true };
 export const EDGE_FIELDS = [
-  { name: "low", label: "Low frequency", hint: "such as 430 MHz", isShort: true },
-  { name: "high", label: "High frequency", hint: "such as 440 MHz", isShort: true },
+  { ...FREQUENCY_FIELD, name: "low", label: "Low frequency", hint: "such as 430 MHz" },
+  {
+    ...FREQUENCY_FIELD,
+    name: "high",
+    label: "High frequency",
+    hint: "such as 440 MHz",
+    after: "low",
+  },
 ];
 
 export const listIntervalFields = (start) => [
-  { name: "from", label: "From (UTC)", value: start, hint: TIME_HINT },
-  { name: "to", label: "To (UTC)", value: "now", hint: TIME_HINT },
+  { ...TIME_FIELD, name: "from", label: "From (UTC)", value: start, parse: parseStartTime },
+  {
+    ...TIME_FIELD,
+    name: "to",
+    label: "To (UTC)",
+    value: "now",
+    parse: parseEndTime,
+    after: "from",
+  },
 ];
 
-function parseQuantity(text, units, example) {
-  if (!text) return null;
-  const match = /^(\d+(?:\.\d+)?) ?([a-z]+)$/.exec(text.toLowerCase());
-  if (!match || !Object.hasOwn(units, match[2])) {
-    throw new Error(`"${text}" needs a number and a unit, such as ${example}`);
-  }
-  return Number((match[1] * units[match[2]]).toPrecision(15));
-}
-
-export const parseFrequency = (text) => parseQuantity(text, UNIT_HZ, "433.92 MHz");
-export const parseDuration = (text) =>
-  parseQuantity(text, UNIT_MS, "500 ms, 30 s, 15 m, 2 h or 7 d");
-
-/** Return RFC 3339, or null for the latest map. Every time field's label says UTC. */
-export function parseTime(text, live) {
-  if (!text || text === "now") return null;
-  if (text.startsWith("-"))
-    return new Date(live.getTime() - parseDuration(text.slice(1))).toISOString();
-  const [, date, clock = "00:00", zone = "Z"] = TIME_PATTERN.exec(text.toUpperCase()) ?? [];
-  const time = new Date(`${date}T${clock}${zone}`);
-  // `Date` turns 30 February into a day of March.
-  if (Number.isNaN(time.getTime()) || !new Date(date).toISOString().startsWith(date)) {
-    throw new Error(`"${text}" is not a time such as 2027-01-08 14:30:00, -15m or now`);
-  }
-  return time.toISOString();
-}
-
-export const parseSelection = (values, live) => ({
-  from_time: parseTime(values.from, live),
-  to_time: parseTime(values.to, live),
-  low_hz: parseFrequency(values.low),
-  high_hz: parseFrequency(values.high),
+/** Return the API's parameters for the values of the interval and edge fields. */
+export const convertSelection = ({ from, to, low, high }) => ({
+  from_time: convertToIso(from),
+  to_time: convertToIso(to),
+  low_hz: low,
+  high_hz: high,
 });
 
-/** Show a form, and under it the elements that `renderAnswer(values)` resolves to. */
-export async function showForm({ name, root, query }, fields, renderAnswer) {
-  const values = Object.fromEntries(
-    fields.map((field) => [field.name, (query[field.name] ?? field.value ?? "").trim()]),
-  );
+export function createField(
+  { name, label, hint = "", isShort, options, type = "text" },
+  value = "",
+) {
+  const createOption = ([key, text]) => createElement("option", { value: key }, text);
+  const control = options
+    ? createElement("select", { name }, options.map(createOption))
+    : createElement(isShort ? "input.short" : "input", { name, type, placeholder: hint });
+  if (value) control.value = value;
+  return createElement("label", {}, createElement("span", {}, label), control);
+}
+
+/** Return the parsed values by name, or null after marking each field that is refused. */
+export function readFields(form, fields, live) {
+  for (const message of form.querySelectorAll(".error")) message.remove();
+  const values = {};
+  for (const { name, label, parse = String, after, isTime } of fields) {
+    const control = form.elements[name];
+    control.ariaInvalid = null;
+    try {
+      const value = (values[name] = parse(control.value.trim(), live));
+      if (
+        value !== null &&
+        values[after] != null &&
+        (isTime ? value <= values[after] : value < values[after])
+      ) {
+        const other = fields.find((field) => field.name === after);
+        throw new Error(`must be ${isTime ? "later than" : "at least"} ${other.label}`);
+      }
+    } catch (error) {
+      control.ariaInvalid = true;
+      form.append(createError({ message: `${label}: ${error.message}` }));
+    }
+  }
+  const firstInvalid = form.querySelector("[aria-invalid]");
+  firstInvalid?.focus();
+  return firstInvalid ? null : values;
+}
+
+/**
+ * Show a form, and under it the elements that `renderAnswer(values, pinTimes)` resolves to.
+ * `pinTimes` puts the answer's absolute times in the URL, while the form keeps what was typed.
+ */
+export async function showForm({ name, root, query, live, signal }, fields, renderAnswer) {
   const form = createElement(
     "form.panel",
     {},
-    fields.map((field) => createField(field, values[field.name])),
+    fields.map((field) => createField(field, query[field.name] ?? field.value)),
     createElement("button.primary", {}, "Show"),
   );
+  const getTexts = () => Object.fromEntries(new FormData(form));
+  const buildFragment = (texts) => `#${name}?${new URLSearchParams(texts)}`;
   form.onsubmit = (event) => {
     event.preventDefault();
-    history.pushState(null, "", `#${name}?${new URLSearchParams(new FormData(form))}`);
+    history.pushState(null, "", buildFragment(getTexts()));
     dispatchEvent(new Event("hashchange"));
   };
-  const answer = createElement("div.stack", {}, createElement("p.muted", {}, "Loading…"));
+  const answer = createElement("div.stack");
   root.append(form, answer);
-  try {
-    answer.replaceChildren(...(await renderAnswer(values)));
-  } catch (error) {
-    answer.replaceChildren(createError(error));
-  }
-}
-
-export const createError = (error) => createElement("p.error", { role: "alert" }, error.message);
-
-/** Return a table of a paged list, with a button that appends the next page. */
-export async function createPagedTable(getPage, renderPage) {
-  let page = await getPage({});
-  const table = renderPage(page);
-  const button = createElement("button", { hidden: page.next_cursor === null }, "Load more");
-  const footer = createElement("p", {}, button);
-  button.onclick = async () => {
-    button.disabled = true;
-    try {
-      const { from_frame, to_frame } = page.interval;
-      const interval = { from_frame, to_frame, from_time: null, to_time: null };
-      page = await getPage({ ...interval, cursor: page.next_cursor });
-      const body = container.querySelector("tbody");
-      if (body) body.append(...renderPage(page).querySelectorAll("tbody tr"));
-      else container.firstChild.replaceWith(renderPage(page));
-      footer.replaceChildren(button);
-    } catch (error) {
-      footer.replaceChildren(button, createError(error));
-    }
-    Object.assign(button, { disabled: false, hidden: page.next_cursor === null });
+  const [texts, values] = [getTexts(), readFields(form, fields, live)];
+  if (!values) return;
+  const pinTimes = (times) => {
+    if (!signal.aborted) history.replaceState(null, "", buildFragment({ ...texts, ...times }));
   };
-  const container = createElement("div", {}, table, footer);
-  return container;
+  answer.append(createElement("p.muted", {}, "Loading…"));
+  const elements = await renderAnswer(values, pinTimes).catch((error) => [createError(error)]);
+  answer.replaceChildren(...elements.filter(Boolean));
 }
 
-function createField({ name, label, hint = "", isShort = false, options = null }, value) {
-  const control = options
-    ? createElement(
-        "select",
-        { name },
-        options.map(([key, text]) => createElement("option", { value: key }, text)),
-      )
-    : createElement(isShort ? "input.short" : "input", { name, placeholder: hint });
-  control.value = value;
-  return createElement("label", {}, createElement("span", {}, label), control);
+/** Return the texts of the interval fields that select the API's `interval`. */
+export const formatIntervalFields = ({ from_time, to_time }) => ({
+  from: formatTime(from_time),
+  to: formatTime(to_time),
+});
+
+export const formatEdgeFields = ({ low_hz, high_hz }) => ({
+  low: `${low_hz / 1e6} MHz`,
+  high: `${high_hz / 1e6} MHz`,
+});
+
+/**
+ * Return a form with a button for each entry of `actions`. An action gets the parsed values and the
+ * form; the form shows what it resolves to, or its error.
+ */
+export function createActionForm(fields, actions) {
+  const output = createElement("output");
+  const buttons = Object.keys(actions).map((value) => createElement("button", { value }, value));
+  const controls = fields.map((field) => createField(field));
+  const form = createElement(
+    "form.actions",
+    { key: String(Object.keys(actions)) },
+    controls,
+    buttons,
+    output,
+  );
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const values = !form.ariaBusy && readFields(form, fields);
+    if (!values) return;
+    form.ariaBusy = true;
+    output.replaceChildren("Working…");
+    try {
+      output.replaceChildren((await actions[event.submitter.value](values, form)) ?? "");
+    } catch (error) {
+      output.replaceChildren(
+        createError({ message: `${event.submitter.value} failed: ${error.message}` }),
+      );
+    }
+    form.ariaBusy = null;
+  };
+  return form;
 }

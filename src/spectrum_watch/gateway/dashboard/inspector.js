@@ -8,18 +8,27 @@ const STATUS_NOTES = {
   insufficient: "Under 60% of the roster contributed, so nothing is known about this frame.",
 };
 
-export function renderMap(band, map, selectedChannel) {
+export function renderMap({ band, regions }, map, selectedChannel) {
+  const uncovered = map.channels ? regions.listUncovered(map) : [];
   const exclusions = Object.entries(map.excluded);
   const contributorCount = countIds(map.contributors);
   const rosterSize = exclusions.reduce((sum, [, ids]) => sum + countIds(ids), contributorCount);
   const receiverRows = [["contributing", map.contributors], ...exclusions].map(([state, ids]) => [
     createBadge(state),
     countIds(ids),
-    formatRanges(ids),
+    createElement("span.text", {}, formatRanges(ids)),
   ]);
   return [
     createElement("div.value", {}, createBadge(map.status), " ", formatTime(map.time)),
     map.status in STATUS_NOTES ? createElement("p.muted", {}, STATUS_NOTES[map.status]) : "",
+    "log_frame" in map &&
+      createElement(
+        "p.muted",
+        {},
+        `Recovered after an outage, at ${formatTime(band.getTime(map.log_frame))}.`,
+      ),
+    uncovered.length &&
+      createElement("p.warning", {}, `Regions not covered: ${uncovered.join(", ")}.`),
     createElement(
       "div.metrics",
       {},
@@ -27,15 +36,20 @@ export function renderMap(band, map, selectedChannel) {
       createMetric("Receivers", `${contributorCount}/${rosterSize}`),
       createMetric("Iterations", map.iterations),
     ),
-    createTable(["State", ">Count", "Receiver ids"], receiverRows),
     createElement("h2", {}, "Occupied channels"),
-    renderChannels(band, map, selectedChannel),
+    renderChannels(band, map, selectedChannel, map.status === "ok" && !uncovered.length),
+    createElement("h2", {}, "Receivers"),
+    createElement(
+      "div",
+      { key: "receivers" },
+      createTable(["State", ">Count", "Receiver ids"], receiverRows),
+    ),
     createElement("h2", {}, "Record hash"),
     createElement("div.hash", {}, map.hash),
   ];
 }
 
-function renderChannels(band, map, selectedChannel) {
+function renderChannels(band, map, selectedChannel, isComplete) {
   const rows = (map.channels ?? []).map((channel, index) => {
     const frequency = band.formatCentre(channel);
     return [
@@ -45,6 +59,11 @@ function renderChannels(band, map, selectedChannel) {
       map.supporter_counts[index],
     ];
   });
-  const emptyText = map.status === "ok" ? "None: the band is idle." : "Unknown.";
-  return createTable([">MHz", ">Channel", ">Score σ", ">Supporters"], rows, emptyText);
+  const emptyText = isComplete ? "None: the band is idle." : "Unknown.";
+  return createTable(
+    [">MHz", ">Channel", ">Score σ", ">Supporters"],
+    rows,
+    emptyText,
+    map.channels ?? [],
+  );
 }

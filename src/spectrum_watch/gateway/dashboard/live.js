@@ -1,7 +1,8 @@
 // The present: the gateway's status, its map stream, and how old the latest map is.
 
-import { followEvents, sendRequest, sleep } from "./api.js";
+import { followEvents, getJson, sendRequest, sleep } from "./api.js";
 import { Band } from "./format.js";
+import { Regions } from "./regions.js";
 
 const STATUS_PERIOD_MS = 1000;
 const STATUS_TIMEOUT_MS = 3000;
@@ -11,8 +12,10 @@ const MIN_STALE_AGE_MS = 1500;
 /** Dispatches "status" after each poll, and "map" for each new `latestMap`. */
 export class LiveState extends EventTarget {
   band = null;
+  regions = null;
   status = null;
   error = null;
+  streamError = null;
   latestMap = null;
   /** The first frame not known to be saved. */
   endFrame = 0;
@@ -44,6 +47,12 @@ export class LiveState extends EventTarget {
     return ageMs > Math.max(MIN_STALE_AGE_MS, 3 * periodMs) ? ageMs : 0;
   }
 
+  /** Return whether `latestMap` shows the present. The log can advance while the stream fails. */
+  hasCurrentMap() {
+    const lagMs = (this.endFrame - 1 - this.latestMap?.frame) * this.band.framePeriodMs;
+    return lagMs <= MIN_STALE_AGE_MS && !this.streamError && !this.getStaleAge();
+  }
+
   /** A hidden tab frees its connection, and one that fell behind skips to the present. */
   #updateStream() {
     if (document.hidden || this.endFrame - this.#streamFrame > MAX_STREAM_LAG_FRAMES) {
@@ -58,7 +67,11 @@ export class LiveState extends EventTarget {
       this.dispatchEvent(new Event("map"));
     };
     const parameters = { from_frame: Math.max(this.#streamFrame, 0) };
-    followEvents("v1/maps/stream", parameters, handleMap, this.#stream.signal);
+    followEvents("v1/maps/stream", parameters, {
+      handleEvent: handleMap,
+      handleState: (cause) => (this.streamError = cause),
+      signal: this.#stream.signal,
+    });
   }
 
   #advance(endFrame) {
@@ -73,6 +86,7 @@ export class LiveState extends EventTarget {
       if (gatewayTime) this.#clockOffsetMs = gatewayTime - performance.now();
       this.status = await response.json();
       this.band ??= new Band(this.status.band);
+      this.regions ??= new Regions((await getJson("v1/fleet")).receivers);
       this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
       this.#updateStream();
       this.error = null;

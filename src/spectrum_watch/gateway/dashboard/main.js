@@ -1,13 +1,15 @@
 // Starts the page: the header's summary, and the view that the URL's fragment names.
 
 import { showAlerts } from "./alerts.js";
-import { createBadge, createElement, createMetric } from "./dom.js";
 import { showActivity, showEmissions } from "./emissions.js";
 import { showExport } from "./export.js";
 import { showFleet } from "./fleet.js";
-import { formatTime } from "./format.js";
+import { renderHeader } from "./header.js";
+import { showIncidents } from "./incidents.js";
+import { showLicences } from "./licences.js";
 import { LiveState } from "./live.js";
 import { showOccupancy } from "./occupancy.js";
+import { showOrigin } from "./origin.js";
 import { showSpectrum } from "./spectrum.js";
 
 // A view gets `{name, root, live, query, signal}`. `signal` aborts when the user leaves it.
@@ -16,7 +18,10 @@ const VIEWS = new Map([
   ["activity", showActivity],
   ["emissions", showEmissions],
   ["occupancy", showOccupancy],
+  ["incidents", showIncidents],
   ["alerts", showAlerts],
+  ["locate", showOrigin],
+  ["licences", showLicences],
   ["fleet", showFleet],
   ["export", showExport],
 ]);
@@ -38,28 +43,7 @@ function showView() {
   VIEWS.get(name)({ name, root, live, query, signal: viewController.signal });
 }
 
-function renderSummary() {
-  const problems = live.error ? [live.error] : live.status.problems;
-  const banner = document.getElementById("problems");
-  banner.hidden = !problems.length;
-  banner.textContent = problems.join(" · ");
-  if (!live.status) return;
-  const { latency, contributor_count, roster_size, quorum_margin, last_map_status } = live.status;
-  const mapState = last_map_status === "ok" ? "live" : last_map_status;
-  const state = live.getStaleAge() ? "stale" : (mapState ?? "stale");
-  const formatCurrent = (text) => (state === "stale" ? "–" : text);
-  document
-    .getElementById("summary")
-    .replaceChildren(
-      createMetric("Receivers", formatCurrent(`${contributor_count}/${roster_size}`)),
-      createMetric("Margin", formatCurrent(`${quorum_margin > 0 ? "+" : ""}${quorum_margin}`)),
-      createMetric("Latency p99", formatCurrent(latency ? `${latency.p99_ms.toFixed(0)} ms` : "–")),
-      createMetric("Latest map (UTC)", formatTime(live.status.last_saved_time ?? "–").slice(0, 19)),
-      createElement("span", { role: "status" }, createBadge(state)),
-    );
-}
-
-live.addEventListener("status", renderSummary);
+live.addEventListener("status", () => renderHeader(live));
 await live.start();
 addEventListener("hashchange", showView);
 showView();

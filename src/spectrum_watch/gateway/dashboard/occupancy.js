@@ -11,6 +11,7 @@ import {
   createPanel,
   createTable,
 } from "./dom.js";
+import { createReportActions } from "./downloads.js";
 import {
   formatDuration,
   formatMegahertz,
@@ -20,11 +21,19 @@ import {
   TIME_STEPS_MS,
 } from "./format.js";
 import * as forms from "./forms.js";
+import { describeEmptyList, renderObservation } from "./observation.js";
+import { parseDuration } from "./parsing.js";
 
 const PERIODS_MINUTES = [1, 5, 15, 60, 1440];
 const MAX_PERIOD_COUNT = 300;
 const TOP_CHANNEL_COUNT = 20;
-const COLORS = { current: "var(--accent)", busyHour: "#ffffff60", unobserved: "#e0344890" };
+const COLORS = { current: "var(--accent)", busyHour: "#8696ab70", unobserved: "#e0344890" };
+
+const DEFINITIONS = [
+  "FCO (frequency channel occupancy): the share of a channel's observed frames in which it was occupied.",
+  "FBO (frequency band occupancy): the same share, over all the selected channels together.",
+  "Coverage: the share of frames and channels that were observed. The rest is unknown, and never counts as idle.",
+];
 
 const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
 
@@ -33,11 +42,17 @@ export function showOccupancy(context) {
   const fields = [
     ...forms.listIntervalFields("-24h"),
     ...forms.EDGE_FIELDS,
-    { name: "offset", label: "Compare with earlier by", hint: "such as 1 d", isShort: true },
+    {
+      name: "offset",
+      label: "Compare with earlier by",
+      hint: "such as 1 d",
+      parse: parseDuration,
+      isShort: true,
+    },
   ];
-  forms.showForm(context, fields, async (values) => {
-    const selection = forms.parseSelection(values, live);
-    const offsetFrames = Math.round(forms.parseDuration(values.offset) / live.band.framePeriodMs);
+  forms.showForm(context, fields, async (values, pinTimes) => {
+    const selection = forms.convertSelection(values);
+    const offsetFrames = Math.round(values.offset / live.band.framePeriodMs);
     selection.period_minutes = choosePeriod(selection, live);
     const reports = [await getJson("v1/occupancy", selection)];
     let comparisonError = "";
@@ -50,9 +65,19 @@ export function showOccupancy(context) {
     }
     const [report] = reports;
     const width = root.clientWidth - 54;
+    const times = forms.formatIntervalFields(report.interval);
+    pinTimes(times);
     return [
+      createReportActions(
+        { channels: () => report.channels, periods: () => report.periods },
+        report.interval,
+      ),
       ...reports.map((item, index) =>
-        createPanel(index ? "Comparison" : "Interval", renderTotals(item)),
+        createPanel(
+          index ? "Comparison" : "Interval",
+          renderTotals(item),
+          renderObservation(item.observation),
+        ),
       ),
       comparisonError,
       createPanel(
@@ -63,8 +88,13 @@ export function showOccupancy(context) {
         `Band occupancy (FBO) per ${formatDuration(60_000 * report.period_minutes)}, UTC`,
         ...renderPeriodChart(report, live.band, width),
       ),
-      createPanel("Busiest channels", renderBusiestChannels(reports, values)),
-      createElement("p.muted", {}, `Detection rule: ${report.detection_rule}`),
+      createPanel("Busiest channels", renderBusiestChannels(reports, times)),
+      createPanel(
+        "Definitions",
+        [...DEFINITIONS, `Detection rule: ${report.detection_rule}`].map((text) =>
+          createElement("p.muted", {}, text),
+        ),
+      ),
     ];
   });
 }
@@ -185,5 +215,6 @@ function renderBusiestChannels(reports, { from, to }) {
       4 + reports.length,
     ),
     rows,
+    describeEmptyList(reports[0].observation),
   );
 }

@@ -1,19 +1,20 @@
 // The spectrum view: the waterfall's controls, and the inspector beside it.
 
 import { getJson } from "./api.js";
-import { createElement, createLegend } from "./dom.js";
-import { clamp, formatDuration, formatTime } from "./format.js";
-import { createError, parseTime, TIME_HINT } from "./forms.js";
+import { createBadge, createElement, createError, createLegend } from "./dom.js";
+import { clamp } from "./format.js";
 import { renderMap } from "./inspector.js";
+import { updateChildren } from "./refresh.js";
+import { INPUT_HINT, listenToInput, SNAP_DISTANCE_PX } from "./spectrum-input.js";
+import { decodeView, encodeView, SPANS_S } from "./spectrum-link.js";
+import { createToolbar } from "./spectrum-toolbar.js";
 import { MAX_SCORE, MIN_SCORE, showsScores, WaterfallData } from "./waterfall-data.js";
 import { LEVEL_COLORS, WaterfallPlot } from "./waterfall-plot.js";
 
-const SPANS_S = [0.5, 2, 5, 10, 30, 120, 600, 3600, 21_600, 86_400, 604_800, 2_592_000];
-const DEFAULT_SPAN_S = 10;
 const MIN_CHANNEL_COUNT = 8;
 const DRAW_PERIOD_MS = 40;
 const INSPECTOR_PERIOD_MS = 500;
-const SNAP_DISTANCE_PX = 4;
+const LINK_PERIOD_MS = 350; // Browsers limit the rate of changes to the history.
 const MAX_STALE_SHARE = 1 / 3; // The last maps stay in view however long the outage is.
 
 export function showSpectrum({ root, live, query, signal }) {
@@ -26,7 +27,8 @@ export function showSpectrum({ root, live, query, signal }) {
   observer.observe(spectrum.canvas);
   const timers = [
     setInterval(() => spectrum.advance(), DRAW_PERIOD_MS),
-    setInterval(() => spectrum.inspectLatestMap(), INSPECTOR_PERIOD_MS),
+    setInterval(() => spectrum.updateInspector(), INSPECTOR_PERIOD_MS),
+    setInterval(() => spectrum.updateLink(), LINK_PERIOD_MS),
   ];
   live.addEventListener("map", () => spectrum.data.addMap(live.latestMap, spectrum.view), {
     signal,
@@ -35,17 +37,18 @@ export function showSpectrum({ root, live, query, signal }) {
     timers.forEach(clearInterval);
     observer.disconnect();
   });
-  if (query.frame) spectrum.jumpToFrame(Number(query.frame), Number(query.channel ?? NaN));
-  else spectrum.inspectLatestMap();
+  spectrum.restoreView(decodeView(live.band, query));
 }
 
 class SpectrumView {
-  canvas = createElement("canvas", { role: "img", ariaLabel: "Waterfall" });
+  canvas = createElement("canvas", { role: "img", ariaLabel: "Waterfall", tabIndex: 0 });
   inspector = createElement("div");
   inspectorTitle = createElement("h2", {}, "Latest map");
   readout = createElement("span.readout");
   legend = createElement("div");
+  pausedBadge = createBadge("paused");
   selection = null;
+  link = null;
   needsDraw = true;
 
   constructor(live) {
@@ -54,102 +57,62 @@ class SpectrumView {
     this.view = {
       isLive: true,
       endFrame: live.endFrame,
+      spanS: 0,
       spanFrames: 1,
       lowChannel: 0,
       highChannel,
     };
     this.data = new WaterfallData(live, () => (this.needsDraw = true));
     this.plot = new WaterfallPlot(this.canvas, live.band, this.view);
-    const plot = createElement("div.plot", {}, this.canvas);
+    const plot = createElement("div.plot", {}, this.canvas, this.pausedBadge, this.readout);
+    this.toolbar = createToolbar(this);
     this.element = createElement(
       "div.spectrum",
       {},
-      createElement("section.panel.stack", {}, this.createToolbar(), plot, this.legend),
+      createElement("section.panel.stack", {}, this.toolbar.element, plot, this.legend),
       createElement("aside.panel", {}, this.inspectorTitle, this.inspector),
     );
-    this.setSpan(DEFAULT_SPAN_S);
-    this.listenToPointer();
+    listenToInput(this);
   }
 
-  createToolbar() {
-    const { view } = this;
-    const createButton = (text, onclick) =>
-      createElement("button", { type: "button", onclick }, text);
-    this.liveButton = createButton("Live", () => this.setLive(!view.isLive));
-    this.spanSelect = createElement(
-      "select",
-      { ariaLabel: "Time span", onchange: () => this.setSpan(Number(this.spanSelect.value)) },
-      SPANS_S.map((value) => createElement("option", { value }, formatDuration(1000 * value))),
-    );
-    const timeInput = createElement("input", { ariaLabel: "Go to time (UTC)", title: TIME_HINT });
-    timeInput.placeholder = "Go to time (UTC)";
-    const onsubmit = (event) => {
-      event.preventDefault();
-      try {
-        const time = parseTime(timeInput.value.trim(), this.live);
-        if (time)
-          this.jumpToFrame(Math.floor(Date.parse(time) / this.live.band.framePeriodMs), NaN);
-        else this.setLive(true);
-      } catch (error) {
-        this.showError(error);
-      }
-    };
-    return createElement(
-      "form.toolbar",
-      { onsubmit },
-      this.liveButton,
-      this.spanSelect,
-      createButton("Earlier", () => this.scrollTo(view.endFrame - view.spanFrames / 2)),
-      createButton("Later", () => this.scrollTo(view.endFrame + view.spanFrames / 2)),
-      createButton("Full band", () => this.setChannels(0, Infinity)),
-      timeInput,
-      this.readout,
+  restoreView({ spanS, endFrame, lowChannel, highChannel, frame, channel }) {
+    this.setChannels(lowChannel, highChannel - lowChannel);
+    this.setSpan(spanS);
+    if (frame >= 0) this.jumpToFrame(frame, channel);
+    if (endFrame >= 0) this.scrollTo(endFrame);
+    this.link = encodeView(this.live.band, this.view, this.selection);
+    this.toolbar.update();
+    this.updateInspector();
+  }
+
+  updateLink() {
+    const link = encodeView(this.live.band, this.view, this.selection);
+    if (link === this.link) return;
+    history.replaceState(null, "", (this.link = link));
+    this.toolbar.update();
+  }
+
+  zoomFrequency(factor, anchorChannel = (this.view.lowChannel + this.view.highChannel) / 2) {
+    const { lowChannel, highChannel } = this.view;
+    const scale = Math.max(factor, MIN_CHANNEL_COUNT / (highChannel - lowChannel));
+    this.setChannels(
+      anchorChannel - (anchorChannel - lowChannel) * scale,
+      (highChannel - lowChannel) * scale,
     );
   }
 
-  listenToPointer() {
-    const { canvas, plot, view } = this;
-    let drag = null;
-    canvas.onpointerdown = (event) => {
-      drag = { x: event.clientX, y: event.clientY, start: { ...view }, hasMoved: false };
-      drag.position = plot.locatePointer(event);
-      canvas.setPointerCapture(event.pointerId);
-    };
-    canvas.onpointermove = (event) => {
-      const { band } = this.live;
-      const { frame, channel } = plot.locatePointer(event);
-      const time = formatTime(band.getTime(Math.floor(frame)));
-      this.readout.textContent = `${band.formatCentre(Math.floor(channel))} MHz · ${time}`;
-      if (!drag) return;
-      const [x, y] = [event.clientX - drag.x, event.clientY - drag.y];
-      if (!(drag.hasMoved ||= Math.hypot(x, y) > SNAP_DISTANCE_PX)) return;
-      const { lowChannel, highChannel, endFrame } = drag.start;
-      this.setChannels(lowChannel - x * plot.channelsPerPixel, highChannel - lowChannel);
-      if (!view.isLive || y < -20) this.scrollTo(endFrame + y * plot.framesPerPixel);
-    };
-    canvas.onpointerup = () => {
-      if (drag && !drag.hasMoved)
-        this.selectNear(drag.position).catch((error) => this.showError(error));
-      drag = null;
-    };
-    canvas.onpointercancel = () => (drag = null);
-    canvas.onpointerleave = () => (this.readout.textContent = "");
-    canvas.onwheel = (event) => {
-      event.preventDefault();
-      const delta = event.deltaY || event.deltaX;
-      const { frame, channel } = plot.locatePointer(event);
-      if (event.shiftKey) {
-        const index = clamp(
-          this.spanSelect.selectedIndex + Math.sign(delta),
-          0,
-          SPANS_S.length - 1,
-        );
-        return this.setSpan(SPANS_S[index], frame);
-      }
-      const count = view.highChannel - view.lowChannel;
-      const factor = Math.max(Math.exp(delta / 400), MIN_CHANNEL_COUNT / count);
-      this.setChannels(channel - (channel - view.lowChannel) * factor, count * factor);
-    };
+  zoomTime(stepCount, anchorFrame) {
+    const index = clamp(SPANS_S.indexOf(this.view.spanS) + stepCount, 0, SPANS_S.length - 1);
+    this.setSpan(SPANS_S[index], anchorFrame);
+  }
+
+  panFrequency(share) {
+    const channelCount = this.view.highChannel - this.view.lowChannel;
+    this.setChannels(this.view.lowChannel + share * channelCount, channelCount);
+  }
+
+  panTime(share) {
+    this.scrollTo(this.view.endFrame + share * this.view.spanFrames);
   }
 
   setLive(isLive) {
@@ -173,14 +136,15 @@ class SpectrumView {
     const share = clamp((view.endFrame - anchorFrame) / view.spanFrames, 0, 1);
     view.spanFrames = spanFrames;
     if (!view.isLive) this.scrollTo(anchorFrame + share * spanFrames);
-    this.spanSelect.value = spanS;
+    view.spanS = spanS;
     const scale = showsScores(view) ? `score ${MIN_SCORE}–${MAX_SCORE} σ` : "occupancy >0–100%";
-    const hint = "Wheel: zoom frequency · Shift+wheel: zoom time · Drag: pan · Click: inspect";
     this.legend.replaceChildren(
       createLegend(
         [
           [scale, `linear-gradient(90deg, ${LEVEL_COLORS})`],
           ["idle", "var(--idle)"],
+          ["recovered", "var(--recovered)"],
+          ["region uncovered", "var(--partial)"],
           ["saturated", "var(--saturated)"],
           [
             "insufficient",
@@ -190,7 +154,7 @@ class SpectrumView {
           ["no data", "var(--panel)"],
           ["peak in view", showsScores(view) ? "#45c8f530" : "#45c8f5c0"],
         ],
-        hint,
+        INPUT_HINT,
       ),
     );
     this.needsDraw = true;
@@ -206,7 +170,7 @@ class SpectrumView {
 
   jumpToFrame(frame, channel) {
     this.scrollTo(frame + this.view.spanFrames / 2);
-    this.selectFrame(frame, channel).catch((error) => this.showError(error));
+    this.selectFrame(frame, channel);
   }
 
   /** A pixel can hold many frames, so prefer one that lists a channel near the pointer. */
@@ -242,39 +206,36 @@ class SpectrumView {
   }
 
   async selectFrame(frame, channel) {
-    const { live } = this;
-    if (!(frame >= live.status.first_frame && frame < live.endFrame)) {
-      const [start, end] = [live.status.first_frame, live.endFrame].map((edge) =>
-        live.band.getTime(edge),
-      );
-      throw new Error(`No map is saved for that time. The log runs from ${start} to ${end}.`);
+    const selection = (this.selection = { frame, channel, map: null, error: null });
+    try {
+      selection.map = await this.data.loadMap(frame);
+    } catch (error) {
+      selection.error = error;
     }
-    const selection = (this.selection = { frame, channel, map: this.data.maps.get(frame) });
-    selection.map ??= (await getJson("v1/maps", { from_frame: frame, limit: 1 })).maps[0];
-    if (selection !== this.selection) return;
-    this.showInInspector("Selected map", renderMap(live.band, selection.map, channel));
+    this.updateInspector();
     this.needsDraw = true;
   }
 
-  inspectLatestMap() {
-    const { latestMap, band } = this.live;
-    // Replacing a link between press and release would lose the click.
-    if (this.selection || this.inspector.matches(":active")) return;
-    const title = this.live.getStaleAge() ? "Latest map (stale)" : "Latest map";
-    this.showInInspector(
-      title,
-      latestMap ? renderMap(band, latestMap) : ["No map has arrived yet."],
+  /** Return the title and the map of the inspector and the trace. A paused view has no live map. */
+  getShownMap() {
+    const { selection, view, live, data } = this;
+    if (selection) return ["Selected map", data.maps.get(selection.frame) ?? selection.map];
+    if (!view.isLive) return ["Newest map in view", data.maps.get(data.getSavedRange(view)[1] - 1)];
+    return [live.hasCurrentMap() ? "Latest map" : "Latest map (stale)", live.latestMap];
+  }
+
+  updateInspector() {
+    const [title, map] = this.getShownMap();
+    const error = this.selection?.error;
+    const note = this.view.isLive
+      ? "No map has arrived yet."
+      : "Click the waterfall to inspect a map.";
+    const fallback = error ? createError(error) : createElement("p.muted", {}, note);
+    updateChildren(this.inspectorTitle, [new Text(title)]);
+    updateChildren(
+      this.inspector,
+      map ? renderMap(this.live, map, this.selection?.channel) : [fallback],
     );
-  }
-
-  showError(error) {
-    this.selection = { frame: -1, channel: NaN, map: null };
-    this.showInInspector("Selected map", [createError(error)]);
-  }
-
-  showInInspector(title, elements) {
-    this.inspectorTitle.textContent = title;
-    this.inspector.replaceChildren(...elements);
   }
 
   advance() {
@@ -296,7 +257,8 @@ class SpectrumView {
 
   draw() {
     [this.needsDraw, this.drawnAt] = [false, performance.now()];
-    this.liveButton.ariaPressed = this.view.isLive;
-    this.plot.draw(this.data, this.live, this.selection);
+    this.pausedBadge.hidden = this.view.isLive;
+    const isStale = this.view.isLive && !this.live.hasCurrentMap();
+    this.plot.draw(this.data, this.live, this.selection, isStale ? null : this.getShownMap()[1]);
   }
 }

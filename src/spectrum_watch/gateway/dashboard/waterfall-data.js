@@ -1,14 +1,16 @@
 // The data behind the waterfall: single maps for a short span, the gateway's grid for a long one.
-// Both are read as rows, `{fromFrame, toFrame, saturated, insufficient, forEachCell}`, where the
-// two statuses are fractions of the row and a cell's level runs from 1 to 255.
+// Both are read as rows, `{fromFrame, toFrame, forEachCell}`, with a fraction of the row for each
+// of `ROW_SHARES`. A cell's level runs from 1 to 255.
 
 import { getJson } from "./api.js";
 
+export const ROW_SHARES = ["saturated", "insufficient", "partial", "recovered"];
 export const MAX_SCORE = 1000;
 export const MIN_SCORE = 5;
 const MAX_MAP_SPAN_FRAMES = 3000;
 const MAX_CACHED_MAP_COUNT = 4 * MAX_MAP_SPAN_FRAMES;
 const GRID_REFRESH_MS = 2000;
+const RECOVERY_REFRESH_MS = 2000;
 const RETRY_DELAY_MS = 1000;
 const REQUEST_OPTIONS = { timeoutMs: 30_000 };
 
@@ -26,6 +28,7 @@ export class WaterfallData {
   #grid = null;
   #gridKey = null;
   #gridExpiresAt = 0;
+  #recoveryExpiresAt = 0;
   #isLoading = false;
   #retryAt = 0;
 
@@ -59,7 +62,9 @@ export class WaterfallData {
     this.#isLoading = true;
     try {
       const hasLoaded = showsScores(view)
-        ? await this.#loadMaps(view, fromFrame, toFrame)
+        ? (await this.#loadMaps(view, fromFrame, toFrame)) ||
+          (performance.now() > this.#recoveryExpiresAt &&
+            (await this.#loadRecoveredMaps(fromFrame, toFrame)))
         : await this.#loadGrid(view, fromFrame, toFrame, width, height);
       if (hasLoaded || this.error) this.handleLoad();
       this.error = null;
@@ -82,6 +87,11 @@ export class WaterfallData {
         toFrame: frame + 1,
         saturated: Number(map.status === "saturated"),
         insufficient: Number(map.status === "insufficient"),
+        partial: Number(
+          (map.isPartial ??=
+            map.status === "ok" && this.live.regions.listUncovered(map).length > 0),
+        ),
+        recovered: Number("log_frame" in map),
         forEachCell: (visit) =>
           map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),
       };
@@ -101,9 +111,12 @@ export class WaterfallData {
           visit(channel, Math.min(channel + grid.channels_per_column, last_channel + 1), level);
         }
       };
-      const saturated = grid.saturated_counts[row] / (toFrame - fromFrame);
-      const insufficient = grid.insufficient_counts[row] / (toFrame - fromFrame);
-      if (toFrame > fromFrame) yield { fromFrame, toFrame, saturated, insufficient, forEachCell };
+      const shares = ROW_SHARES.map((name) => [
+        name,
+        grid[`${name}_counts`][row] / (toFrame - fromFrame),
+      ]);
+      if (toFrame > fromFrame)
+        yield { fromFrame, toFrame, forEachCell, ...Object.fromEntries(shares) };
     }
   }
 
@@ -121,6 +134,36 @@ export class WaterfallData {
     const page = await getJson("v1/maps", parameters, REQUEST_OPTIONS);
     for (const map of page.maps) this.addMap(map, view);
     return true;
+  }
+
+  /** Return the frame's recovered map if it has one, else its live one. */
+  async loadMap(frame) {
+    if (frame < this.live.status.first_frame || frame >= this.live.endFrame) {
+      throw new Error("No map is saved for that time.");
+    }
+    if (!this.maps.has(frame)) {
+      this.maps.set(frame, (await getJson("v1/maps", { from_frame: frame, limit: 1 })).maps[0]);
+    }
+    await this.#loadRecoveredMaps(frame, frame + 1);
+    return this.maps.get(frame);
+  }
+
+  /** Replace the cached `insufficient` maps of the range that have been recovered since. */
+  async #loadRecoveredMaps(fromFrame, toFrame) {
+    let hasLoaded = false;
+    for (;;) {
+      while (fromFrame < toFrame && this.maps.get(fromFrame)?.status !== "insufficient")
+        fromFrame++;
+      if (fromFrame >= toFrame) return hasLoaded;
+      const page = await getJson(
+        "v1/recovered-maps",
+        { from_frame: fromFrame, to_frame: toFrame },
+        REQUEST_OPTIONS,
+      );
+      for (const map of page.maps) this.maps.set(map.frame, map);
+      [fromFrame, hasLoaded] = [page.next_frame, true];
+      this.#recoveryExpiresAt = performance.now() + RECOVERY_REFRESH_MS;
+    }
   }
 
   async #loadGrid(view, fromFrame, toFrame, width, height) {

@@ -4,7 +4,7 @@
 
 import { getColor } from "./dom.js";
 import { clamp, formatDuration, listTicks, TIME_STEPS_MS } from "./format.js";
-import { convertScoreToLevel, showsScores } from "./waterfall-data.js";
+import { convertScoreToLevel, ROW_SHARES, showsScores } from "./waterfall-data.js";
 
 const MIN_CELL_PX = 2;
 const MARGIN = { left: 92, right: 14, top: 104, bottom: 26 };
@@ -35,6 +35,8 @@ export class WaterfallPlot {
       "insufficient",
       "stale",
       "panel",
+      "recovered",
+      "partial",
       "border",
       "muted",
       "text",
@@ -85,7 +87,7 @@ export class WaterfallPlot {
     };
   }
 
-  draw(data, live, selection) {
+  draw(data, live, selection, traceMap) {
     const { context, width, height } = this;
     const staleAgeMs = live.getStaleAge();
     const staleRowCount = staleAgeMs ? clamp(this.getY(live.endFrame), 0, height) : 0;
@@ -97,7 +99,7 @@ export class WaterfallPlot {
     context.drawImage(this.#raster, 0, 0);
     context.font = `11px ${getColor("mono")}`;
     context.textBaseline = "middle";
-    this.#drawTrace(peaks, selection?.map ?? (staleAgeMs ? null : live.latestMap));
+    this.#drawTrace(peaks, traceMap);
     this.#drawAxes();
     if (selection) this.#drawSelection(selection);
     if (staleRowCount > 20) {
@@ -118,9 +120,8 @@ export class WaterfallPlot {
       if (bottom < 0 || top > height) continue;
       const [statusTop, statusBottom] = widenSpan(top, bottom, 1, height);
       for (let y = statusTop; y < statusBottom; y++) {
-        const status = (statuses[y] ??= { saturated: 0, insufficient: 0 });
-        status.saturated = Math.max(status.saturated, row.saturated);
-        status.insufficient = Math.max(status.insufficient, row.insufficient);
+        const status = (statuses[y] ??= {});
+        for (const name of ROW_SHARES) status[name] = Math.max(status[name] ?? 0, row[name]);
       }
       const [cellTop, cellBottom] = widenSpan(top, bottom, MIN_CELL_PX, height);
       row.forEachCell((lowChannel, highChannel, level) => {
@@ -141,13 +142,10 @@ export class WaterfallPlot {
   #composeImage(statuses, staleRowCount, loadedChannels) {
     const { width, height, levels } = this;
     const pixels = new Uint32Array(this.image.data.buffer);
-    const [idle, saturated, insufficient, stale, panel] = [
-      "idle",
-      "saturated",
-      "insufficient",
-      "stale",
-      "panel",
-    ].map((name) => parseColor(this.#colors[name]));
+    const colors = Object.fromEntries(
+      Object.entries(this.#colors).map(([name, text]) => [name, parseColor(text)]),
+    );
+    const { idle, insufficient, stale, panel } = colors;
     // Any share of a status shows, however small.
     const tint = (color, share) => packColor(mixColors(idle, color, share && 0.4 + 0.6 * share));
     const [left, right] = loadedChannels.map((edge) =>
@@ -162,7 +160,8 @@ export class WaterfallPlot {
           pixels.fill(color, offset + x, offset + Math.min(x + 4, width));
         }
       } else if (status) {
-        pixels.fill(tint(saturated, status.saturated), offset + left, offset + right);
+        const name = ["saturated", "partial"].find((item) => status[item]) ?? "recovered";
+        pixels.fill(tint(colors[name], status[name]), offset + left, offset + right);
         const color = tint(insufficient, status.insufficient);
         for (let x = left; status.insufficient && x < right; x++) {
           if ((x + y - origin + 8) % 8 < 4) pixels[offset + x] = color;

@@ -1,0 +1,31 @@
+// The table columns and the filter that emissions, alerts and incidents share.
+
+import { createBadge, createLink } from "./dom.js";
+import { formatDuration, formatMegahertz, formatTime } from "./format.js";
+import { formatEdgeFields } from "./forms.js";
+
+export const FREQUENCY_COLUMNS = {
+  ">Centre MHz": (item) => formatMegahertz((item.low_hz + item.high_hz) / 2),
+  ">Bandwidth kHz": (item) => ((item.high_hz - item.low_hz) / 1e3).toFixed(1),
+};
+
+export const EXTENT_COLUMNS = {
+  "End (UTC)": (item) =>
+    item.ongoing ? createBadge("active", "ongoing") : formatTime(item.end_time),
+  ">Duration": (item) => formatDuration(1000 * item.duration_s),
+  ...FREQUENCY_COLUMNS,
+  ">Peak score σ": (item) => item.peak_score.toFixed(1),
+};
+
+export const createRegionField = ({ regions }) => ({
+  name: "region",
+  label: "Strongest in region",
+  options: [["", "any"], ...regions.names.map((region) => [region, region])],
+});
+
+export const createOriginLink = ({ start_time, end_time, ...edges }) =>
+  createLink(
+    "locate",
+    { from: formatTime(start_time), to: formatTime(end_time), ...formatEdgeFields(edges) },
+    "Locate",
+  );

@@ -1,0 +1,41 @@
+// The header's summary of the present, and the list of problems.
+
+import { hasToken, signOut } from "./api.js";
+import { createBadge, createElement, createMetric } from "./dom.js";
+import { formatTime } from "./format.js";
+import { updateChildren } from "./refresh.js";
+
+const LOW_MARGIN_SHARE = 0.05;
+
+export function renderHeader(live) {
+  const { status, error, streamError } = live;
+  const problems = error ? [error] : [...status.problems];
+  if (streamError && !error) problems.unshift(`The map stream failed (${streamError}). Retrying.`);
+  const banner = document.getElementById("problems");
+  banner.hidden = !problems.length;
+  updateChildren(banner, [new Text(problems.join(" · "))]);
+  Object.assign(document.getElementById("sign-out"), { hidden: !hasToken(), onclick: signOut });
+  if (!status) return;
+  const { latency, contributor_count, roster_size, quorum_margin, uncovered_regions } = status;
+  const formatCurrent = (text) => (live.getStaleAge() || !status.last_map_status ? "–" : text);
+  updateChildren(document.getElementById("summary"), [
+    createMetric("Receivers", formatCurrent(`${contributor_count}/${roster_size}`)),
+    createMetric("Margin", formatCurrent(`${quorum_margin > 0 ? "+" : ""}${quorum_margin}`)),
+    createMetric(
+      "Regions",
+      formatCurrent(uncovered_regions.length ? `${uncovered_regions.length} uncovered` : "all"),
+    ),
+    createMetric("Latency p99", formatCurrent(latency ? `${latency.p99_ms.toFixed(0)} ms` : "–")),
+    createMetric("Latest map (UTC)", formatTime(status.last_saved_time ?? "–").slice(0, 19)),
+    createElement("span", { id: "state", role: "status" }, createStateBadge(live)),
+  ]);
+}
+
+function createStateBadge(live) {
+  const { last_map_status, uncovered_regions, quorum_margin, roster_size } = live.status;
+  if (live.getStaleAge() || !last_map_status) return createBadge("stale");
+  if (last_map_status !== "ok") return createBadge(last_map_status);
+  if (uncovered_regions.length) return createBadge("degraded", "partial");
+  if (quorum_margin < LOW_MARGIN_SHARE * roster_size) return createBadge("degraded", "low margin");
+  return live.hasCurrentMap() ? createBadge("live") : createBadge("stale", "connecting");
+}

@@ -1,0 +1,165 @@
+// The incidents view: a filtered list, or one incident with its origin, history and actions.
+
+import { getJson, postJson } from "./api.js";
+import { createRegionField, EXTENT_COLUMNS } from "./columns.js";
+import { createBadge, createElement, createItemTable, createLink, createPanel } from "./dom.js";
+import { downloadFile } from "./downloads.js";
+import { formatCount, formatTime } from "./format.js";
+import * as forms from "./forms.js";
+import { createNoLicencesNote } from "./licences.js";
+import { describeEmptyList, renderObservation } from "./observation.js";
+import { renderPagedList } from "./paging.js";
+import { parseDuration } from "./parsing.js";
+import { refreshPeriodically } from "./refresh.js";
+import { createSpectrumLink } from "./spectrum-link.js";
+
+const PAGE_SIZE = 200;
+const STATES = ["new", "acknowledged", "suppressed"];
+const SORT_KEYS = ["start", "end", "duration", "frequency", "score", "alerts"];
+const ACTION_FIELDS = [
+  { name: "note", label: "Note" },
+  {
+    name: "duration",
+    label: "Suppress its channels for",
+    hint: "such as 2 h",
+    parse: parseDuration,
+    isShort: true,
+  },
+];
+const ACTIONS = {
+  Acknowledge: "acknowledge",
+  "Add note": "annotate",
+  Suppress: "suppress",
+  Reopen: "reopen",
+};
+
+export function showIncidents(context) {
+  if (context.query.id) return showIncident(context);
+  const listOptions = (names) => names.map((name) => [name, name]);
+  const fields = [
+    ...forms.listIntervalFields("-24h"),
+    ...forms.EDGE_FIELDS,
+    createRegionField(context.live),
+    { name: "state", label: "State", options: [["", "not suppressed"], ...listOptions(STATES)] },
+    { name: "sort", label: "Sort by", options: listOptions(SORT_KEYS) },
+    {
+      name: "order",
+      label: "Order",
+      options: [
+        ["desc", "descending"],
+        ["asc", "ascending"],
+      ],
+    },
+  ];
+  forms.showForm(context, fields, async (values, pinTimes) => {
+    const { region, state, sort, order } = values;
+    const parameters = {
+      ...forms.convertSelection(values),
+      region,
+      state,
+      sort,
+      order,
+      limit: PAGE_SIZE,
+    };
+    const page = await getJson("v1/incidents", parameters);
+    const times = forms.formatIntervalFields(page.interval);
+    const isLive = values.to === null;
+    pinTimes(isLive ? { from: times.from } : times);
+    const elements = isLive
+      ? [followIncidents(parameters, context.query, context.signal)]
+      : renderPagedList("incidents", parameters, page, renderIncidents);
+    return [createPanel(isLive ? "Incidents, live" : "Incidents", ...elements)];
+  });
+}
+
+/** Return an element that keeps showing the first page. `query` holds the same filters for a link. */
+export function followIncidents(parameters, query, signal) {
+  const container = createElement("div");
+  const render = async () => {
+    const page = await getJson("v1/incidents", { limit: PAGE_SIZE, ...parameters });
+    if (!page.licences_loaded) return [createNoLicencesNote()];
+    const link = createLink(
+      "incidents",
+      { ...query, ...forms.formatIntervalFields(page.interval) },
+      "List, save or print all",
+    );
+    return [
+      renderIncidents(page.incidents, describeEmptyList(page.observation)),
+      createElement(
+        "p.muted",
+        { key: "count" },
+        `${page.incidents.length} of ${formatCount(page.total_count)}. `,
+        link,
+      ),
+      renderObservation(page.observation),
+    ];
+  };
+  refreshPeriodically(container, render, signal);
+  return container;
+}
+
+function renderIncidents(incidents, emptyText) {
+  const columns = {
+    "Start (UTC)": ({ id, start_time }) => createLink("incidents", { id }, formatTime(start_time)),
+    ...EXTENT_COLUMNS,
+    ">Alerts": (item) => formatCount(item.alert_count),
+    State: (item) => [
+      createBadge(item.state),
+      item.recovered && createBadge("recovered"),
+      item.suppressed_until && `until ${formatTime(item.suppressed_until)}`,
+    ],
+  };
+  return createItemTable(columns, incidents, emptyText);
+}
+
+function showIncident({ root, live, query, signal }) {
+  const path = `v1/incidents/${encodeURIComponent(query.id)}`;
+  const [details, origin] = [createElement("div.stack"), createElement("div.stack")];
+  const createAction =
+    (action) =>
+    async ({ note, duration }, form) => {
+      await postJson(`${path}/actions`, {
+        action,
+        note,
+        duration_s: action === "suppress" && duration ? duration / 1000 : null,
+      });
+      form.reset();
+      await refresh();
+    };
+  const actions = Object.fromEntries(
+    Object.entries(ACTIONS).map(([label, action]) => [label, createAction(action)]),
+  );
+  actions["Download evidence"] = () => downloadFile(`${path}/evidence`);
+  const historyColumns = {
+    "Time (UTC)": (item) => formatTime(item.time),
+    By: (item) => item.author,
+    Action: (item) => item.action,
+    Note: (item) => createElement("span.text", {}, item.note),
+  };
+  const renderDetails = async () => {
+    const incident = await getJson(path);
+    return [
+      createPanel(
+        `Incident ${incident.id}`,
+        renderIncidents([incident]),
+        createElement("p", {}, createSpectrumLink(live.band, incident, "Show in the waterfall")),
+        forms.createActionForm(ACTION_FIELDS, actions),
+        createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
+      ),
+    ];
+  };
+  const renderIncidentOrigin = async () => {
+    const { start_frame, end_frame, first_channel, last_channel } = await getJson(path);
+    return [
+      await renderOrigin({
+        from_frame: start_frame,
+        to_frame: end_frame,
+        first_channel,
+        last_channel,
+      }),
+    ];
+  };
+  const refresh = refreshPeriodically(details, renderDetails, signal);
+  refreshPeriodically(origin, renderIncidentOrigin, signal);
+  root.append(details, origin);
+}

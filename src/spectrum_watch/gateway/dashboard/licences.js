@@ -1,0 +1,97 @@
+// The licences view: searches the table in force, and loads a new one.
+
+import { getJson } from "./api.js";
+import { createElement, createLink, createPanel, createTable } from "./dom.js";
+import { createReportActions } from "./downloads.js";
+import { formatCount, formatTime } from "./format.js";
+import { createActionForm, showForm } from "./forms.js";
+import { parseFrequency } from "./parsing.js";
+import { updateChildren } from "./refresh.js";
+
+const MAX_ROW_COUNT = 500;
+const SEARCH_FIELDS = [
+  { name: "search", label: "Licence or holder" },
+  {
+    name: "frequency",
+    label: "In the channel of",
+    hint: "such as 433.92 MHz",
+    parse: parseFrequency,
+  },
+];
+const LOAD_FIELDS = [
+  { name: "file", label: "CSV file", type: "file" },
+  { name: "allowEmpty", label: "Accept a file without licences", type: "checkbox" },
+];
+
+export const createNoLicencesNote = () =>
+  createElement(
+    "p.warning",
+    {},
+    "Nothing alerts until ",
+    createLink("licences", {}, "licences are loaded"),
+    ".",
+  );
+
+export function showLicences(context) {
+  showForm(context, SEARCH_FIELDS, async ({ search, frequency }) => {
+    const getLicences = (limit) =>
+      getJson("v1/licences", { search, frequency_hz: frequency, limit });
+    const list = createElement("div");
+    const refresh = async () => {
+      const { frame, licences, total_count } = await getLicences(MAX_ROW_COUNT);
+      if (frame === null) return updateChildren(list, [createNoLicencesNote()]);
+      const panel = createPanel(
+        `${formatCount(total_count)} licences, loaded ${formatTime(context.live.band.getTime(frame))} UTC`,
+        createReportActions({ licences: async () => (await getLicences(null)).licences }),
+        total_count > licences.length &&
+          createElement("p.muted", {}, `Only the first ${MAX_ROW_COUNT} are shown.`),
+        renderLicences(licences),
+      );
+      updateChildren(list, [panel]);
+    };
+    await refresh();
+    const form = createActionForm(LOAD_FIELDS, {
+      Check: () => uploadFile(form, true),
+      "Replace all licences": async () => {
+        const report = await uploadFile(form, false);
+        await refresh().catch((error) => list.replaceChildren(error.message));
+        return report;
+      },
+    });
+    return [createElement("div.screen-only", {}, createPanel("Load a register", form)), list];
+  });
+}
+
+async function uploadFile({ elements }, isDryRun) {
+  const [body] = elements.file.files;
+  if (!body) throw new Error("choose a CSV file first");
+  const parameters = { dry_run: isDryRun, allow_empty: elements.allowEmpty.checked };
+  const report = await getJson("v1/licences", parameters, { method: "PUT", body });
+  const outcome = isDryRun
+    ? "would apply. Nothing was saved"
+    : `apply from ${formatTime(report.time)}`;
+  const ignored = report.ignored_columns.length
+    ? [`Ignored columns: ${report.ignored_columns.join(", ")}`]
+    : [];
+  return createElement(
+    "div",
+    {},
+    `${formatCount(report.licence_count)} licences ${outcome}.`,
+    [...ignored, ...report.warnings].map((text) => createElement("p.warning", {}, text)),
+  );
+}
+
+export function renderLicences(licences) {
+  return createTable(
+    ["Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until (exclusive)", "Area"],
+    licences.map((item) => [
+      item.id,
+      createElement("span.text", {}, item.holder),
+      ...[item.low_hz, item.high_hz].map((edgeHz) => (edgeHz / 1e6).toFixed(5)),
+      ...[item.valid_from, item.valid_until].map((time) => formatTime(time ?? "–")),
+      item.radius_km
+        ? `${item.radius_km} km around ${item.latitude}°, ${item.longitude}°`
+        : "everywhere",
+    ]),
+  );
+}

@@ -1,0 +1,35 @@
+// What an answer's maps did not show, from the API's `observation`.
+
+import { createElement } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+
+function listGaps({ frame_counts, awaiting_recovery_count, uncovered_regions, stale_s }) {
+  const counts = [
+    [frame_counts.insufficient, "were not observed"],
+    [awaiting_recovery_count, "may still be recovered"],
+    [frame_counts.saturated, "were saturated"],
+    ...Object.entries(uncovered_regions).map(([region, count]) => [
+      count,
+      `did not cover region ${region}`,
+    ]),
+  ];
+  return [
+    ...counts.map(([count, text]) => count && `${formatCount(count)} frames ${text}.`),
+    stale_s !== null && `The latest map is ${formatDuration(1000 * stale_s)} old.`,
+  ].filter(Boolean);
+}
+
+export function renderObservation(observation) {
+  const [gaps, count] = [listGaps(observation), observation.recovered_count];
+  const notes = count
+    ? [...gaps, `Includes ${formatCount(count)} maps recovered after an outage.`]
+    : gaps;
+  return (
+    notes.length > 0 && createElement(gaps.length ? "p.warning" : "p.muted", {}, notes.join(" "))
+  );
+}
+
+export const describeEmptyList = (observation) =>
+  listGaps(observation).length
+    ? "Unknown: nothing was seen, but not everything was observed."
+    : "None";

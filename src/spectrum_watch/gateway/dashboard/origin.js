@@ -1,0 +1,83 @@
+// Where an emission came from: the receivers that heard it, their levels, and a position.
+
+import { getJson } from "./api.js";
+import { createLocationChart } from "./charts.js";
+import {
+  createElement,
+  createItemTable,
+  createLegend,
+  createLink,
+  createMetric,
+  createMetrics,
+  createPanel,
+} from "./dom.js";
+import * as forms from "./forms.js";
+
+const UNKNOWN_REASONS = {
+  not_measured: "no levels are saved for these frames. They are saved a few seconds after a map.",
+  too_few_receivers: "too few receivers heard it.",
+  geometry: "the receivers that heard it do not surround it.",
+  no_single_source: "the levels do not fit a single emitter.",
+};
+
+export function showOrigin(context) {
+  const fields = [...forms.listIntervalFields("-1m"), ...forms.EDGE_FIELDS];
+  forms.showForm(context, fields, async (values, pinTimes) => {
+    if (values.low === null)
+      return [createElement("p.muted", {}, "Who heard a frequency, and where is its emitter?")];
+    const { band, endFrame, status } = context.live;
+    const selection = forms.convertSelection({ ...values, high: values.high ?? values.low });
+    selection.from_time ??= band.getTime(status.first_frame);
+    selection.to_time ??= band.getTime(endFrame);
+    pinTimes(forms.formatIntervalFields(selection));
+    return [await renderOrigin(selection)];
+  });
+}
+
+export async function renderOrigin(selection) {
+  const [origin, fleet] = await Promise.all([getJson("v1/origin", selection), getJson("v1/fleet")]);
+  const heardIds = new Set(origin.receivers.map((item) => item.id));
+  const markers = fleet.receivers.map((item) => ({
+    ...item,
+    state: heardIds.has(item.id) ? "strongest" : "other",
+  }));
+  const columns = {
+    ">Receiver": ({ id }) => createLink("fleet", { receiver: id }, id),
+    Region: (item) => item.region,
+    ">Level dB": (item) => item.level_db.toFixed(1),
+    Calibrated: (item) => (item.calibrated ? "yes" : "no"),
+  };
+  return createElement(
+    "div.columns",
+    {},
+    createPanel(
+      "Position",
+      renderPosition(origin),
+      createLocationChart(markers, origin.position),
+      createLegend([
+        ["90% region", "var(--bad)"],
+        ["strongest receivers", "var(--accent)"],
+        ["other receivers", "var(--stale)"],
+      ]),
+    ),
+    createPanel("Strongest receivers", createItemTable(columns, origin.receivers, "Unknown")),
+  );
+}
+
+function renderPosition({ position, region, unknown_reason }) {
+  if (!position)
+    return createElement(
+      "p.warning",
+      {},
+      `Unknown: ${UNKNOWN_REASONS[unknown_reason] ?? unknown_reason}`,
+    );
+  const axesKm = [position.semi_major_km, position.semi_minor_km].map((km) => (2 * km).toFixed(1));
+  return createMetrics(
+    createMetric(
+      "Latitude, longitude",
+      `${position.latitude.toFixed(3)}°, ${position.longitude.toFixed(3)}°`,
+    ),
+    createMetric("90% region", axesKm.join(" × "), "km"),
+    createMetric("Strongest in", region),
+  );
+}

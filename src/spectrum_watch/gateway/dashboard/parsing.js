@@ -1,0 +1,67 @@
+// Reads the frequencies, durations and times that people type. Empty text gives null.
+
+import { formatMegahertz, formatTime } from "./format.js";
+
+const UNIT_HZ = { hz: 1, khz: 1e3, mhz: 1e6, ghz: 1e9 };
+const UNIT_MS = { ms: 1, s: 1000, m: 60_000, min: 60_000, h: 3_600_000, d: 86_400_000 };
+const TIME_PATTERN =
+  /^(\d{4}-\d\d-\d\d)?[T ]*(?:(\d\d?)(:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:Z|UTC|([+-]\d\d:\d\d))?$/;
+
+function parseQuantity(text, units, example) {
+  if (!text) return null;
+  if (text.includes(",")) {
+    throw new Error(`"${text}" has a comma; use a decimal point and no thousands separator`);
+  }
+  const match = /^(\d+\.?\d*|\.\d+)\s*([a-z]+)$/.exec(text.toLowerCase());
+  if (!match || !Object.hasOwn(units, match[2])) {
+    throw new Error(`"${text}" needs a number and a unit, such as ${example}`);
+  }
+  return Number((match[1] * units[match[2]]).toPrecision(15));
+}
+
+export const parseFrequency = (text) => parseQuantity(text, UNIT_HZ, "433.92 MHz");
+export const parseDuration = (text) =>
+  parseQuantity(text, UNIT_MS, "500 ms, 30 s, 15 m, 2 h or 7 d");
+
+export function parseBandFrequency(text, { band }) {
+  const frequencyHz = parseFrequency(text);
+  const edgesHz = [band.getFrequency(0), band.getFrequency(band.channelCount)];
+  if (text && (frequencyHz < edgesHz[0] || frequencyHz > edgesHz[1])) {
+    throw new Error(
+      `${text} is outside the band, ${edgesHz.map(formatMegahertz).join(" to ")} MHz`,
+    );
+  }
+  return frequencyHz;
+}
+
+/** Return Unix milliseconds, or null for "now". A time without a date is its latest occurrence. */
+export function parseTime(text, live) {
+  if (!text || text.toLowerCase() === "now") return null;
+  if (/^[-−–]/.test(text))
+    return Math.max(Math.floor(live.getTime() - parseDuration(text.slice(1).trim())), 0);
+  const [, date, hour, rest, zone = "Z"] = TIME_PATTERN.exec(text.toUpperCase()) ?? [];
+  const day = date ?? new Date(live.getTime()).toISOString().slice(0, 10);
+  const timeMs = Date.parse(`${day}T${hour ? hour.padStart(2, "0") + rest : "00:00"}${zone}`);
+  // `Date` turns 30 February into a day of March.
+  if (!(date || hour) || !(timeMs >= 0) || !new Date(day).toISOString().startsWith(day)) {
+    throw new Error(`"${text}" is not a time such as 2027-01-08 14:30:00, 14:30, -15m or now`);
+  }
+  const dayCount = date ? 0 : Math.ceil((timeMs - live.getTime() - UNIT_MS.min) / UNIT_MS.d);
+  return timeMs - dayCount * UNIT_MS.d;
+}
+
+/** Return a parser that refuses a time unless `isAllowed(timeMs, logStartMs, logEndMs)`. */
+const createLogTimeParser = (isAllowed) => (text, live) => {
+  const timeMs = parseTime(text, live);
+  const frames = [live.status.first_frame, live.endFrame];
+  const edgesMs = frames.map((frame) => frame * live.band.framePeriodMs);
+  if (timeMs === null || isAllowed(timeMs, ...edgesMs)) return timeMs;
+  const [start, end] = frames.map((frame) => formatTime(live.band.getTime(frame)));
+  throw new Error(`No map is saved for that time. The log runs from ${start} to ${end}.`);
+};
+
+export const parseStartTime = createLogTimeParser((time, _, end) => time < end);
+export const parseEndTime = createLogTimeParser((time, start) => time > start);
+export const parseSavedTime = createLogTimeParser(
+  (time, start, end) => time >= start && time < end,
+);
