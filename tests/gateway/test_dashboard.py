@@ -1,6 +1,8 @@
 """The dashboard in a real browser, served by a real gateway over a known log."""
 
+import csv
 import io
+import re
 import shutil
 import time
 
@@ -69,17 +71,46 @@ def page(browser, mock):
     assert not faults
 
 
+def refuse_request(route):
+    route.fulfill(status=503, json={"detail": "overloaded"})
+
+
+def enter_token(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Continue").click()
+
+
+def download_csv(page, name):
+    with page.expect_download() as download:
+        page.get_by_role("button", name=f"Save {name} as CSV").click()
+    return list(csv.DictReader(download.value.path().read_text("utf-8-sig").splitlines()))
+
+
+def load_licence(mock):
+    httpx.put(
+        f"{mock.urls[0]}/v1/licences",
+        content="id,low MHz,high MHz\nL1,100,101",
+        headers={"authorization": "Bearer admin-token"},
+        trust_env=False,
+        timeout=30,
+    ).raise_for_status()
+
+
 def capture_plot(page):
     image = Image.open(io.BytesIO(page.locator("canvas").screenshot())).convert("RGB")
     return np.array(image)[PLOT_TOP:-PLOT_BOTTOM, PLOT_LEFT:-PLOT_RIGHT].astype(int)
 
 
-def find_burst(page):
-    """Return the position of the only signal, which is brighter than any background."""
+def find_signal(page):
+    """Return the mask of the only signal, which is brighter than any background."""
     pixels = capture_plot(page)
     stale_rows = np.flatnonzero((pixels == COLORS["stale"]).all(axis=2).any(axis=1))
     pixels[: stale_rows.max(initial=-1) + 1] = 0
-    ys, xs = np.nonzero(pixels.max(axis=2) > 200)
+    return pixels.max(axis=2) > 200
+
+
+def find_burst(page):
+    ys, xs = np.nonzero(find_signal(page))
     return len(xs) >= 4 and {"x": PLOT_LEFT + int(xs[0]), "y": PLOT_TOP + int(ys[0])}
 
 
@@ -115,7 +146,7 @@ def test_wheel_zooms_around_the_pointer(page):
     page.goto("/")
     page.locator("canvas").hover(position=wait_until(lambda: find_burst(page)))
     page.mouse.wheel(0, -1600)
-    wait_until(lambda: (capture_plot(page)[200:].max(axis=2) > 200).sum(axis=1).max() >= 8)
+    wait_until(lambda: find_signal(page).sum(axis=1).max() >= 8)
 
 
 def test_go_to_time(page):
@@ -137,6 +168,8 @@ def test_activity_form(page):
     for frequency, expected in (
         ("488.5 MHz", "A map lists"),
         ("488.5", "needs a number and a unit"),
+        ("488,5 MHz", "has a comma"),
+        ("3 GHz", "outside the band, 0.000 to 2000.000 MHz"),
     ):
         page.get_by_label("Frequency").fill(frequency)
         page.get_by_role("button", name="Show").click()
@@ -169,34 +202,125 @@ def test_token_entry_and_download(page, tmp_path):
     page.goto("/#export?from=-1d")
     for token in ("wrong", "read-token"):
         expect(page.get_by_text("refused that token")).to_be_visible(visible=token != "wrong")
-        page.get_by_label("Token").fill(token)
-        page.get_by_role("button", name="Continue").click()
+        enter_token(page, token)
     with page.expect_download() as download:
         page.get_by_role("button", name="Evidence bundle").click()
     download.value.save_as(tmp_path / "bundle")
     assert verify_bundle(tmp_path / "bundle").manifest.from_frame == FIRST_FRAME
 
 
+def test_sign_out_forgets_the_token(page):
+    page.set_extra_http_headers({"x-forwarded-for": "127.0.0.1"})
+    page.goto("/#fleet")
+    enter_token(page, "read-token")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator("main")).to_be_empty()
+
+
+def test_failed_download_names_the_cause(page):
+    page.route("**/v1/exports/**", refuse_request)
+    page.goto("/#export?from=-1d")
+    page.get_by_role("button", name="SigMF").click()
+    expect(page.locator("main")).to_contain_text("SigMF failed: overloaded")
+
+
+def test_link_reproduces_a_zoomed_and_paused_spectrum(page):
+    page.goto(f"/#spectrum?frame={BURST_FRAME}&channel={BURST_CHANNEL}")
+    page.get_by_label("High frequency").fill("1 GHz")
+    page.get_by_label("High frequency").press("Enter")
+    for key in ("+", "[", "ArrowRight"):
+        page.locator("canvas").press(key)
+    expect(page).to_have_url(re.compile(r"span=5&end=\d{4}-.*&low=350&high=850&frame="))
+    position = wait_until(lambda: find_burst(page))
+    page.reload()
+    expect(page.get_by_text("paused", exact=True)).to_be_visible()
+    expect(page.locator("aside")).to_contain_text(str(BURST_FRAME))
+    wait_until(lambda: find_burst(page) == position)
+
+
+def test_pinch_zooms_frequency(page):
+    page.goto("/")
+    expect(page.locator("canvas")).to_be_visible()
+    session = page.context.new_cdp_session(page)
+    for event_type, xs in (("touchStart", (400, 500)), ("touchMove", (250, 650)), ("touchEnd", ())):
+        points = [{"x": x, "y": 450, "id": index} for index, x in enumerate(xs)]
+        session.send("Input.dispatchTouchEvent", {"type": event_type, "touchPoints": points})
+
+    def get_edge_mhz(name):
+        return float(page.get_by_label(f"{name} frequency").input_value().split()[0])
+
+    wait_until(lambda: round(get_edge_mhz("High") - get_edge_mhz("Low")) == 500)
+
+
+def test_form_marks_the_wrong_field_and_links_absolute_times(page):
+    start, end = (BAND.format_time(FIRST_FRAME + offset) for offset in (410, 490))
+    page.goto(f"/#emissions?from={end}&to={start}")
+    expect(page.get_by_label("To (UTC)")).to_have_attribute("aria-invalid", "true")
+    page.goto(f"/#emissions?from={start[11:-1]}&to={end[11:-1]}")
+    expect(page.locator("main")).to_contain_text("80 frames were not observed.Unknown")
+    expect(page).to_have_url(re.compile(f"from={start[:10]}.*&to={end[:10]}"))
+
+
+def test_report_is_saved_and_printed_whole(page):
+    page.goto("/#occupancy?to=Now")
+    rows = download_csv(page, "channels")
+    assert (len(rows), rows[BURST_CHANNEL]["occupied_count"]) == (4096, "1")
+    assert len(re.findall(rb"/Type /Page\b", page.pdf(format="A6"))) > 1
+
+
 # The remaining tests extend the log.
 
 
-def test_alerts_arrive_live_and_licence_text_stays_text(page, mock):
-    httpx.put(
-        f"{mock.urls[0]}/v1/licences",
-        content=f"id,holder,low MHz,high MHz\nL1,{HOLDER},100,101",
-        headers={"authorization": "Bearer admin-token"},
-        trust_env=False,
-        timeout=30,
-    ).raise_for_status()
+def test_fleet_refresh_keeps_the_focus_and_the_row_under_the_pointer(page, mock):
+    page.goto("/#fleet")
+    link = page.get_by_role("link", name="5", exact=True)
+    link.hover()
+    link.focus()
+    position = link.bounding_box()
+    mock.log.append(offline_count=5)
+    expect(page.get_by_role("row", name="4 north")).to_contain_text("not connected")
+    expect(link).to_be_focused()
+    assert link.bounding_box() == position
+
+
+def test_quarantine_asks_for_an_admin_token(page, mock):
+    page.goto("/#fleet?receiver=7")
+    page.get_by_role("button", name="Quarantine").click()
+    enter_token(page, "read-token")
+    expect(page.get_by_text("refused that token")).to_be_visible()
+    enter_token(page, "admin-token")
+    expect(page.locator("main")).to_contain_text("Saved.")
+    assert mock.coordinator.changes[-1].receiver_ids == (7,)
+
+
+def test_licences_are_checked_loaded_searched_and_saved_as_text(page):
+    text = f"id,holder,low MHz,high MHz,site\nL1,{HOLDER},100,101,x\nL2,=1+1,5,6,x"
     page.goto("/#licences")
+    file = {"name": "licences.csv", "mimeType": "text/csv", "buffer": text.encode()}
+    page.get_by_label("CSV file").set_input_files(file)
+    page.get_by_role("button", name="Check").click()
+    enter_token(page, "admin-token")
+    expect(page.locator("main")).to_contain_text("Nothing was saved.Ignored columns: site")
+    page.get_by_role("button", name="Replace all licences").click()
     expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
+    page.goto("/#licences?search=l2")
+    expect(page.locator("tbody tr")).to_have_count(1)
+    assert [row["holder"] for row in download_csv(page, "licences")] == ["'=1+1"]
+
+
+def test_alerts_arrive_live_and_a_failed_stream_shows(page, mock):
+    load_licence(mock)
+    page.route("**/v1/alerts/stream*", refuse_request)
     page.goto("/#alerts")
+    expect(page.locator("main")).to_contain_text("The alert stream failed (overloaded)")
     record = mock.log.append([205, 3000])
+    page.unroute_all()
     expect(page.get_by_role("cell", name=f"{record.frame}-3000")).to_be_visible()
     expect(page.get_by_role("cell", name=f"{record.frame}-205")).to_have_count(0)
 
 
-def test_view_turns_live_when_maps_resume(page, mock):
+def test_state_follows_the_maps_the_regions_and_the_stream(page, mock):
     page.goto("/")
     expect(page.locator("#state")).to_have_text("stale")
     # Frames ahead of the clock keep the log current however slowly this test runs.
@@ -209,3 +333,14 @@ def test_view_turns_live_when_maps_resume(page, mock):
 
     wait_until(is_live)
     expect(page.locator("aside").get_by_role("link", name="3.662")).to_be_visible()
+
+    page.get_by_role("button", name="Pause").click()
+    mock.log.append([9], offline_count=10)
+    expect(page.locator("#state")).to_have_text("partial")
+    expect(page.locator("aside")).to_contain_text(re.compile("Newest map in view.*3.662"))
+
+    mock.log.append([7])
+    page.route("**/v1/maps/stream*", refuse_request)
+    page.goto("/")
+    expect(page.locator("#problems")).to_contain_text("The map stream failed")
+    expect(page.locator("#state")).to_have_text("connecting")

@@ -2,7 +2,6 @@
 
 import { hasToken, signOut } from "./api.js";
 import { createBadge, createElement, createMetric } from "./dom.js";
-import { formatTime } from "./format.js";
 import { updateChildren } from "./refresh.js";
 
 const LOW_MARGIN_SHARE = 0.05;
@@ -23,10 +22,10 @@ export function renderHeader(live) {
     createMetric("Margin", formatCurrent(`${quorum_margin > 0 ? "+" : ""}${quorum_margin}`)),
     createMetric(
       "Regions",
-      formatCurrent(uncovered_regions.length ? `${uncovered_regions.length} uncovered` : "all"),
+      formatCurrent(uncovered_regions.length ? `${uncovered_regions.length} missing` : "all"),
     ),
     createMetric("Latency p99", formatCurrent(latency ? `${latency.p99_ms.toFixed(0)} ms` : "–")),
-    createMetric("Latest map (UTC)", formatTime(status.last_saved_time ?? "–").slice(0, 19)),
+    createMetric("Map (UTC)", status.last_saved_time?.slice(11, 19) ?? "–"),
     createElement("span", { id: "state", role: "status" }, createStateBadge(live)),
   ]);
 }

@@ -4,6 +4,7 @@ import { getJson } from "./api.js";
 import { createBarChart } from "./charts.js";
 import {
   createElement,
+  createError,
   createLegend,
   createLink,
   createMeter,
@@ -61,7 +62,7 @@ export function showOccupancy(context) {
       const earlier = { from_frame: from_frame - offsetFrames, to_frame: to_frame - offsetFrames };
       await getJson("v1/occupancy", { ...selection, from_time: null, to_time: null, ...earlier })
         .then((comparison) => reports.push(comparison))
-        .catch((error) => (comparisonError = createPanel("Comparison", forms.createError(error))));
+        .catch((error) => (comparisonError = createPanel("Comparison", createError(error))));
     }
     const [report] = reports;
     const width = root.clientWidth - 54;

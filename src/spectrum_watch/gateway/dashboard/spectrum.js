@@ -79,7 +79,7 @@ class SpectrumView {
     this.setChannels(lowChannel, highChannel - lowChannel);
     this.setSpan(spanS);
     if (frame >= 0) this.jumpToFrame(frame, channel);
-    if (endFrame >= 0) this.scrollTo(endFrame);
+    if (endFrame >= 0) Object.assign(this.view, { isLive: false, endFrame });
     this.link = encodeView(this.live.band, this.view, this.selection);
     this.toolbar.update();
     this.updateInspector();
