@@ -69,3 +69,12 @@ It now copies them as raw MessagePack, and writes the same bytes:
 
 A refill from peers decodes and re-encodes every block, which would take hours for 30 days.
 Restoring a backup first is the documented way; sending blocks verbatim would be the fix.
+
+## Exclusions as run lengths
+
+Deadlines put a few scattered `late` receivers in most maps, and ranges stored each id four times.
+Version 2 stores one integer per run of ids. Five interleaved aggregators of 10,000 receivers take
+1,398 B instead of about 7,100 B, with 0.6 ms to encode and 0.9 ms to decode. With five random late
+receivers of 800 in every map, the database grows from 80 to 93 B per map on `mixed`, and from 95 to
+107 B when every channel hops, before checkpoints and level reports. A bitmap would take 100 B per
+set at 800 receivers before compression, and was not built.

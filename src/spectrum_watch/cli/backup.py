@@ -112,12 +112,15 @@ def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int,
         uri = f"{(cluster.get_data_directory(node) / FILE_NAME).resolve().as_uri()}?mode=ro"
         with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as database:
             for frame, licence_count, data in database.execute(query, (from_frame,)):
+                attachment = decode_attachment(data)
+                if attachment.part:
+                    continue
                 if licence_count is not None:
                     description = f"load of {licence_count:,} licences"
-                elif change := decode_attachment(data).roster_change:
+                elif change := attachment.roster_change:
                     description = f"roster {change.action} {format_ids(change.receiver_ids)}"
                 else:
-                    description = "action on an incident"
+                    description = "change to incidents"
                 changes.add((frame, description))
     return changes
 
