@@ -8,6 +8,7 @@ from typing import NamedTuple
 from spectrum_watch import api
 from spectrum_watch.formats.checkpoints import describe_checkpoint
 from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, generate_bundle
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import list_log_frames
 from spectrum_watch.gateway.maps import encode_json
@@ -29,6 +30,8 @@ class Author(NamedTuple):
     token_name: str
     certificate_path: Path
     """The gateway's."""
+    expects_checkpoints: bool
+    """False while too few holders have a certificate for signing."""
 
 
 def read_checkpoints(reader: LogReader, frames: range, limit: int) -> bytes:
@@ -60,8 +63,8 @@ def generate_signed_bundle(
     with open_snapshot(reader, frames.stop) as database:
         carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
     signer = load_signer(author.certificate_path)
-    timeout_ms = 2 * (CHECKPOINT_PERIOD_MS + manifest.band.frame_period_ms) if signer else 0
-    deadline = time.monotonic() + timeout_ms / 1000
+    timeout_s = 3 * (CHECKPOINT_PERIOD_MS + manifest.band.frame_period_ms) / 1000
+    deadline = time.monotonic() + timeout_s if signer and author.expects_checkpoints else None
     manifest.exported_by, manifest.sections = author.token_name, []
     for span in _merge_ranges([frames, *carriers, *related_frames]):
         checkpoint = _wait_for_checkpoint(reader, span.stop, deadline)
@@ -85,8 +88,11 @@ def _merge_ranges(ranges: Iterable[range]) -> list[range]:
     return merged
 
 
-def _wait_for_checkpoint(reader: LogReader, end_frame: int, deadline: float) -> bytes:
-    """Return the first encoded checkpoint that covers frame `end_frame - 1`, or no bytes."""
+def _wait_for_checkpoint(reader: LogReader, end_frame: int, deadline: float | None) -> bytes:
+    """Return the first encoded checkpoint that covers frame `end_frame - 1`, or no bytes.
+
+    Without a `deadline`, only the records that are already saved are searched.
+    """
     frame, record_count = end_frame, 0
     while True:
         for record in reader.iterate_records(frame, reader.get_end_frame()):
@@ -97,6 +103,10 @@ def _wait_for_checkpoint(reader: LogReader, end_frame: int, deadline: float) -> 
             frame, record_count = record.end_frame, record_count + 1
             if record_count > MAX_CHECKPOINT_DISTANCE:
                 return b""
-        if time.monotonic() >= deadline:
+        if deadline is None:
             return b""
+        if time.monotonic() >= deadline:
+            raise UnavailableError(
+                f"the holders have not signed frame {end_frame - 1} yet; repeat the export later"
+            )
         time.sleep(CHECKPOINT_POLL_INTERVAL_S)

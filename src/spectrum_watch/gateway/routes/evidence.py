@@ -10,6 +10,7 @@ from spectrum_watch.gateway.access import CurrentGateway, TokenName
 from spectrum_watch.gateway.evidence import Author, read_checkpoints
 from spectrum_watch.gateway.routes.parameters import Frame, IntervalParameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
+from spectrum_watch.replication.quorum import compute_majority
 
 DEFAULT_INTERVAL_MS = 60_000
 
@@ -17,7 +18,10 @@ router = APIRouter(tags=["evidence"])
 
 
 async def get_author(gateway: CurrentGateway, token_name: TokenName) -> Author:
-    return Author(token_name, gateway.cluster.get_certificate_path(gateway.node))
+    holders = gateway.log.follower.holders
+    signer_count = sum(not item.status or item.status.signs_checkpoints for item in holders)
+    path = gateway.cluster.get_certificate_path(gateway.node)
+    return Author(token_name, path, signer_count >= compute_majority(len(holders)))
 
 
 CurrentAuthor = Annotated[Author, Depends(get_author)]
