@@ -303,6 +303,42 @@ class OccupancyReport(Struct):
     observation: Observation
 
 
+class ReceiverLevel(Struct, gc=False):
+    """Mean power per channel, in dB of the measurement's unit plus the receiver's calibration."""
+
+    id: int
+    level_db: float
+    calibrated: bool
+    latitude: float
+    longitude: float
+    region: str
+
+
+class Position(Struct, gc=False):
+    """An ellipse that holds the emitter with 90% probability. Bearings are clockwise from north."""
+
+    latitude: float
+    longitude: float
+    semi_major_km: float
+    semi_minor_km: float
+    bearing_degrees: float
+
+
+class Origin(Struct, gc=False):
+    """The strongest `receivers` of an emission, the `region` of the strongest, and its position.
+
+    Exactly one of `position` and `unknown_reason` is null.
+    """
+
+    receivers: list[ReceiverLevel]
+    region: str | None
+    sample_count: int
+    position: Position | None
+    unknown_reason: (
+        Literal["not_measured", "too_few_receivers", "geometry", "no_single_source"] | None
+    )
+
+
 class Emission(Struct, gc=False):
     """Adjacent channels with the same first and last listing, and no map that shows one idle.
 
@@ -326,6 +362,7 @@ class Emission(Struct, gc=False):
     start_uncertain: bool
     end_uncertain: bool
     ongoing: bool
+    origin: Origin | None = None
 
 
 class EmissionPage(Struct):
@@ -412,6 +449,8 @@ class Alert(Struct, gc=False):
     score: float
     recovered: bool
     log_frame: int
+    outside_licence_area: bool = False
+    origin: Origin | None = None
 
 
 class AlertPage(Struct):

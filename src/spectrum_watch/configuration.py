@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Annotated, Literal, NamedTuple, Self
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from spectrum_watch.errors import InputError
 
@@ -128,6 +128,8 @@ class ReceiverSite(Endpoint, frozen=True):
     latitude: Annotated[float, Meta(ge=-90, le=90)] = 0.0
     longitude: Annotated[float, Meta(ge=-180, le=180)] = 0.0
     region: str = "default"
+    calibration_db: Annotated[float, Meta(ge=-1000, le=1000)] | UnsetType = UNSET
+    """Added to the receiver's levels, to bring all receivers to one unit."""
 
 
 class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

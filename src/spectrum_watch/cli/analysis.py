@@ -9,6 +9,7 @@ import typer
 
 from spectrum_watch.api import Activity, Emission, EmissionPage, Occupancy, OccupancyReport
 from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import (
     QUERY_TIMEOUT_S,
@@ -80,12 +81,15 @@ def emissions(
     high: HighOption = None,
     min_duration: Annotated[str, typer.Option(metavar="DURATION", help="Such as 500ms.")] = "0s",
     limit: LimitOption = None,
+    region: RegionOption = None,
+    locate: LocateOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List emissions by start, with their end, bandwidth and gaps. JSON is one line each."""
     parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
     limit = queries.resolve_limit(limit)
+    parameters |= {"region": region, "locate": locate}
     pages = queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters, limit)
     first_page = next(pages)
     items = (item for page in chain([first_page], pages) for item in page.emissions)
@@ -189,6 +193,8 @@ def _list_flags(item: Emission) -> Iterator[str]:
         yield "may start earlier"
     if item.end_uncertain and not item.ongoing:
         yield "may end later"
+    if item.origin:
+        yield f"position {format_origin(item.origin)}"
 
 
 def _print_totals(reports: list[OccupancyReport]) -> None:

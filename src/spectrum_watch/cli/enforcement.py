@@ -11,6 +11,7 @@ import typer
 
 from spectrum_watch.api import Alert, AlertPage, LicenceList, LicenceLoad
 from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
@@ -99,6 +100,8 @@ def alerts(
         str | None, typer.Option(metavar="ID", help="Resume after this alert; implies --follow.")
     ] = None,
     limit: queries.LimitOption = None,
+    region: RegionOption = None,
+    locate: LocateOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Print one alert per unlicensed emission, in order, without gaps or duplicates."""
@@ -106,13 +109,16 @@ def alerts(
     if after is not None and start is not None:
         raise InputError("give --after or --from, not both")
     if follow or after is not None:
-        if end != "now":
-            raise InputError("--to cannot be combined with --follow or --after")
+        if end != "now" or region or locate:
+            raise InputError(
+                "--region, --locate and --to cannot be combined with --follow or --after"
+            )
         for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
             print(format_alert(alert), flush=True)
         return
     limit = queries.resolve_limit(limit)
     parameters = queries.parse_interval(start or "-1m", end)
+    parameters |= {"region": region, "locate": locate}
     pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters, limit)
     first_page = next(pages)
     items = (alert for page in chain([first_page], pages) for alert in page.alerts)
@@ -143,4 +149,6 @@ def _format_alert(alert: Alert) -> str:
     centre = tables.format_megahertz((alert.low_hz + alert.high_hz) / 2)
     width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
     suffix = "  recovered" if alert.recovered else ""
+    suffix += "  outside its licence area" if alert.outside_licence_area else ""
+    suffix += f"  position {format_origin(alert.origin)}" if alert.origin else ""
     return f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}{suffix}"

@@ -23,6 +23,8 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     """
     if role in (Role.RECEIVER, Role.AGGREGATOR, Role.COORDINATOR):
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
+    if role is Role.RECEIVER:
+        import_module("spectrum_watch.receiver.levels").compile_level_kernel()
     run: Callable[[Cluster, NodeId], None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )

@@ -8,12 +8,13 @@ import sqlite3
 
 import msgspec
 
-from spectrum_watch.configuration import Band
+from spectrum_watch.configuration import Band, ReceiverSite
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.changes import index_attachments
 from spectrum_watch.gateway.history.database import compress, decompress, encode_blob
 from spectrum_watch.gateway.history.detector import Detector, create_checkpoint
+from spectrum_watch.gateway.history.level_indexer import index_levels
 from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 
@@ -46,7 +47,11 @@ class AlertIndexer:
         return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_map))
 
     def add_block(
-        self, block_frame: int, records: list[MapRecord], hashes: dict[int, bytes]
+        self,
+        block_frame: int,
+        records: list[MapRecord],
+        hashes: dict[int, bytes],
+        sites: tuple[ReceiverSite, ...],
     ) -> None:
         """Add records that start in one block. `hashes` has each record's hash, by frame."""
         database, has_alerts = self._database, False
@@ -55,6 +60,8 @@ class AlertIndexer:
         for record in records:
             if record.attachments:
                 index_attachments(database, record)
+            if record.levels:
+                index_levels(database, self._band, sites, record)
             has_alerts |= bool(self._live.add_record(record))
             if record.status is not Status.INSUFFICIENT:
                 self._previous_map = record
@@ -95,4 +102,4 @@ class AlertIndexer:
 
 
 def _remove_payloads(record: MapRecord) -> MapRecord:
-    return msgspec.structs.replace(record, attachments=(), recovered=())
+    return msgspec.structs.replace(record, attachments=(), recovered=(), levels=b"")

@@ -22,6 +22,7 @@ from spectrum_watch.gateway.history.database import (
     read_regions,
 )
 from spectrum_watch.gateway.history.detector import Detector, Violation
+from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.maps import encode_event, encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -33,16 +34,28 @@ KeyedViolation = tuple[Key, Violation]
 
 
 def read_alerts(
-    reader: LogReader, frames: range, cursor: Key | None, limit: int, stale_s: float | None = None
+    reader: LogReader,
+    frames: range,
+    cursor: Key | None,
+    limit: int,
+    stale_s: float | None = None,
+    origin: OriginQuery = ANY_ORIGIN,
 ) -> bytes:
     """List the alerts whose frame or log position is in `frames`."""
     cursor = max((frames.start, 0), cursor or (0, 0))
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
+        origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
+        origins.check_region(origin.region)
         found, next_key = _find_violations(reader, database, cursor, frames.stop, frames, limit)
+        if (region := origin.region) is not None:
+            found = [row for row in found if origins.find_region(*_get_extent(row[1])) == region]
+        alerts = _describe_alerts(band, found)
+        for alert, (_, violation) in zip(alerts, found, strict=True) if origin.locate else ():
+            alert.origin = origins.find_origin(*_get_extent(violation))
         page = api.AlertPage(
             api.describe_interval(band, frames),
-            _describe_alerts(band, found),
+            alerts,
             format_key(next_key) if next_key else None,
             read_observation(reader, database, frames, stale_s),
         )
@@ -60,6 +73,12 @@ def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[b
 
 def get_recovered_key(map_key: Key, violation: Violation) -> Key:
     return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
+
+
+def _get_extent(item: Violation) -> tuple[range, range]:
+    """An alert about a licence's area can follow the end of its emission."""
+    frame = item.start_frame if item.is_outside_area and not item.score_tenths else item.frame
+    return range(item.first_channel, item.last_channel + 1), range(item.start_frame, frame + 1)
 
 
 def _find_violations(
@@ -123,6 +142,7 @@ def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.A
             score=item.score_tenths / 10,
             recovered=key[0] != item.frame,
             log_frame=key[0],
+            outside_licence_area=item.is_outside_area,
         )
         for key, item in violations
     ]

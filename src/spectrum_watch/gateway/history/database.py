@@ -45,6 +45,14 @@ CREATE TABLE alert_checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
 CREATE TABLE alert_blocks (frame INTEGER PRIMARY KEY);
 CREATE TABLE recovered_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violations BLOB);
 CREATE INDEX recovered_alerts_by_position ON recovered_alerts (log_frame, number, frame);
+CREATE TABLE level_segments (
+    channel INTEGER, end_frame INTEGER, start_frame INTEGER, log_frame INTEGER, number INTEGER,
+    sample_count INTEGER, strongest_id INTEGER, PRIMARY KEY (channel, end_frame)
+) WITHOUT ROWID;
+CREATE TABLE area_violations (
+    log_frame INTEGER, channel INTEGER, start_frame INTEGER, UNIQUE (channel, start_frame)
+);
+CREATE INDEX area_violations_by_position ON area_violations (log_frame);
 CREATE TABLE changes (id BLOB UNIQUE, frame INTEGER, licence_count INTEGER, attachment BLOB);
 CREATE INDEX licence_changes ON changes (frame) WHERE licence_count IS NOT NULL;
 PRAGMA user_version = {FORMAT_VERSION};

@@ -3,6 +3,7 @@
 A channel's run raises one alert: in the first frame that lists it without a licence. That is
 usually its first frame, but a carrier also alerts when its licence expires or when the first table
 is loaded. Before that table, nothing alerts. Adjacent runs that started together share an alert.
+A licensed run alerts in the record whose level report puts it outside every licence's area.
 """
 
 import sqlite3
@@ -24,6 +25,7 @@ class Violation(NamedTuple):
     start_frame: int
     score_tenths: int
     unlicensed_channels: list[int]
+    is_outside_area: bool = False
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
@@ -85,4 +87,28 @@ class Detector:
                 alerted.update(channels)
                 start_frame, score = item.start_frame, item.peak_score_tenths
                 violations.append(Violation(frame, first, last, start_frame, score, channels))
+        if record.levels:
+            violations += self._list_area_violations(frame, violations)
         return sorted(violations)
+
+    def _list_area_violations(self, frame: int, others: list[Violation]) -> list[Violation]:
+        """An alert's id is its frame and first channel, so no channel of `others` is repeated."""
+        violations: list[Violation] = []
+        seen = {item.first_channel for item in others}
+        query = "SELECT channel, start_frame FROM area_violations WHERE log_frame = ? ORDER BY 1, 2"
+        for channel, start_frame in self._database.execute(query, (frame,)):
+            if channel in seen or channel in self.alerted_channels:
+                continue
+            seen.add(channel)
+            score, last = 0, violations[-1] if violations else None
+            if (run := self._tracker.runs.get(channel)) and run.start_frame <= start_frame:
+                self.alerted_channels.add(channel)
+                score = run.peak_score_tenths
+            channels = [channel]
+            if last and (last.last_channel + 1, last.start_frame) == (channel, start_frame):
+                channels = [*violations.pop().unlicensed_channels, channel]
+                score = max(score, last.score_tenths)
+            violations.append(
+                Violation(frame, channels[0], channel, start_frame, score, channels, True)
+            )
+        return violations

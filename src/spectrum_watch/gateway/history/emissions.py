@@ -19,6 +19,7 @@ from spectrum_watch.gateway.history.database import (
     read_position,
     read_regions,
 )
+from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.history.recovered import iterate_maps
 from spectrum_watch.gateway.history.timeline import read_state
@@ -38,11 +39,14 @@ def read_emissions(
     cursor: Key | None,
     limit: int,
     stale_s: float | None = None,
+    origin: OriginQuery = ANY_ORIGIN,
 ) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
         page = api.EmissionPage(
             api.describe_interval(reader.configuration.band, frames),
-            *find_emissions(reader, database, frames, channels, min_frame_count, cursor, limit),
+            *find_emissions(
+                reader, database, frames, channels, min_frame_count, cursor, limit, origin
+            ),
             read_observation(reader, database, frames, stale_s),
         )
     return encode_json(page)
@@ -56,9 +60,12 @@ def find_emissions(
     min_frame_count: int,
     cursor: Key | None,
     limit: int,
+    origin: OriginQuery = ANY_ORIGIN,
 ) -> tuple[list[api.Emission], str | None]:
     """Return a page of emissions, and the cursor of the next."""
     band, search = reader.configuration.band, EmissionSearch(reader, database)
+    origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
+    origins.check_region(origin.region)
     cursor = cursor or (0, 0)
     block_frame = blocks.get_block_start(max(frames.start, cursor[0]))
     remaining = range(block_frame, frames.stop)
@@ -77,11 +84,18 @@ def find_emissions(
         and item.start_frame < frames.stop
         and item.end_frame > frames.start
         and get_key(item) >= cursor
+        and (origin.region is None or origins.find_region(*_get_extent(item)) == origin.region)
     )
     found = list(islice(matches, limit + 1))
     next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
     emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
+    for emission in emissions if origin.locate else ():
+        emission.origin = origins.find_origin(*_get_extent(emission))
     return emissions, format_key(next_key) if next_key else None
+
+
+def _get_extent(item: Emission | api.Emission) -> tuple[range, range]:
+    return range(item.first_channel, item.last_channel + 1), range(item.start_frame, item.end_frame)
 
 
 class EmissionSearch:

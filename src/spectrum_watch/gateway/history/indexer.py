@@ -94,11 +94,12 @@ def index_batch(
     recovered = [item for record in records for item in record.recovered]
     recovered.sort(key=lambda record: record.frame)
     with database:
-        write_regions(database, [site.region for site in reader.list_receivers()])
+        sites = reader.list_receivers()
+        write_regions(database, [site.region for site in sites])
         regions = read_regions(database)
         alert_indexer = AlertIndexer(database, band, regions, position.checkpoint)
         for block_frame, block in groupby(records, get_record_block):
-            alert_indexer.add_block(block_frame, list(block), hashes)
+            alert_indexer.add_block(block_frame, list(block), hashes, sites)
         timeline.append_maps(database, regions, live)
         timeline.insert_maps(reader, database, regions, recovered, end_frame)
         _index_channels(database, band, regions, live, are_recovered=False)

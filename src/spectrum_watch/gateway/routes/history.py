@@ -12,6 +12,7 @@ from spectrum_watch.gateway.history import (
     alerts,
     changes,
     emissions,
+    levels,
     occupancy,
     receivers,
     recovered,
@@ -69,13 +70,21 @@ class OccupancyParameters(SpectrumParameters):
     period_minutes: int = Field(15, description=f"One of {PERIODS_MINUTES}.")
 
 
-class EmissionParameters(SpectrumParameters):
+class OriginParameters(Parameters):
+    region: str | None = Field(None, description="That of the strongest receiver.")
+    locate: bool = Field(False, description=f"Add `origin`, to {levels.MAX_LOCATED_COUNT} a page.")
+
+    def get_origin_query(self) -> levels.OriginQuery:
+        return levels.OriginQuery(self.region, self.locate)
+
+
+class EmissionParameters(SpectrumParameters, OriginParameters):
     min_duration_s: float = Field(0, ge=0, le=1e9)
     cursor: Cursor = None
     limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
 
-class AlertParameters(IntervalParameters):
+class AlertParameters(IntervalParameters, OriginParameters):
     cursor: Cursor = None
     limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
@@ -138,7 +147,19 @@ async def get_emissions(
     cursor = parse_key(query.cursor) if query.cursor else None
     min_frame_count = count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
-    return await run_query(gateway, frames.stop, emissions.read_emissions, *arguments)
+    return await run_query(
+        gateway, frames.stop, emissions.read_emissions, *arguments, query.get_origin_query()
+    )
+
+
+@router.get("/v1/origin", responses=describe_responses(api.Origin))
+async def get_origin(
+    gateway: CurrentGateway, query: Annotated[SpectrumParameters, Query()]
+) -> Response:
+    """Tell who heard the latest transmissions in an interval and channel range, and locate them."""
+    channels = query.get_channels(gateway.log.configuration.band)
+    frames = await query.get_saved_frames(gateway.log)
+    return await run_query(gateway, frames.stop, levels.read_origin, frames, channels)
 
 
 @router.get("/v1/waterfall", responses=describe_responses(api.Waterfall))
@@ -175,7 +196,9 @@ async def get_alerts(
     frames, stale_s = await select_frames(gateway, query)
     cursor = parse_key(query.cursor) if query.cursor else None
     arguments = frames, cursor, query.limit, stale_s
-    return await run_query(gateway, frames.stop, alerts.read_alerts, *arguments)
+    return await run_query(
+        gateway, frames.stop, alerts.read_alerts, *arguments, query.get_origin_query()
+    )
 
 
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))

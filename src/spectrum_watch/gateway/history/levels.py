@@ -1,0 +1,107 @@
+"""Finds an emission's level reports in the log, and derives its origin from them.
+
+The index has one small row per segment. The levels themselves are read from the log.
+"""
+
+import sqlite3
+from collections.abc import Sequence
+from functools import cache
+from typing import NamedTuple
+
+from spectrum_watch import api
+from spectrum_watch.errors import InputError
+from spectrum_watch.formats.origins import Measured, describe_origin
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.maps import encode_json
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.levels import (
+    REFRESH_WINDOW_COUNT,
+    LevelReport,
+    decode_report,
+    get_window_size,
+)
+
+MAX_REPORT_COUNT = 3
+MAX_LOCATED_COUNT = 50
+"""The most items in a page with origins. One takes about 15 ms."""
+
+
+class OriginQuery(NamedTuple):
+    """What a list query asks about origins."""
+
+    region: str | None = None
+    locate: bool = False
+
+    def limit_page(self, limit: int) -> int:
+        return min(limit, MAX_LOCATED_COUNT) if self.locate else limit
+
+
+ANY_ORIGIN = OriginQuery()
+
+
+class _Row(NamedTuple):
+    log_frame: int
+    number: int
+    sample_count: int
+    strongest_id: int
+
+
+def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
+    with open_snapshot(reader, frames.stop) as database:
+        return encode_json(OriginSearch(reader, database).find_origin(channels, frames))
+
+
+class OriginSearch:
+    """Uses the latest MAX_REPORT_COUNT reports on transmissions in given channels and frames."""
+
+    def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
+        self._reader, self._database = reader, database
+        self._get_sites = cache(reader.list_receivers)
+        self._get_report = cache(self._read_report)
+
+    def check_region(self, region: str | None) -> None:
+        if region is not None and region not in (
+            names := {site.region for site in self._get_sites()}
+        ):
+            raise InputError(f"no receiver has region {region!r}; choose from {sorted(names)[:20]}")
+
+    def find_origin(self, channels: range, frames: range) -> api.Origin:
+        measured = []
+        for row in self._find_rows(channels, frames):
+            report = self._get_report(row.log_frame)
+            measured.append(Measured(report.segments[row.number], report.responders))
+        return describe_origin(self._get_sites(), measured)
+
+    def find_region(self, channels: range, frames: range) -> str | None:
+        """Return `find_origin(channels, frames).region` without reading the log."""
+        rows, sites = self._find_rows(channels, frames), self._get_sites()
+        return (
+            sites[rows[0].strongest_id].region
+            if rows and rows[0].strongest_id < len(sites)
+            else None
+        )
+
+    def list_report_frames(self, channels: range, frames: range) -> list[int]:
+        """Return the ascending frames of the records that `find_origin` uses."""
+        return sorted({row.log_frame for row in self._find_rows(channels, frames)})
+
+    def _find_rows(self, channels: range, frames: range) -> Sequence[_Row]:
+        """Return the segments, from the most samples to the fewest."""
+        margin = (REFRESH_WINDOW_COUNT + 1) * get_window_size(self._reader.configuration.band)
+        rows = [
+            _Row(*row)
+            for channel in channels
+            for row in self._database.execute(
+                "SELECT log_frame, number, sample_count, strongest_id FROM level_segments "
+                "WHERE channel = ? AND end_frame > ? AND end_frame <= ? AND start_frame < ? "
+                "ORDER BY end_frame DESC LIMIT ?",
+                (channel, frames.start, frames.stop + margin, frames.stop, MAX_REPORT_COUNT),
+            )
+        ]
+        latest = sorted({row.log_frame for row in rows})[-MAX_REPORT_COUNT:]
+        rows = [row for row in rows if row.log_frame in latest]
+        return sorted(rows, key=lambda row: (-row.sample_count, -row.log_frame))
+
+    def _read_report(self, log_frame: int) -> LevelReport:
+        (record,) = self._reader.iterate_records(log_frame, log_frame + 1)
+        return decode_report(record.levels)

@@ -1,0 +1,1 @@
+"""Received levels and emitter positions: numerics without I/O. See docs/location.md."""

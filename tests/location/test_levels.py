@@ -1,0 +1,83 @@
+import struct
+
+import numpy as np
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.errors import ProtocolError
+from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.levels import CODES_PER_DB, MAX_SEGMENT_COUNT, RUN_FORMAT, LevelRequest
+from tests.location.fleet import FIRST_FRAME, RECEIVER_COUNT, LevelFleet
+
+RISING_DB = 10 + 2.0 * np.arange(RECEIVER_COUNT)
+
+
+def get_levels_db(segment):
+    return {receiver_id: code / CODES_PER_DB for code, receiver_id in segment.strongest}
+
+
+@pytest.mark.parametrize("matrix_mean", [0, 1])
+def test_report_lists_the_strongest_receivers_of_each_channel(matrix_mean):
+    fleet = LevelFleet(matrix_mean=matrix_mean)
+    fleet.run_frames(100, {7: RISING_DB, 8: RISING_DB[::-1]})
+    [report] = fleet.finish_reports()
+    rising, falling = map(get_levels_db, report.segments)
+    assert rising == pytest.approx({index: RISING_DB[index] for index in range(8, 24)}, abs=0.5)
+    assert falling == pytest.approx({index: RISING_DB[~index] for index in range(16)}, abs=0.5)
+
+
+def test_noise_is_subtracted_and_never_reported_as_a_level():
+    fleet = LevelFleet()
+    fleet.run_frames(100, {7: np.where(np.arange(RECEIVER_COUNT) < 10, 4, -100)})
+    levels_db = get_levels_db(fleet.finish_reports()[0].segments[0])
+    assert set(levels_db) == set(range(10))
+    assert np.mean(list(levels_db.values())) == pytest.approx(4, abs=0.6)
+
+
+def test_calibration_applies_before_the_strongest_are_chosen():
+    fleet = LevelFleet(calibrations_db=[-30] + [-100] * (RECEIVER_COUNT - 1))
+    fleet.run_frames(100, {7: RISING_DB + 20})
+    assert fleet.finish_reports()[0].segments[0].strongest[0] == (0, 0)
+
+
+def test_pause_separates_transmissions_and_time_slots_do_not():
+    fleet = LevelFleet()
+    for _ in range(5):
+        fleet.run_frames(3, {7: RISING_DB})
+        fleet.run_frames(3, {})
+    fleet.run_frames(11, {})
+    fleet.run_frames(1, {7: RISING_DB[::-1]})
+    [report] = fleet.finish_reports()
+    actual = [
+        (item.start_offset, item.end_offset, item.strongest[0][1]) for item in report.segments
+    ]
+    assert actual == [(0, 27, 23), (41, 42, 0)]
+
+
+def test_carriers_beyond_the_limit_wait_one_window_and_all_are_refreshed():
+    fleet = LevelFleet()
+    fleet.run_frames(700, dict.fromkeys(range(30), 40))
+    actual = [
+        (item.first_frame - FIRST_FRAME, len(item.segments)) for item in fleet.finish_reports()
+    ]
+    assert actual == [(0, MAX_SEGMENT_COUNT), (100, 2), (500, MAX_SEGMENT_COUNT), (600, 2)]
+
+
+def test_report_is_saved_without_silent_nodes():
+    fleet = LevelFleet()
+    fleet.offline = {NodeId(Role.AGGREGATOR, 1), NodeId(Role.RECEIVER, 0)}
+    fleet.run_frames(100, {7: RISING_DB})
+    [report] = fleet.finish_reports()
+    assert decode_bitmap(report.responders) == 0x555554
+    assert set(get_levels_db(report.segments[0])) == set(range(2, 24, 2))
+
+
+def test_receiver_without_the_frames_gives_no_levels():
+    run = struct.pack(RUN_FORMAT, 7, 0, 1)
+    assert LevelFleet().answer_request(0, LevelRequest(5, [0], run, run)).codes == []
+
+
+@pytest.mark.parametrize("runs", [b"odd", struct.pack(RUN_FORMAT, 256, 0, 1)])
+def test_malformed_request_is_refused(runs):
+    with pytest.raises(ProtocolError, match="a level request"):
+        LevelFleet().answer_request(0, LevelRequest(5, [0], runs, b""))
