@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
+from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.aggregator.tasks import TaskTable
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
@@ -20,6 +21,7 @@ from spectrum_watch.protocol.fusion import (
     Request,
     Tick,
 )
+from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import NO_EPOCH
 from spectrum_watch.recovery.query import decode_queries
@@ -59,6 +61,7 @@ class Aggregator(StateMachine):
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._latency_budget_s = configuration.timing.latency_budget_ms / 1000
         self._table = TaskTable(Shape(band.projection_count, band.channel_count), self.counters)
+        self._levels = LevelMerger(self.send)
         self._links: dict[int, _ReceiverLink] = {}
         self._unreported: dict[NodeId, _Unreported] = {}
         self._coordinator: NodeId | None = None
@@ -96,6 +99,10 @@ class Aggregator(StateMachine):
             self._accept_tick(peer, message, now)
         elif type(message) is Poll:
             self._report_membership(peer, message.sent_at, now)
+        elif type(message) is LevelAnswer:
+            self._levels.handle_answer(peer.number, message)
+        elif type(message) is LevelQuery:
+            self._levels.handle_query(peer, message, now)
         elif type(message) is Health:
             link = _ReceiverLink(peer, message, self._table.next_id)
             self._links.setdefault(peer.number, link).health = message
@@ -107,7 +114,7 @@ class Aggregator(StateMachine):
             self._table.expire_deadlines(now + (1 - REPORT_PHASE) * self._tick_period_s)
         if self._coordinator and (sums := self._table.take_sums(self._epoch)):
             self.send(self._coordinator, sums)
-        return self._report_time
+        return min(self._report_time, self._levels.advance(now))
 
     def _accept_tick(self, coordinator: NodeId, tick: Tick, now: float) -> None:
         for task, _ in tick.tasks:

@@ -11,6 +11,7 @@ from random import Random
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.levels import LevelCollector
 from spectrum_watch.coordinator.outage_policy import OutageTimer
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.scheduler import Scheduler
@@ -18,6 +19,7 @@ from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Membership, Poll, Progress, Sums, Task, Tick
+from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import Epoch
 from spectrum_watch.replication.proposer import Proposer
@@ -41,6 +43,9 @@ class Coordinator(StateMachine):
         self._proposer = Proposer(configuration, node, random, read_cpu_time)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
         self._routing = Routing(configuration)
+        self._levels = LevelCollector(
+            configuration.band, self.send, lambda: self._routing.assignments
+        )
         self._health = FleetHealth(configuration)
         self._outage_timer = OutageTimer(configuration)
         self._changes = ChangeSchedule(configuration, None)
@@ -74,6 +79,8 @@ class Coordinator(StateMachine):
         elif type(message) is Membership:
             self._routing.apply_membership(peer, message, now)
             self._health.apply_membership(peer, message)
+        elif type(message) is LevelSummary:
+            self._levels.handle_summary(peer, message)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -109,6 +116,7 @@ class Coordinator(StateMachine):
         if self._proposer.epoch == self._epoch:
             return
         self._epoch, self._scheduler = self._proposer.epoch, None
+        self._levels.reset_state()
         record = self._proposer.last_record
         self._changes, self._tick_time = ChangeSchedule(self._configuration, record), now
         if self._epoch is not None:
@@ -130,7 +138,7 @@ class Coordinator(StateMachine):
             self._send_tick(scheduler, now)
         if self._proposer.has_capacity and (records := scheduler.take_records()):
             self._health.count_late_receivers(records)
-            self._proposer.append(records)
+            self._proposer.append([self._levels.process_record(item, now) for item in records])
         return now if has_work else math.inf
 
     def _send_tick(self, scheduler: Scheduler, now: float) -> None:

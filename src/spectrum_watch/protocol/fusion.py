@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from spectrum_watch.protocol.control import ReceiverId
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery, LevelRequest, LevelSummary
 from spectrum_watch.protocol.records import FRAME_LIMIT, Frame
 from spectrum_watch.protocol.replication import Epoch
 
@@ -140,7 +141,7 @@ class Membership(Message, frozen=True, tag=26):
     """That of the `Poll` which this message answers, if any."""
 
 
-CoordinatorToAggregator = Tick | Poll
-AggregatorToCoordinator = Sums | Membership
-AggregatorToReceiver = Request
-ReceiverToAggregator = Answer | Health
+CoordinatorToAggregator = Tick | Poll | LevelQuery
+AggregatorToCoordinator = Sums | Membership | LevelSummary
+AggregatorToReceiver = Request | LevelRequest
+ReceiverToAggregator = Answer | Health | LevelAnswer

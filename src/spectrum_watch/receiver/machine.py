@@ -11,9 +11,11 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request, Task
-from spectrum_watch.protocol.ingest import Matrix
+from spectrum_watch.protocol.ingest import Matrix, Measurement
+from spectrum_watch.protocol.levels import LevelRequest
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.ingest import Ingest
+from spectrum_watch.receiver.levels import LevelMeter
 from spectrum_watch.receiver.storage import Files, Write
 
 MAX_HELD_COUNT = 1024
@@ -60,6 +62,8 @@ class Receiver(StateMachine):
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
         self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
+        calibration_db = configuration.receivers[receiver_id].calibration_db
+        self._levels = LevelMeter(configuration.band, calibration_db or 0.0)
         self._clock_frame = 0
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
@@ -109,9 +113,16 @@ class Receiver(StateMachine):
             for task in message.tasks:
                 self._tasks.append((peer, saved_end_frame + task.frame_offset, task))
             return
+        if type(message) is LevelRequest:
+            if self.ingest.pursuit:
+                self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
+            return
         self.ingest.handle_message(message, now)
         self._has_radio_data, self._radio_active_at = True, now
-        if type(message) is Matrix:
+        if type(message) is Measurement:
+            if values := self.ingest.get_measurement(message.frame):
+                self._levels.add_measurement(message.frame, values)
+        elif type(message) is Matrix:
             self._send_setup(now)
             self._report_health()
 
