@@ -78,7 +78,7 @@ class AccuracyChecker:
         errors[:] = np.inf
 
         def check_share(index: int) -> None:
-            maps = history.iterate_maps(frames[index::worker_count])
+            maps = history.iterate_final_maps(frames[index::worker_count])
             errors[index] = np.max([0, *map(self.compute_term_error, maps)])
 
         for pid in [fork_child(partial(check_share, index)) for index in range(worker_count)]:

@@ -38,6 +38,8 @@ class Promise(StrEnum):
     CONTRIBUTORS = "every contributor's radio sent a valid measurement"
     REASONS = "an excluded measurement has a true reason"
     ACKNOWLEDGEMENTS = "only a correctly stamped measurement is acknowledged"
+    RECOVERED = "a frame with 60% of its measurements acknowledged gets a map"
+    RECOVERED_ONCE = "only an insufficient frame has a recovered map, and at most one"
 
 
 class Violation(NamedTuple):
@@ -49,22 +51,51 @@ class Violation(NamedTuple):
 def check_history(history: History) -> Iterator[Violation]:
     for client, rows in history.deliveries.items():
         yield from _check_order(history, client, rows)
-    yield from _check_agreement(history)
+    yield from _check_agreement(history.deliveries)
+    yield from _check_recovered_reads(history)
     expected_frame = history.frames.start
     for item in history.iterate_maps(history.frames):
         if item.frame != expected_frame:
             yield Violation(Promise.IMMUTABLE, expected_frame, "the log lacks this map")
         expected_frame = item.frame + 1
-        if problem := _find_partition_problem(item, history.roster_size):
-            yield Violation(Promise.PARTITION, item.frame, problem)
-        else:
-            yield from _check_quorum(item, history.roster_size)
-            yield from _check_measurements(item, history)
+        yield from _check_map(item, history)
+        yield from _check_recovery(item, history)
     if expected_frame != history.frames.stop:
         yield Violation(Promise.IMMUTABLE, expected_frame, "the log ends before this map")
     for index in np.flatnonzero(history.radios.stray_results[:, 1]):
         detail = f"receiver-{history.radios.receiver_ids[index]} acknowledged an unsent frame"
         yield Violation(Promise.ACKNOWLEDGEMENTS, history.frames.start, detail)
+
+
+def _check_map(item: SavedMap, history: History) -> Iterator[Violation]:
+    if problem := _find_partition_problem(item, history.roster_size):
+        yield Violation(Promise.PARTITION, item.frame, problem)
+    else:
+        yield from _check_quorum(item, history.roster_size)
+        yield from _check_measurements(item, history)
+
+
+def _check_recovery(item: SavedMap, history: History) -> Iterator[Violation]:
+    is_insufficient = item.status == "insufficient"
+    if recovered := history.recovered_maps.get(item.frame):
+        yield from _check_map(recovered, history)
+        if not is_insufficient or recovered.status == "insufficient":
+            detail = f"it is {item.status}, and its recovered map is {recovered.status}"
+            yield Violation(Promise.RECOVERED_ONCE, item.frame, detail)
+    elif is_insufficient and history.radios.has_acknowledged_quorum(
+        item.frame, history.roster_size
+    ):
+        yield Violation(Promise.RECOVERED, item.frame, "it is insufficient and not recovered")
+
+
+def _check_recovered_reads(history: History) -> Iterator[Violation]:
+    yield from _check_agreement(history.recovered_deliveries)
+    for client, rows in history.recovered_deliveries.items():
+        frames, counts = np.unique(rows["frame"], return_counts=True)
+        for frame in frames[counts > 1].tolist():
+            yield Violation(Promise.RECOVERED_ONCE, frame, f"{client} got several")
+        for frame in sorted(history.recovered_maps.keys() ^ frames.tolist()):
+            yield Violation(Promise.IMMUTABLE, frame, f"{client} differs on its recovery")
 
 
 def _check_order(history: History, client: str, rows: NDArray[Any]) -> Iterator[Violation]:
@@ -79,9 +110,9 @@ def _check_order(history: History, client: str, rows: NDArray[Any]) -> Iterator[
         yield Violation(Promise.NOT_EARLY, int(frame), f"{client} got its map early")
 
 
-def _check_agreement(history: History) -> Iterator[Violation]:
+def _check_agreement(deliveries: dict[str, NDArray[Any]]) -> Iterator[Violation]:
     first_seen: dict[int, tuple[int, str]] = {}
-    for client, rows in history.deliveries.items():
+    for client, rows in deliveries.items():
         for frame, digest in zip(rows["frame"].tolist(), rows["digest"].tolist(), strict=True):
             expected, other = first_seen.setdefault(frame, (digest, client))
             if digest != expected:

@@ -17,7 +17,7 @@ from numpy.typing import DTypeLike, NDArray
 # The flags of one measurement.
 SENT = 1
 VALID = 2
-"""Finite and not all zero."""
+"""Finite, not all zero, and not equal to the measurement of the preceding frame."""
 PUNCTUAL = 4
 """Written to an open link within `PUNCTUAL_DELAY_S` of its frame's end."""
 ACKNOWLEDGED = 8
@@ -82,6 +82,12 @@ class RadioHistory:
     def get_rows(self, frames: range) -> slice:
         return slice(frames.start - self.base_frame, frames.stop - self.base_frame)
 
+    def has_acknowledged_quorum(self, frame: int, roster_size: int) -> bool:
+        """Whether 60% of the roster acknowledged valid measurements, so that a map is due."""
+        required = VALID | ACKNOWLEDGED
+        count = np.count_nonzero(self.flags[frame - self.base_frame] & required == required)
+        return bool(100 * count >= 60 * roster_size)
+
 
 @dataclass
 class History:
@@ -94,6 +100,9 @@ class History:
     group_commit_s: float
     deliveries: dict[str, NDArray[Any]] = field(default_factory=dict)
     """For each subscriber and each re-read of the log, its `DELIVERY` rows in arrival order."""
+    recovered_deliveries: dict[str, NDArray[Any]] = field(default_factory=dict)
+    """The same for each read of the recovered maps."""
+    recovered_maps: dict[int, SavedMap] = field(default_factory=dict)
     _encoded_maps: dict[int, bytes] = field(default_factory=dict)
 
     def add_map(self, item: SavedMap) -> None:
@@ -104,6 +113,10 @@ class History:
         for frame in frames:
             if data := self._encoded_maps.get(frame):
                 yield _decode_map(data)
+
+    def iterate_final_maps(self, frames: range) -> Iterator[SavedMap]:
+        """Like `iterate_maps`, but a recovered map replaces its frame's `insufficient` one."""
+        return (self.recovered_maps.get(item.frame, item) for item in self.iterate_maps(frames))
 
     def get_end_times(self, frames: range) -> NDArray[np.float64]:
         return (np.arange(frames.start, frames.stop, dtype=np.float64) + 1) * self.frame_period_s

@@ -4,16 +4,19 @@ No role has a fault switch. `prepare_node` runs in each node's process before th
 ties that process's wall clock and sockets to a row of shared memory that the injector writes.
 """
 
+import ctypes
 import os
 import resource
 import shutil
 import signal
 import socket
 import ssl
+import struct
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from random import Random
 from typing import Any, Literal
@@ -35,6 +38,7 @@ _CONTROL = np.dtype(
         ("clock_offset_s", np.float64),
         ("outbound", np.bool_),
         ("inbound", np.bool_),
+        ("is_isolated", np.bool_),
         ("corrupts_answers", np.bool_),
     ],
     align=True,
@@ -42,6 +46,7 @@ _CONTROL = np.dtype(
 _SOCKET_METHODS = {"outbound": ("send",), "inbound": ("recv", "recv_into")}
 EXIT_TIMEOUT_S = 10.0
 CORRUPTED_BYTE_COUNT = 64
+_SO_ATTACH_FILTER, _BPF_RETURN = 26, 6
 
 
 class Injector:
@@ -59,6 +64,8 @@ class Injector:
         time.time = lambda: read_clock() + float(control["clock_offset_s"])
         if node.role is Role.COORDINATOR:
             _intercept_sockets(control)
+        if node.role is Role.RECEIVER:
+            _filter_dialed_sockets(control)
         if control["corrupts_answers"]:
             _corrupt_answers()
         control["started_at"] = read_clock()
@@ -81,6 +88,10 @@ class Injector:
         if self._send_signal(node, signal.SIGKILL):
             self._controls[node]["pid"] = 0
             self._kill_counts[node] += 1
+
+    def kill_every_node(self) -> None:
+        for node in self._controls:
+            self.kill(node)
 
     @contextmanager
     def keep_down(self, nodes: Sequence[NodeId]) -> Iterator[None]:
@@ -109,6 +120,15 @@ class Injector:
     def cut_links(self, coordinator: NodeId, direction: Direction) -> Iterator[None]:
         """Block one direction. As with TCP, the bytes arrive afterwards if the link survives."""
         with self._set_control([coordinator], direction, True):
+            yield
+
+    @contextmanager
+    def isolate(self, receivers: Sequence[NodeId]) -> Iterator[None]:
+        """Drop every packet from the aggregators. The radios stay connected."""
+        with ExitStack() as stack, self._set_control(receivers, "is_isolated", True):
+            for node in receivers:
+                self._send_signal(node, signal.SIGUSR1)
+                stack.callback(self._send_signal, node, signal.SIGUSR1)
             yield
 
     @contextmanager
@@ -201,6 +221,31 @@ def _intercept_sockets(control: Any) -> None:
         for direction, names in _SOCKET_METHODS.items():
             for name in names:
                 setattr(socket_type, name, wrap_method(getattr(socket_type, name), direction))
+
+
+def _filter_dialed_sockets(control: Any) -> None:
+    """Apply `is_isolated` to each socket that this process dials, and again on SIGUSR1."""
+    inodes: dict[int, int] = {}
+
+    def update_filters(*_: object) -> None:
+        kept_bytes = 0 if control["is_isolated"] else 2**32 - 1
+        program = ctypes.create_string_buffer(struct.pack("HBBI", _BPF_RETURN, 0, 0, kept_bytes))
+        option = struct.pack("HP", 1, ctypes.addressof(program))
+        for descriptor, inode in inodes.items():
+            with suppress(OSError):  # The descriptor is closed.
+                if os.fstat(descriptor).st_ino == inode:
+                    with socket.socket(fileno=os.dup(descriptor)) as connection:
+                        connection.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, option)
+
+    def register_socket(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "socket.connect":
+            descriptor = arguments[0].fileno()
+            inodes[descriptor] = os.fstat(descriptor).st_ino
+            if control["is_isolated"]:
+                update_filters()
+
+    sys.addaudithook(register_socket)
+    signal.signal(signal.SIGUSR1, update_filters)
 
 
 def _corrupt_answers() -> None:

@@ -73,7 +73,11 @@ def _send_garbage(testbed: Testbed) -> None:
 
 def _is_refused(testbed: Testbed, node: NodeId, data: bytes) -> bool:
     endpoint = testbed.cluster.configuration.get_endpoint(node)
-    with socket.create_connection((endpoint.host, endpoint.port), TIMEOUT_S / 2) as connection:
+    testbed.network.enter_namespace(node.number if node.role is Role.RECEIVER else None)
+    with socket.socket() as connection:
+        testbed.network.enter_namespace(None)
+        connection.settimeout(TIMEOUT_S / 2)
+        connection.connect((endpoint.host, endpoint.port))
         try:
             with suppress(ConnectionError):
                 connection.sendall(data)

@@ -5,7 +5,7 @@ import hashlib
 import itertools
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import Any, Self
 
@@ -13,10 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from spectrum_watch.api import OccupancyMap
+from spectrum_watch.api import OccupancyMap, RecoveredMap, RecoveredMapPage
 from spectrum_watch.chaos import history
 from spectrum_watch.chaos.history import DELIVERY, RadioHistory, allocate_shared
 from spectrum_watch.client.radio import Radio
+from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
@@ -42,6 +43,7 @@ class RecordingRadio(Radio):
         self._frame_offset = frame_offsets[index:].data
         self._base_frame = radios.base_frame
         self._period_s = cluster.configuration.band.frame_period_ms / 1000
+        self._previous = (0, b"")
         super().__init__(cluster, receiver_id, matrix, self._record_result)
 
     def send(self, frame: int, values: ArrayLike) -> None:
@@ -55,8 +57,10 @@ class RecordingRadio(Radio):
             if self.is_ready and delay_s <= history.PUNCTUAL_DELAY_S:
                 flags |= history.PUNCTUAL
             array = np.asarray(values)
-            if 0 < array.dot(array) < math.inf:
+            data = array.tobytes()
+            if 0 < array.dot(array) < math.inf and self._previous != (frame - 1, data):
                 flags |= history.VALID
+            self._previous = frame, data
             self._flags[row] |= flags
 
     def _record_result(self, result: Acknowledgement | Refusal) -> None:
@@ -80,6 +84,14 @@ def describe_delivery(item: OccupancyMap) -> tuple[int, float, int]:
     return item.frame, now, int.from_bytes(digest)
 
 
+def iterate_recovered_maps(client: Subscriber, frames: range) -> Iterator[RecoveredMap]:
+    while frames:
+        parameters = {"from_frame": frames.start, "to_frame": frames.stop}
+        page = client.get_object("/v1/recovered-maps", RecoveredMapPage, parameters)
+        yield from page.maps
+        frames = range(page.next_frame, frames.stop)
+
+
 class Subscribers:
     """Two processes per gateway: one is pinned to it, and one starts there and fails over."""
 
@@ -93,6 +105,7 @@ class Subscribers:
         self._urls |= {name: urls[n:] + urls[:n] for n, name in enumerate(self.failing_over)}
         self._rows = {name: allocate_shared((len(frames),), DELIVERY) for name in self._urls}
         self._counts = {name: allocate_shared((1,), np.int64) for name in self._urls}
+        self._is_insufficient = allocate_shared((len(frames),), np.bool_)
         self.pids: dict[str, int] = {}
 
     def __enter__(self) -> Self:
@@ -109,6 +122,10 @@ class Subscribers:
             for name in names or self.pids
         )
 
+    def list_insufficient_frames(self, frames: range) -> list[int]:
+        received = (np.flatnonzero(self._is_insufficient) + self._frames.start).tolist()
+        return [frame for frame in received if frame in frames]
+
     def collect_deliveries(self) -> dict[str, NDArray[Any]]:
         return {name: rows[: self._counts[name][0]].copy() for name, rows in self._rows.items()}
 
@@ -118,4 +135,5 @@ class Subscribers:
             gc.freeze()
             for item in itertools.islice(subscriber.stream_maps(self._frames.start), len(rows)):
                 rows[count[0]] = describe_delivery(item)
+                self._is_insufficient[count[0]] = item.status == "insufficient"
                 count[0] += 1

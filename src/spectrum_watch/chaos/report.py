@@ -46,10 +46,11 @@ class Report:
         self, schedule: str, window: Window, checker: AccuracyChecker, sample_count: int
     ) -> None:
         duration_s = len(window.frames) * window.history.frame_period_s
-        frames = [item.frame for item in window.iterate_maps() if item.channels is not None]
+        iterate_maps = window.history.iterate_final_maps
+        frames = [item.frame for item in iterate_maps(window.frames) if item.channels is not None]
         count = min(sample_count * math.ceil(duration_s / SAMPLE_PERIOD_S), len(frames))
         sample = [frames[index * len(frames) // count] for index in range(count)]
-        maps = [next(window.history.iterate_maps(range(frame, frame + 1))) for frame in sample]
+        maps = [next(iterate_maps(range(frame, frame + 1))) for frame in sample]
         term_error = checker.find_largest_term_error(window.history, window.frames)
         figures = [
             Figure("sampled", len(maps), minimum=1),
@@ -108,5 +109,6 @@ def _describe_history(history: History) -> str:
     return (
         f"{len(history.frames):,} frames of {history.roster_size} receivers, read by "
         f"{len(history.deliveries)} clients; {sent:,} measurements sent, "
-        f"{acknowledged:,} acknowledged, {refused:,} refused"
+        f"{acknowledged:,} acknowledged, {refused:,} refused; "
+        f"{len(history.recovered_maps):,} maps recovered"
     )

@@ -9,10 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.chaos.history import VALID, History, SavedMap
+from spectrum_watch.simulation.links import LinkClass
+from spectrum_watch.simulation.participation import Participation
 
 DEADLINE_MS = 200
 MAX_DRIFT_MS = 50
 MIN_FULL_SHARE = 0.99
+MIN_PARTICIPATION = 0.985
 
 
 class Figure(NamedTuple):
@@ -55,6 +58,7 @@ class Window:
     ) -> None:
         self.history = history
         self._subscribers = subscribers
+        self._times = start_time, end_time
         start, stop = np.clip(
             np.array([start_time, end_time]) / history.frame_period_s,
             history.frames.start,
@@ -64,6 +68,9 @@ class Window:
 
     def select(self, start_time: float, end_time: float) -> "Window":
         return Window(self.history, self._subscribers, start_time, end_time)
+
+    def select_subscribers(self, subscribers: Sequence[str]) -> "Window":
+        return Window(self.history, subscribers, *self._times)
 
     def iterate_maps(self) -> Iterator[SavedMap]:
         return self.history.iterate_maps(self.frames)
@@ -102,6 +109,15 @@ def require_p99(window: Window, limit_ms: float = DEADLINE_MS) -> Figure:
 def require_full_maps(window: Window) -> Figure:
     """Without this, excluding healthy receivers as `late` would meet every latency limit."""
     return Figure("full share", window.get_full_share(), minimum=MIN_FULL_SHARE, is_timing=True)
+
+
+def require_participation(links: Sequence[LinkClass], window: Window) -> Figure:
+    """Replaces `require_full_maps` where some answer is expected to be late in most frames."""
+    participation = Participation(links)
+    for item in window.iterate_maps():
+        participation.add_map(item.status, item.contributors, item.excluded.get("invalid", ()))
+    share = participation.compute_shares()["healthy"]
+    return Figure("participation", share, minimum=MIN_PARTICIPATION, is_timing=True)
 
 
 def require_maximum(limit_ms: float, window: Window) -> Figure:
@@ -145,7 +161,7 @@ def require_silence(start_time: float, end_time: float, window: Window) -> Figur
     return Figure("published meanwhile", count, maximum=0)
 
 
-def require_drain_rate(end_time: float, window: Window) -> Figure:
+def require_drain_rate(end_time: float, window: Window, minimum: float = 2) -> Figure:
     """Measure from `end_time`, so recovery counts too, until a map meets the deadline again."""
     times = window.arrival_times.max(axis=0)
     is_backlog = times > end_time
@@ -153,7 +169,7 @@ def require_drain_rate(end_time: float, window: Window) -> Figure:
     backlog = times[is_backlog]
     elapsed_s = backlog.max() - end_time if len(backlog) else np.inf
     rate = len(backlog) * window.history.frame_period_s / elapsed_s
-    return Figure("drain x real time", rate, minimum=2, is_timing=True)
+    return Figure("drain x real time", rate, minimum=minimum, is_timing=True)
 
 
 def require_acknowledged_used(start_time: float, end_time: float, window: Window) -> Figure:

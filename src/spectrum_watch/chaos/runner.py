@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
@@ -13,16 +13,22 @@ import numpy as np
 
 from spectrum_watch.chaos.history import DELIVERY, History, RadioHistory, SavedMap, allocate_shared
 from spectrum_watch.chaos.injection import Injector
-from spectrum_watch.chaos.recording import RecordingRadio, Subscribers, describe_delivery
+from spectrum_watch.chaos.recording import (
+    RecordingRadio,
+    Subscribers,
+    describe_delivery,
+    iterate_recovered_maps,
+)
 from spectrum_watch.chaos.requirements import Phase
 from spectrum_watch.chaos.schedules import SCHEDULES
 from spectrum_watch.chaos.testbed import RECOVERY_TIMEOUT_S, RecoveryError, Testbed, wait_until
+from spectrum_watch.chaos.workload import Workload
 from spectrum_watch.client.subscriber import GatewayUnavailableError
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames, connect_subscriber
+from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.radios import RadioFleet
-from spectrum_watch.simulation.sources import ScenarioSource
 
 SPARE_CAPACITY_S = 1800
 """Covers start-up, the schedules' fixed parts and their recoveries."""
@@ -42,7 +48,8 @@ class Run:
 
 def run_schedules(
     cluster: Cluster,
-    source: ScenarioSource,
+    source: Workload,
+    network: Network,
     names: Sequence[str],
     duration_s: float | None,
     external_radios: range | None = None,
@@ -65,7 +72,9 @@ def run_schedules(
         else:
             log_path = cluster.directory / "nodes.log"
             simulation = stack.enter_context(
-                SimulatedCluster(cluster, source, log_path, injector.prepare_node, create_radio)
+                SimulatedCluster(
+                    cluster, source, log_path, injector.prepare_node, create_radio, network
+                )
             )
             simulation.wait_until_ready()
             fleet = simulation.radios
@@ -73,12 +82,15 @@ def run_schedules(
         fleet.start(frames)
         subscribers = stack.enter_context(Subscribers(cluster, frames))
         client = stack.enter_context(connect_subscriber(cluster, 5))
-        parts = cluster, source, injector, client, subscribers, radios, frame_offsets
+        parts = cluster, source, network, injector, client, subscribers, radios, frame_offsets
         testbed = Testbed(*parts, duration_s, is_external=bool(external_radios))
         failures = _inject_faults(testbed, names)
         frames = range(frames.start, band.get_frame(time.time()))
         time.sleep(ACKNOWLEDGEMENT_WAIT_S)
         wait_until(partial(subscribers.have_received, frames.stop), RECOVERY_TIMEOUT_S)
+        with suppress(GatewayUnavailableError):  # The checker reports the missing maps.
+            if subscribers.have_received(frames.stop):
+                testbed.wait_for_recovered_maps(frames)
         commit_s = cluster.configuration.timing.group_commit_ms / 1000
         history = History(len(roster), band.frame_period_ms / 1000, frames, radios, commit_s)
         history.deliveries |= subscribers.collect_deliveries()
@@ -98,7 +110,10 @@ def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:
         for name in names:
             # A schedule draws the same faults alone as after other schedules.
             testbed.schedule, testbed.random = name, Random(f"{testbed.source.scenario.seed}{name}")
+            start_time = time.time()
             SCHEDULES[name](testbed)
+            if not testbed.is_external:
+                testbed.wait_for_recovered_maps(testbed.get_frames_since(start_time))
         if not testbed.is_external:
             testbed.wait_for_scrubs()
     except (RecoveryError, GatewayUnavailableError) as error:
@@ -119,14 +134,20 @@ def _read_each_holder(testbed: Testbed, history: History) -> None:
 def _read_log(cluster: Cluster, url: str, history: History, name: str) -> None:
     """Add one complete read of the log. The first read also supplies the maps' contents."""
     logger.info("%s", name)
-    is_first = not any(client.startswith("re-read") for client in history.deliveries)
-    rows = []
+    is_first = not history.recovered_deliveries
+    convert_map = partial(msgspec.convert, type=SavedMap, from_attributes=True)
+    rows, recovered_rows = [], []
     with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
         try:
             for item in client.iterate_maps(history.frames.start, history.frames.stop):
                 rows.append(describe_delivery(item))
                 if is_first:
-                    history.add_map(msgspec.convert(item, SavedMap, from_attributes=True))
+                    history.add_map(convert_map(item))
+            for item in iterate_recovered_maps(client, history.frames):
+                recovered_rows.append(describe_delivery(item))
+                if is_first:
+                    history.recovered_maps[item.frame] = convert_map(item)
         except GatewayUnavailableError as error:
             logger.error("%s: %s", name, error)  # The checker reports the missing maps.
     history.deliveries[name] = np.array(rows, DELIVERY)
+    history.recovered_deliveries[name] = np.array(recovered_rows, DELIVERY)

@@ -12,12 +12,13 @@ from contextlib import AbstractContextManager, ExitStack, closing, contextmanage
 from functools import partial
 from typing import get_args
 
-from spectrum_watch.chaos import requirements
+from spectrum_watch.chaos import outages, requirements, stragglers
 from spectrum_watch.chaos.injection import Direction, DiskDamage
 from spectrum_watch.chaos.peers import run_bad_peers
 from spectrum_watch.chaos.requirements import (
     Figure,
     Phase,
+    Requirement,
     Window,
     require_full_maps,
     require_maximum,
@@ -42,7 +43,9 @@ NODE_ROLES = [role for role in Role if role is not Role.RADIO]
 
 
 def run_without_faults(testbed: Testbed) -> None:
-    limits = require_p99, require_no_backlog, require_no_insufficient, require_full_maps
+    limits: list[Requirement] = [require_p99, require_no_backlog, require_no_insufficient]
+    participation = partial(requirements.require_participation, testbed.network.links)
+    limits.append(participation if testbed.network.is_emulated else require_full_maps)
     # Whoever runs an external cluster injects its faults.
     with testbed.record_phase("no injected fault", recovers=False) as phase:
         phase.requirements += () if testbed.is_external else limits
@@ -107,14 +110,13 @@ def run_quorum_loss(testbed: Testbed) -> None:
     quorum = math.ceil(60 * roster_size / 100)
     spare_count = roster_size - quorum
     down = testbed.choose_nodes(Role.RECEIVER, max(math.ceil(0.45 * roster_size), spare_count + 1))
-    timeout_ms = testbed.cluster.configuration.timing.insufficient_timeout_ms
-    bound = partial(require_maximum, timeout_ms + 1000)
+    bound = partial(require_maximum, 6000)
     with ExitStack() as outage:
         with testbed.record_phase(f"{quorum} up", bound, require_no_insufficient, recovers=False):
             outage.enter_context(testbed.injector.keep_down(down[:spare_count]))
             time.sleep(4)
         for name, nodes, duration_s in (
-            (f"{quorum - 1} up", down[spare_count : spare_count + 1], timeout_ms / 1000 + 3),
+            (f"{quorum - 1} up", down[spare_count : spare_count + 1], 8),
             ("45% down", down[spare_count + 1 :], testbed.get_duration(60)),
         ):
             with testbed.record_phase(name, bound, recovers=False) as phase:
@@ -155,11 +157,12 @@ def run_region_loss(testbed: Testbed) -> None:
 
 
 def run_holder_majority_loss(testbed: Testbed) -> None:
-    injector, majority = testbed.injector, len(testbed.list_nodes(Role.HOLDER)) // 2 + 1
+    injector = testbed.injector
     for verb, inject in (("killed", injector.keep_down), ("frozen", injector.freeze)):
+        holders = testbed.choose_holder_majority()
         with (
-            testbed.record_phase(f"{majority} holders {verb}") as phase,
-            inject(testbed.choose_nodes(Role.HOLDER, majority)),
+            testbed.record_phase(f"{len(holders)} holders {verb}") as phase,
+            inject(holders),
         ):
             start_time = time.time()
             time.sleep(testbed.get_duration(10))
@@ -181,7 +184,7 @@ def run_power_loss(testbed: Testbed) -> None:
         phase.requirements.append(
             partial(requirements.require_acknowledged_used, start_time, time.time())
         )
-        _kill_every_node(testbed)
+        testbed.injector.kill_every_node()
 
 
 def run_full_holder_disk(testbed: Testbed) -> None:
@@ -315,7 +318,7 @@ def run_random_faults(testbed: Testbed) -> None:
                     stack.enter_context(fault)
                     _disturb_receivers(testbed, random.uniform(0, 1.5), pauses=True, kills=True)
                 if random.random() < 0.1:
-                    _kill_every_node(testbed)
+                    testbed.injector.kill_every_node()
                 for stack in random.sample(active, len(active)):
                     _disturb_receivers(testbed, random.uniform(0, 1.5), pauses=True, kills=True)
                     stack.close()
@@ -374,11 +377,6 @@ def _disturb_receivers(testbed: Testbed, duration_s: float, *, pauses: bool, kil
         time.sleep(max(start_time + (step + 1) / 10 - time.monotonic(), 0))
 
 
-def _kill_every_node(testbed: Testbed) -> None:
-    for node in testbed.cluster.configuration.list_nodes():
-        testbed.injector.kill(node)
-
-
 @contextmanager
 def _step_clock(testbed: Testbed, node: NodeId, offset_s: float) -> Iterator[None]:
     with ExitStack() as stack:
@@ -408,6 +406,15 @@ SCHEDULES: dict[str, Callable[[Testbed], None]] = {
     "holder-disks": run_holder_disk_damage,
     "receiver-restart": run_receiver_restarts,
     "pauses-and-churn": run_pauses_and_churn,
+    "co-sited": stragglers.run_co_sited_traffic,
+    "slow-nodes": stragglers.run_slow_nodes,
+    "server-loss": outages.run_server_loss,
+    "mass-restart": outages.run_mass_restart,
+    "partition": outages.run_partition,
+    "backlog-partition": outages.run_partition_with_backlog,
+    "late-receivers": outages.run_late_receivers,
+    "long-stall": outages.run_long_stall,
+    "clocks-ahead": outages.run_clocks_ahead,
     "random": run_random_faults,
 }
 

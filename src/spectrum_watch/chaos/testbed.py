@@ -1,6 +1,7 @@
 """What a schedule works with: the injector, the cluster's public status, and the phases so far."""
 
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -14,11 +15,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.chaos.history import RadioHistory
 from spectrum_watch.chaos.injection import Injector
-from spectrum_watch.chaos.recording import Subscribers
+from spectrum_watch.chaos.recording import Subscribers, iterate_recovered_maps
 from spectrum_watch.chaos.requirements import Figure, Phase, Requirement
+from spectrum_watch.chaos.workload import Workload
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.simulation.sources import ScenarioSource
+from spectrum_watch.simulation.network import Network
 
 RECOVERY_TIMEOUT_S = 60.0
 MAX_RECOVERED_LAG_S = 0.2
@@ -35,7 +37,8 @@ class RecoveryError(Exception):
 @dataclass
 class Testbed:
     cluster: Cluster
-    source: ScenarioSource
+    source: Workload
+    network: Network
     injector: Injector
     client: Subscriber
     subscribers: Subscribers
@@ -59,6 +62,15 @@ class Testbed:
         """Return a random node of `role`, but the active one among coordinators."""
         number = self.client.get_status().active_coordinator if role is Role.COORDINATOR else None
         return self.choose_nodes(role, 1)[0] if number is None else NodeId(role, number)
+
+    def choose_holder_majority(self) -> list[NodeId]:
+        return self.choose_nodes(Role.HOLDER, len(self.list_nodes(Role.HOLDER)) // 2 + 1)
+
+    def choose_server_nodes(self) -> list[NodeId]:
+        """Return the active coordinator, and the holder and aggregators of one of five servers."""
+        aggregator_count = math.ceil(len(self.list_nodes(Role.AGGREGATOR)) / 5)
+        aggregators = self.choose_nodes(Role.AGGREGATOR, aggregator_count)
+        return [self.choose_node(Role.COORDINATOR), self.choose_node(Role.HOLDER), *aggregators]
 
     def get_duration(self, default_s: float) -> float:
         return self.duration_s or default_s
@@ -88,6 +100,29 @@ class Testbed:
         if not wait_until(lambda: not self._list_problems(started_at), RECOVERY_TIMEOUT_S):
             problems = "; ".join(self._list_problems(started_at)[:8])
             raise RecoveryError(f"not healthy {RECOVERY_TIMEOUT_S} s after the fault: {problems}")
+
+    def get_frames_since(self, start_time: float) -> range:
+        return range(*map(self.cluster.configuration.band.get_frame, (start_time, time.time())))
+
+    def list_unrecovered_frames(self, frames: range) -> list[int]:
+        """Return the `insufficient` frames for which a recovered map is due but not yet saved."""
+        roster_size = len(self.cluster.configuration.receivers)
+        insufficient = self.subscribers.list_insufficient_frames(frames)
+        due = [n for n in insufficient if self.radios.has_acknowledged_quorum(n, roster_size)]
+        maps = iterate_recovered_maps(self.client, range(due[0], due[-1] + 1)) if due else ()
+        return sorted(set(due) - {item.frame for item in maps})
+
+    def wait_for_recovered_maps(self, frames: range) -> None:
+        """Wait while recovery makes progress. The checker reports the maps that stay missing."""
+        pending = self.list_unrecovered_frames(frames)
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while pending and time.monotonic() < deadline:
+            time.sleep(0.1)
+            remaining = self.list_unrecovered_frames(range(pending[0], pending[-1] + 1))
+            if remaining != pending:
+                deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+            # Radios that resend can make further frames due.
+            pending = remaining or self.list_unrecovered_frames(range(pending[-1], frames.stop))
 
     def wait_for_scrubs(self) -> None:
         """Wait until each holder has verified its disk since it last started."""

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from spectrum_watch.cli.bench import LinksOption
 from spectrum_watch.cli.options import (
     ChannelCountOption,
     ReceiverCountOption,
@@ -22,7 +23,9 @@ FaultOption = Annotated[
     typer.Option(
         help="all, or a comma-separated list of: none, pauses, receivers, servers, coordinator, "
         "quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, bad-peers, "
-        "holder-disks, receiver-restart, pauses-and-churn, random."
+        "holder-disks, receiver-restart, pauses-and-churn, co-sited, slow-nodes, server-loss, "
+        "mass-restart, partition, backlog-partition, late-receivers, long-stall, clocks-ahead, "
+        "random."
     ),
 ]
 DirectoryOption = Annotated[
@@ -44,7 +47,8 @@ def chaos(
     frame_period_ms: Annotated[int, typer.Option(min=1, max=1000)] = 10,
     scenario: ScenarioOption = "mixed",
     seed: Annotated[int, typer.Option(min=0, help="Determines the data and the faults.")] = 0,
-    tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS on every link.")] = False,
+    link_profile: LinksOption = "loopback",
+    tls: Annotated[bool, typer.Option(help="Use mutual TLS on every link.")] = True,
     sample_count: Annotated[
         int,
         typer.Option("--sample", min=1, help="Maps compared with SOMP, per schedule and 120 s."),
@@ -61,16 +65,20 @@ def chaos(
     from spectrum_watch.chaos.report import Report
     from spectrum_watch.chaos.runner import run_schedules
     from spectrum_watch.chaos.schedules import parse_schedule_names
+    from spectrum_watch.chaos.workload import Workload
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.geography import create_locations
+    from spectrum_watch.simulation.links import assign_links
+    from spectrum_watch.simulation.network import Network
     from spectrum_watch.simulation.scenarios import Scenario
-    from spectrum_watch.simulation.sources import ScenarioSource
 
     names = parse_schedule_names(fault)
     cluster = external_radios = None
     if cluster_directory and (cluster_directory / "cluster.toml").exists():
-        if names != ["none"]:
-            raise InputError(f"{cluster_directory} holds a cluster, which needs --fault none")
+        if names != ["none"] or link_profile != "loopback":
+            raise InputError(
+                f"{cluster_directory} holds a cluster, which needs --fault none and no --links"
+            )
         cluster = Cluster.load(cluster_directory)
         external_radios = parse_radios(radios, len(cluster.configuration.receivers))
         band = cluster.configuration.band
@@ -80,15 +88,18 @@ def chaos(
         band = Band(channel_count=channel_count, frame_period_ms=frame_period_ms)
     if duration is not None:
         count_frames(duration, band)
-    source = ScenarioSource(Scenario(scenario, seed, band.projection_count, band.channel_count))
+    source = Workload(
+        Scenario(scenario, seed, band.projection_count, band.channel_count), "co-sited" in names
+    )
+    network = Network(assign_links(link_profile, receiver_count, seed))
     with ExitStack() as stack:
         if cluster is None:
             directory = cluster_directory or Path(
                 stack.enter_context(tempfile.TemporaryDirectory(prefix=".chaos-", dir="."))
             )
             layout = Layout(create_locations(range(receiver_count)), band, tls=tls)
-            cluster = create_cluster(directory, layout)
-        run = run_schedules(cluster, source, names, duration, external_radios)
+            cluster = create_cluster(directory, network.assign_hosts(layout))
+        run = run_schedules(cluster, source, network, names, duration, external_radios)
     report = Report(run, source, sample_count, checks_timing=not safety_only)
     print("\n".join(report.lines))
     if report.failures:
