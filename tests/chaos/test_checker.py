@@ -197,3 +197,35 @@ def test_acknowledged_measurement_of_unsaved_frame_must_be_used():
     unacknowledged = dataclasses.replace(window.history, radios=create_history().radios)
     unacknowledged.radios.flags[150, 9] = SENT | VALID
     assert requirement(11, 13, requirements.Window(unacknowledged, [], 10, 20)).is_met
+
+
+def create_outage_history(recovered_frames):
+    history = create_history()
+    history.add_map(SavedMap(FRAME, "insufficient", None, None, ((0, 4),), {"offline": ((5, 9),)}))
+    history.recovered_maps = {frame: create_map(frame) for frame in recovered_frames}
+    rows = [(frame, 0, frame) for frame in recovered_frames]
+    history.recovered_deliveries = {name: np.array(rows, DELIVERY) for name in ("first", "second")}
+    return history
+
+
+@pytest.mark.parametrize(
+    ("acknowledged_count", "recovered_frames", "expected"),
+    [
+        (6, [FRAME], set()),
+        (5, [], set()),
+        (6, [], {(Promise.RECOVERED, FRAME)}),
+        (6, [FRAME, FRAME], {(Promise.RECOVERED_ONCE, FRAME)}),
+        (6, [FRAME, FRAME + 1], {(Promise.RECOVERED_ONCE, FRAME + 1)}),
+    ],
+)
+def test_acknowledged_quorum_needs_exactly_one_map(acknowledged_count, recovered_frames, expected):
+    history = create_outage_history(recovered_frames)
+    history.radios.flags[:, acknowledged_count:] = SENT | VALID
+    assert list_violations(history) == expected
+
+
+def test_recovered_map_is_checked_like_a_live_one():
+    history = create_outage_history([FRAME])
+    history.recovered_maps[FRAME].contributors = ((0, 8),)
+    history.recovered_deliveries["second"] = np.array([], DELIVERY)
+    assert list_violations(history) == {(Promise.PARTITION, FRAME), (Promise.IMMUTABLE, FRAME)}

@@ -19,7 +19,7 @@ def try_seed(options, seed):
     started_at = time.process_time()
     try:
         with apply_mutant(options.mutant):
-            failure, count = None, len(run_seed(seed, is_full=options.mode == "full").saved) - 1
+            failure, count = None, len(run_seed(options.mode, seed).saved) - 1
     except Exception as error:  # A crash of a state machine is a finding too.
         failure, count = f"{type(error).__name__}: {error}", 0
     return failure, count, time.process_time() - started_at
@@ -48,13 +48,17 @@ def replay_seed(options):
     logging.basicConfig(level=logging.INFO, stream=sys.stdout, format=f"{'':11}log: %(message)s")
     transcript = Transcript(print, includes_messages=options.messages)
     with apply_mutant(options.mutant):
-        run_seed(options.replay, is_full=options.mode == "full", transcript=transcript)
+        run_seed(options.mode, options.replay, transcript)
     print("every check passed")
 
 
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
-    parser.add_argument("mode", choices=("log", "full"), help="the map log alone, or every role")
+    parser.add_argument(
+        "mode",
+        choices=("log", "full", "outage"),
+        help="the map log alone, or every role under random faults or through a long outage",
+    )
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=200)
     parser.add_argument("--jobs", type=int, help="processes; default: one per core")

@@ -6,7 +6,8 @@ from functools import partialmethod
 from unittest.mock import patch
 
 import msgspec
-from spectrum_watch.coordinator.pipeline import Pipeline
+from spectrum_watch.coordinator.backfill import Backfill
+from spectrum_watch.coordinator.solver import Solver
 
 from spectrum_watch.coordinator import job
 from spectrum_watch.holder.machine import Holder
@@ -58,14 +59,21 @@ def create_epoch_from_id(proposer, original):
     return counter if is_unused and counter else counter + 1, proposer._node.number
 
 
-def add_overlapping_sums(pipeline, original, message, now):
-    """Hide the overlap from both the pipeline's check and that of `ScoreSum.merge`."""
-    entries = pipeline._ticks.get(message.number)
-    for index, bitmap, _ in message.sums if entries else ():
-        current_job, attempt = entries[index]
-        if attempt.total and current_job.attempt is attempt:
-            attempt.total.contributors &= ~decode_bitmap(bitmap)
-    original(pipeline, message, now)
+def add_overlapping_sums(solver, original, message, now):
+    """Hide the overlap from both the solver's check and that of `ScoreSum.merge`."""
+    for task_id, bitmap, _ in message.sums:
+        if task_id in solver._tasks and (replies := solver._tasks[task_id][1].replies).total:
+            replies.total.contributors &= ~decode_bitmap(bitmap)
+            replies.contributors = replies.total.contributors
+    original(solver, message, now)
+
+
+def omit_unrecovered_frames(backfill, original, record, is_recoverable):
+    return original(backfill, record, False)
+
+
+def keep_recovered_frames_open(backfill, original, frame, end_frame):
+    backfill.queue_range(frame, end_frame)
 
 
 def skip_some_fsyncs(holder, original, now):
@@ -109,13 +117,17 @@ LOG_MUTANTS = {
     "skipped-fsync": (Holder, "advance", skip_some_fsyncs),
 }
 FULL_MUTANTS = {
-    "no-duplicate-check": (Pipeline, "add_sums", add_overlapping_sums),
-    "guessed-map": (job.Job, "create_record", publish_without_quorum),
+    "no-duplicate-check": (Solver, "add_sums", add_overlapping_sums),
+    "guessed-map": (job.Job, "create_insufficient_record", publish_without_quorum),
     "early-acknowledgement": (Receiver, "handle_message", acknowledge_on_arrival),
-    "dropped-channels": (job.Job, "create_record", drop_channels),
+    "dropped-channels": (job.Job, "create_map", drop_channels),
     "leaked-measurement": (Receiver, "handle_message", leak_measurement),
 }
-MUTANTS = LOG_MUTANTS | FULL_MUTANTS
+OUTAGE_MUTANTS = {
+    "no-recovery": (Backfill, "annotate_record", omit_unrecovered_frames),
+    "repeated-recovery": (Backfill, "close_range", keep_recovered_frames_open),
+}
+MUTANTS = LOG_MUTANTS | FULL_MUTANTS | OUTAGE_MUTANTS
 
 
 def apply_mutant(name):

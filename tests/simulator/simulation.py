@@ -14,9 +14,11 @@ from tests.simulator.checkers.contributors import check_contributors
 from tests.simulator.checkers.measurements import MeasurementChecker
 from tests.simulator.checkers.order import OrderChecker
 from tests.simulator.checkers.privacy import check_privacy
+from tests.simulator.checkers.recovery import RecoveryChecker
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.faults import FaultInjector
+from tests.simulator.outages import OUTAGES
 from tests.simulator.workloads import WORKLOADS
 
 FAULT_DURATION_S = 3.0
@@ -58,10 +60,12 @@ def draw_constants(random, settings):
     ]
 
 
-def run_seed(seed, *, is_full, transcript=None):
+def run_seed(mode, seed, transcript=None):
     """Return the `SavedMapChecker`, or raise `ViolationError`."""
     random = Random(f"settings {seed}")
-    settings = draw_settings(random, is_full)
+    settings = draw_settings(random, is_full=mode != "log")
+    run_outage, changes = OUTAGES[seed % len(OUTAGES)] if mode == "outage" else (None, {})
+    settings = replace(settings, **changes)
     constants = draw_constants(random, settings)
     with ExitStack() as stack:
         for constant in constants:
@@ -69,7 +73,10 @@ def run_seed(seed, *, is_full, transcript=None):
         cluster = SimulatedCluster(seed, settings, transcript)
         cluster.world.log_event(f"{settings} {[constant[1:] for constant in constants]}")
         saved_maps = SavedMapChecker(cluster)
-        (_run_every_role if is_full else _run_map_log)(cluster, saved_maps)
+        if settings.is_full:
+            _run_every_role(cluster, saved_maps, run_outage)
+        else:
+            _run_map_log(cluster, saved_maps)
     return saved_maps
 
 
@@ -89,17 +96,22 @@ def _run_map_log(cluster, saved_maps):
     liveness.check_log_liveness(cluster, saved_maps)
 
 
-def _run_every_role(cluster, saved_maps):
+def _run_every_role(cluster, saved_maps, run_outage):
     saved_maps.record_observers.append(partial(check_contributors, cluster.workload))
     order = OrderChecker(cluster, saved_maps)
     MeasurementChecker(cluster, saved_maps)
+    recovery = RecoveryChecker(cluster, saved_maps)
     accuracy = AccuracyChecker(cluster, saved_maps)
     cluster.world.wire_observers.append(partial(check_privacy, cluster.workload))
     cluster.start_processes()
     accuracy.is_healthy = True
     cluster.world.run_for(0.8)
     accuracy.is_healthy = False
-    _inject_faults(cluster, order.check_gateway)
+    if run_outage:
+        run_outage(cluster)
+    else:
+        _inject_faults(cluster, order.check_gateway)
     liveness.check_log_liveness(cluster, saved_maps)
     liveness.check_map_liveness(cluster, saved_maps, order, accuracy)
+    recovery.wait_for_recovered_maps()
     accuracy.check_match_rate()

@@ -3,7 +3,8 @@ import sys
 
 import pytest
 
-from tests.simulator.mutants import FULL_MUTANTS, MUTANTS, apply_mutant
+from tests.simulator.mutants import FULL_MUTANTS, MUTANTS, OUTAGE_MUTANTS, apply_mutant
+from tests.simulator.outages import OUTAGES
 from tests.simulator.simulation import run_seed
 from tests.simulator.transcript import Transcript
 from tests.simulator.world import ViolationError
@@ -24,6 +25,8 @@ CATCHING_SEEDS = {
     "early-acknowledgement": ("promise 4", range(50)),
     "dropped-channels": ("promise 5", range(10)),
     "leaked-measurement": ("promise 6", range(10)),
+    "no-recovery": ("promise 7", range(6)),
+    "repeated-recovery": ("promise 7", range(6)),
 }
 
 
@@ -31,7 +34,7 @@ CATCHING_SEEDS = {
 def test_map_log_keeps_its_promise(first_seed):
     for seed in range(first_seed, first_seed + 50):
         try:
-            run_seed(seed, is_full=False)
+            run_seed("log", seed)
         except Exception as error:
             error.add_note(f"python -m tests.simulator log --replay {seed}")
             raise
@@ -39,22 +42,28 @@ def test_map_log_keeps_its_promise(first_seed):
 
 @pytest.mark.parametrize("seed", range(16))
 def test_every_role_keeps_its_promises(seed):
-    assert len(run_seed(seed, is_full=True).saved) > 10
+    assert len(run_seed("full", seed).saved) > 10
+
+
+@pytest.mark.parametrize("seed", range(len(OUTAGES)))
+def test_outage_loses_no_acknowledged_frame(seed):
+    assert len(run_seed("outage", seed).saved) > 10
 
 
 @pytest.mark.parametrize("name", MUTANTS)
 def test_mutant_is_caught_on_a_seed_that_production_passes(name):
     promise, seeds = CATCHING_SEEDS[name]
+    mode = "outage" if name in OUTAGE_MUTANTS else "full" if name in FULL_MUTANTS else "log"
     with apply_mutant(name), pytest.raises(ViolationError, match=promise):
         for seed in seeds:
-            run_seed(seed, is_full=name in FULL_MUTANTS)
-    run_seed(seed, is_full=name in FULL_MUTANTS)
+            run_seed(mode, seed)
+    run_seed(mode, seed)
 
 
 @pytest.mark.parametrize("mode", ["log", "full"])
 def test_seed_replays_identically_in_another_process(mode):
     lines = []
-    run_seed(5, is_full=mode == "full", transcript=Transcript(lines.append, includes_messages=True))
+    run_seed(mode, 5, Transcript(lines.append, includes_messages=True))
     command = [sys.executable, "-m", "tests.simulator", mode, "--replay", "5", "--messages"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     assert [line for line in output.splitlines()[:-1] if " log: " not in line] == lines

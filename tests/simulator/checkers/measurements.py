@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Acknowledgement
 from tests.simulator.world import ViolationError
@@ -12,7 +11,7 @@ class MeasurementChecker:
     def __init__(self, cluster, saved_maps):
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(set)
-        self._requests = {}
+        self._task_frames = {}
         self._roster = (1 << cluster.workload.receiver_count) - 1
         world = cluster.world
         world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
@@ -24,21 +23,25 @@ class MeasurementChecker:
         self._acknowledged[receiver].update(acknowledgement.frames)
 
     def _observe_request(self, aggregator, receiver, request):
-        self._requests[receiver, aggregator, request.sequence] = request.work
+        for task in request.tasks:
+            frame = request.progress.saved_end_frame + task.frame_offset
+            self._task_frames[receiver, aggregator, task.id] = range(
+                frame, frame + task.frame_count
+            )
 
     def _check_answer(self, receiver, aggregator, answer):
-        if not answer.outcomes:
-            return
-        work = self._requests[receiver, aggregator, answer.sequence]
-        spans = [(frame, frame + 1) for frame in work.frames] + work.probes
-        absent = answer.outcomes.get(Outcome.SKIPPED, 0) | answer.outcomes.get(Outcome.WAITING, 0)
-        for index in iterate_bits(absent):
-            start, end = spans[index]
-            unsaved = range(max(start, self._saved_maps.end_frame), end)
-            if lost := self._acknowledged[receiver].intersection(unsaved):
+        for task_id, outcome in (answer.outcomes or {}).items():
+            if outcome in (Outcome.STORED, Outcome.MIXED):
+                continue
+            frames = self._task_frames[receiver, aggregator, task_id]
+            for frame in filter(self._is_open, self._acknowledged[receiver].intersection(frames)):
                 raise ViolationError(
-                    f"promise 4: {receiver} acknowledged frame {min(lost)} and no longer has it"
+                    f"promise 4: {receiver} acknowledged frame {frame} and answers {outcome.name}"
                 )
+
+    def _is_open(self, frame):
+        last = self._saved_maps.saved[-1]
+        return frame >= last.end_frame or any(a <= frame < b for a, b in last.record.unrecovered)
 
     def _check_record(self, record):
         """Only a logged administrative change may alter who is accounted for."""

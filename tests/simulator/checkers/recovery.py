@@ -1,0 +1,66 @@
+"""Promise 7: a frame with 60% of its measurements acknowledged gets one map, live or recovered.
+
+The accuracy and contributor checkers compare the recovered maps' contents.
+"""
+
+from collections import defaultdict
+
+from spectrum_watch.protocol.ingest import Acknowledgement
+from spectrum_watch.protocol.records import Exclusion, Status
+from tests.simulator.checkers.contributors import list_contributors
+from tests.simulator.checkers.liveness import wait_until
+from tests.simulator.world import ViolationError
+
+RESEND_TIME_S = 0.5
+"""For radios to resend, and receivers to acknowledge, what remains after the last fault."""
+
+
+class RecoveryChecker:
+    def __init__(self, cluster, saved_maps):
+        self._world = cluster.world
+        self._saved_maps = saved_maps
+        self._acknowledged = defaultdict(int)
+        self._rosters = []
+        """Each (size, bitmap of the receivers that are not quarantined) so far."""
+        self._unrecovered = {}
+        """Each `insufficient` frame without a recovered map, and the index of its roster."""
+        cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
+        saved_maps.record_observers.append(self._check_record)
+
+    def wait_for_recovered_maps(self):
+        self._world.run_for(RESEND_TIME_S)
+        end_frame = self._saved_maps.end_frame
+        while due := self._list_due_frames(end_frame):
+            description = f"promise 7: none of {len(due)} frames from {due[0]} was recovered"
+            wait_until(self._world, lambda: self._list_due_frames(end_frame) != due, description)
+
+    def _list_due_frames(self, end_frame):
+        """A map is due if the frame has a quorum under its own roster and every later one."""
+        return [
+            frame
+            for frame, index in self._unrecovered.items()
+            if frame < end_frame
+            and all(
+                5 * (self._acknowledged[frame] & enabled).bit_count() >= 3 * size
+                for size, enabled in self._rosters[index:]
+            )
+        ]
+
+    def _observe_acknowledgement(self, receiver, radio, acknowledgement):
+        for frame in acknowledgement.frames:
+            self._acknowledged[frame] |= 1 << receiver.number
+
+    def _check_record(self, record):
+        members = record.get_roster()
+        roster = members.bit_count(), members & ~record.get_excluded(Exclusion.QUARANTINED)
+        if self._rosters[-1:] != [roster]:
+            self._rosters.append(roster)
+        for item in record.recovered:
+            if self._unrecovered.pop(item.frame, None) is None:
+                raise ViolationError(f"promise 7: frame {item.frame} got a second map")
+            has_quorum = 5 * len(list_contributors(item)) >= 3 * item.get_roster().bit_count()
+            if item.status is Status.INSUFFICIENT or item.frame_count != 1 or not has_quorum:
+                raise ViolationError(f"promise 7: {item} is not the map of one frame")
+        if record.status is Status.INSUFFICIENT:
+            frames = range(record.frame, record.end_frame)
+            self._unrecovered |= dict.fromkeys(frames, len(self._rosters) - 1)
