@@ -335,7 +335,7 @@ class Ingest:
             for frame in list(self._unwritten):
                 self._drop_unwritten(frame, RefusalReason.FRAME_CLOSED)
             self._valid, self._writing, self._migration_writes = {}, {}, []
-        self.fingerprint = compute_fingerprint(matrix)[:32]
+        self.fingerprint = compute_fingerprint(matrix)
         self._matrix_digest = hashlib.sha256(values).digest()
         self._log = MeasurementLog(self._files, self._measurement_bytes, self._matrix_digest)
 
