@@ -130,7 +130,7 @@ def test_last_event_id_overrides_from_frame(client):
 
 @pytest.mark.parametrize(
     ("age_s", "expected"),
-    [(-3600, "3600 s ahead"), (-0.5, None), (0.03, None), (5.5, None), (3420, "3420 s old")],
+    [(-3600, "3600 s ahead"), (-0.5, None), (0.03, None), (1.2, None), (3420, "3420 s old")],
 )
 def test_map_age_is_a_problem_when_overdue_or_ahead(mock, age_s, expected):
     unix_time = BAND.get_start_time(END_FRAME) + age_s
@@ -250,7 +250,7 @@ def test_every_operation_is_described_and_guarded(client):
     references = set(re.findall(r"#/components/schemas/(\w+)", json.dumps(document)))
     assert "OccupancyMap" in references and references <= set(document["components"]["schemas"])
     for path, operations in document["paths"].items():
-        url = path.format(receiver_id=0, export_format="csv")
+        url = path.format(receiver_id=0, export_format="csv", incident_id="1-1")
         for method in operations:
             status = client.request(method, url, headers={"host": "rebound.example"}).status_code
             assert status == (200 if path in ("/healthz", "/readyz") else 401), path

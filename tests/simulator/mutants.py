@@ -6,10 +6,10 @@ from functools import partialmethod
 from unittest.mock import patch
 
 import msgspec
-from spectrum_watch.coordinator.backfill import Backfill
-from spectrum_watch.coordinator.solver import Solver
 
 from spectrum_watch.coordinator import job
+from spectrum_watch.coordinator.backfill import Backfill
+from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import Health

@@ -11,7 +11,7 @@ _PANELS = {
     "Deploy to several machines": "cluster.package cluster.certify",
     "Read maps": "monitor.watch export.export verify.verify",
     "Analyse": "analysis.activity analysis.emissions analysis.occupancy enforcement.alerts "
-    "enforcement.licences",
+    "incidents.incidents location.locate enforcement.licences",
     "Protect the map log": "backup.backup backup.restore backup.replace_holder",
     "Test under faults": "chaos.chaos",
     "Manage receivers": "fleet.fleet fleet.receiver fleet.roster",

@@ -41,11 +41,16 @@ def export(
         ExportFormat | None, typer.Option("--format", help="Default: from the file name.")
     ] = None,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace the file.")] = False,
+    recovered: Annotated[
+        bool, typer.Option(help="Replace insufficient frames with their recovered maps.")
+    ] = True,
     as_json: JsonOption = False,
 ) -> None:
     """Save an interval's maps as CSV, JSON Lines, SigMF annotations or an evidence bundle."""
     export_format = export_format or _infer_format(path)
-    chunks = _download(subscriber, export_format, queries.parse_interval(start, end))
+    chunks = _download(
+        subscriber, export_format, queries.parse_interval(start, end) | {"recovered": recovered}
+    )
     if str(path) == "-":
         sys.stdout.buffer.writelines(chunks)
         return

@@ -12,7 +12,7 @@ from typing import Annotated, Any, Concatenate, Literal, TypeVar
 
 import typer
 
-from spectrum_watch.api import MAX_LIST_SIZE, AlertPage, EmissionPage
+from spectrum_watch.api import MAX_LIST_SIZE, AlertPage, EmissionPage, IncidentPage
 from spectrum_watch.cli.options import (
     AuthorityOption,
     ClusterOption,
@@ -45,7 +45,7 @@ LimitOption = Annotated[
 ]
 
 Command = Callable[..., None]
-Page = TypeVar("Page", AlertPage, EmissionPage)
+Page = TypeVar("Page", AlertPage, EmissionPage, IncidentPage)
 Item = TypeVar("Item")
 
 

@@ -154,7 +154,8 @@ class WorkerPool:
     @asynccontextmanager
     async def _acquire(self) -> AsyncIterator[_Worker]:
         try:
-            await asyncio.wait_for(self._slots.acquire(), QUEUE_TIMEOUT_S)
+            async with asyncio.timeout(QUEUE_TIMEOUT_S):
+                await self._slots.acquire()
         except TimeoutError:
             raise UnavailableError("every worker for this kind of request is busy") from None
         worker = None

@@ -84,6 +84,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         problem := describe_certificate_expiry(certificate_path, time.time())
     ):
         status.problems.append(problem)
+    if gateway.webhook.problem:
+        status.problems.append(f"{gateway.node}: the webhook fails: {gateway.webhook.problem}")
     if gateway.index.problem:
         status.problems.append(f"{gateway.node}: {gateway.index.problem}")
     elif (

@@ -6,7 +6,8 @@
 - `strips`: the minute counts again, transposed for long reports.
 - `observation`: how much of an interval the maps show.
 - `timeline`: checkpoints of the emission tracker in frame order, which `emissions` replays.
-- `detector`: alerts as a function of the log, in log order. `alerts` indexes and replays them.
+- `detector`: alerts in log order. `alert_indexer` runs it, `alerts` replays it.
+- `incident_tracker`: groups alerts and applies officers' actions. `incidents` queries them.
 - `blocks`: the unit of replay.
 - `changes`: licences and roster changes, as attachments of log records.
 """

@@ -10,10 +10,12 @@ import msgspec
 
 from spectrum_watch.configuration import Band, ReceiverSite
 from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.gateway.history.alerts import get_recovered_key
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.changes import index_attachments
 from spectrum_watch.gateway.history.database import compress, decompress, encode_blob
 from spectrum_watch.gateway.history.detector import Detector, create_checkpoint
+from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
 from spectrum_watch.gateway.history.level_indexer import index_levels
 from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
@@ -40,6 +42,7 @@ class AlertIndexer:
         self._live = Detector(database, band, regions, state.live)
         self._recovered = Detector(database, band, regions, state.recovered)
         self._previous_map = state.previous_map
+        self._incidents = IncidentTracker(database, band)
 
     def encode_checkpoint(self) -> bytes:
         detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
@@ -59,10 +62,14 @@ class AlertIndexer:
         database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
         for record in records:
             if record.attachments:
-                index_attachments(database, record)
+                for attachment in index_attachments(database, record):
+                    self._incidents.add_attachment(record.frame, attachment)
             if record.levels:
                 index_levels(database, self._band, sites, record)
-            has_alerts |= bool(self._live.add_record(record))
+            alerts = [(item[:2], item) for item in self._live.add_record(record)]
+            has_alerts |= bool(alerts)
+            alerted = self._live.alerted_channels
+            self._incidents.add_record(record, alerts, alerted, is_recovered=False)
             if record.status is not Status.INSUFFICIENT:
                 self._previous_map = record
             elif previous_map := self._previous_map:
@@ -71,6 +78,7 @@ class AlertIndexer:
                 self._previous_map = None
             for number, recovered_map in enumerate(record.recovered):
                 self._add_recovered((record.frame, number), recovered_map, hashes[record.frame])
+        self._incidents.save()
         if has_alerts:
             database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
 
@@ -79,6 +87,9 @@ class AlertIndexer:
         if violations := self._recovered.add_record(record):
             row = *key, record.frame, encode_blob(violations)
             self._database.execute("INSERT INTO recovered_alerts VALUES (?, ?, ?, ?)", row)
+        alerts = [(get_recovered_key(key, item), item) for item in violations]
+        alerted = self._recovered.alerted_channels
+        self._incidents.add_record(record, alerts, alerted, is_recovered=True)
         store_map(self._database, key, record, log_hash)
 
     def _seek_recovered(self, frame: int) -> None:

@@ -39,6 +39,10 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     part_ids: list[bytes] = []
     """The attachments whose `part`s, joined, are an attachment with `licence_count` licences."""
     licence_count: int | None = None
+    incident_action: tuple[str, api.IncidentAction] | None = None
+    """An incident's id, and the action on it."""
+    incident_settings: api.IncidentSettings | None = None
+    delivered_incident_id: str | None = None
 
 
 def encode_attachment(**fields: Any) -> bytes:
@@ -50,7 +54,9 @@ def decode_attachment(data: bytes) -> Attachment:
     return msgspec.msgpack.decode(decompress(data), type=Attachment)
 
 
-def index_attachments(database: sqlite3.Connection, record: MapRecord) -> None:
+def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:
+    """Return the attachments that were not saved before."""
+    added = []
     for data in record.attachments:
         try:
             attachment = decode_attachment(data)
@@ -60,7 +66,11 @@ def index_attachments(database: sqlite3.Connection, record: MapRecord) -> None:
         licences = attachment.licences
         count = attachment.licence_count if licences is None else len(licences)
         row = attachment.id, record.frame, count, data
-        database.execute("INSERT OR IGNORE INTO changes VALUES (?, ?, ?, ?)", row)
+        if attachment.delivered_incident_id or (  # Frequent, and harmless to repeat.
+            database.execute("INSERT OR IGNORE INTO changes VALUES (?, ?, ?, ?)", row).rowcount
+        ):
+            added.append(attachment)
+    return added
 
 
 def read_changes(reader: LogReader, end_frame: int) -> bytes:

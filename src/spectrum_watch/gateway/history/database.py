@@ -53,6 +53,19 @@ CREATE TABLE area_violations (
     log_frame INTEGER, channel INTEGER, start_frame INTEGER, UNIQUE (channel, start_frame)
 );
 CREATE INDEX area_violations_by_position ON area_violations (log_frame);
+CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE incidents (
+    log_frame INTEGER, number INTEGER, start_frame INTEGER, end_frame INTEGER,
+    hold_end_frame INTEGER, first_channel INTEGER, last_channel INTEGER, peak_score_tenths INTEGER,
+    alert_count INTEGER, state TEXT, suppressed_until_frame INTEGER, data BLOB,
+    PRIMARY KEY (log_frame, number)
+) WITHOUT ROWID;
+CREATE INDEX incidents_by_end ON incidents (hold_end_frame);
+CREATE INDEX suppressions ON incidents (suppressed_until_frame)
+    WHERE suppressed_until_frame IS NOT NULL;
+CREATE TABLE incident_channels (
+    channel INTEGER, frame INTEGER, log_frame INTEGER, number INTEGER, PRIMARY KEY (channel, frame)
+) WITHOUT ROWID;
 CREATE TABLE changes (id BLOB UNIQUE, frame INTEGER, licence_count INTEGER, attachment BLOB);
 CREATE INDEX licence_changes ON changes (frame) WHERE licence_count IS NOT NULL;
 PRAGMA user_version = {FORMAT_VERSION};

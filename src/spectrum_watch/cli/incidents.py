@@ -1,0 +1,160 @@
+"""The `incidents` commands."""
+
+from collections.abc import Iterable
+from itertools import chain, islice
+from typing import Annotated, get_args
+from urllib.parse import quote
+
+import msgspec
+import typer
+
+from spectrum_watch import api
+from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli.location import RegionOption, format_origin
+from spectrum_watch.cli.options import JsonOption, format_json, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, inject_subscriber
+from spectrum_watch.client.subscriber import Subscriber
+
+incidents = typer.Typer(help="List and handle groups of alerts.", no_args_is_help=True)
+
+IdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
+
+_ACTION_HELP: dict[api.IncidentActionName, str] = {
+    "acknowledge": "Mark an incident as being handled.",
+    "annotate": "Add a note to an incident.",
+    "suppress": "Hide an incident, and with --for the new ones on its channels.",
+    "reopen": "Make an incident new again, and end its suppression.",
+}
+
+
+@incidents.command("list")
+@inject_subscriber()
+def list_incidents(
+    subscriber: Subscriber,
+    start: queries.FromOption = "-24h",
+    end: queries.ToOption = "now",
+    low: queries.LowOption = None,
+    high: queries.HighOption = None,
+    region: RegionOption = None,
+    state: Annotated[
+        list[str] | None,
+        typer.Option(help="new, acknowledged or suppressed; repeatable. Default: the first two."),
+    ] = None,
+    ongoing: Annotated[bool | None, typer.Option("--ongoing/--ended")] = None,
+    min_duration: Annotated[str, typer.Option(metavar="DURATION", help="Such as 500ms.")] = "0s",
+    min_score: float = 0,
+    sort: api.IncidentSort = "start",
+    ascending: Annotated[bool, typer.Option("--ascending", help="Lowest first.")] = False,
+    limit: queries.LimitOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the incidents of an interval, and the ongoing ones. JSON is one line each."""
+    parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
+    parameters |= {"state": state, "ongoing": ongoing, "min_score": min_score, "sort": sort}
+    parameters["min_duration_s"] = queries.parse_duration(min_duration)
+    parameters |= {"region": region, "order": "asc" if ascending else "desc"}
+    limit = queries.resolve_limit(limit)
+    pages = queries.iterate_pages(subscriber, "/v1/incidents", api.IncidentPage, parameters, limit)
+    first_page = next(pages)
+    items = islice((item for page in chain([first_page], pages) for item in page.incidents), limit)
+    if as_json:
+        tables.print_lines(map(format_json, items))
+    elif not _print_incidents(items):
+        print("No incident matches." if first_page.licences_loaded else "No licences are loaded.")
+    if limit and first_page.total_count > limit:
+        tables.print_limit_notice(limit)
+    tables.print_caveats(first_page.observation)
+
+
+@incidents.command("show")
+@inject_subscriber()
+def show_incident(
+    subscriber: Subscriber, incident_id: IdArgument, as_json: JsonOption = False
+) -> None:
+    """Show an incident, and who changed it."""
+    _print_details(subscriber.get_object(_get_path(incident_id), api.Incident), as_json)
+
+
+@incidents.command("hold")
+@inject_subscriber("admin")
+def set_hold_time(
+    subscriber: Subscriber,
+    duration: Annotated[str, typer.Argument(help="Such as 30s.", show_default=False)],
+) -> None:
+    """Set how long a channel must be idle to end its incident. Needs an admin token."""
+    settings = api.IncidentSettings(queries.parse_duration(duration))
+    _send_json(subscriber, "PUT", "/v1/incident-settings", settings)
+    print(f"The hold time is {settings.hold_s:g} s from now on.")
+
+
+def _create_action_command(name: api.IncidentActionName) -> queries.Command:
+    @inject_subscriber("admin")
+    def change_incident(
+        subscriber: Subscriber,
+        incident_id: IdArgument,
+        note: Annotated[str, typer.Option(help="Saved in the map log, permanently.")] = "",
+        duration: Annotated[
+            str | None, typer.Option("--for", metavar="DURATION", hidden=name != "suppress")
+        ] = None,
+        as_json: JsonOption = False,
+    ) -> None:
+        duration_s = None if duration is None else queries.parse_duration(duration)
+        path, action = (
+            f"{_get_path(incident_id)}/actions",
+            api.IncidentAction(name, note, duration_s),
+        )
+        content = _send_json(subscriber, "POST", path, action)
+        _print_details(msgspec.json.decode(content, type=api.Incident), as_json)
+
+    return change_incident
+
+
+def _get_path(incident_id: str) -> str:
+    return f"/v1/incidents/{quote(incident_id.strip(' .') or ' ', safe='')}"
+
+
+def _send_json(subscriber: Subscriber, method: str, path: str, body: msgspec.Struct) -> bytes:
+    return subscriber.open_response(
+        method, path, content=msgspec.json.encode(body), timeout_s=QUERY_TIMEOUT_S, stream=False
+    ).content
+
+
+def _print_details(incident: api.Incident, as_json: bool) -> None:
+    if as_json:
+        print_json(incident)
+        return
+    _print_incidents([incident])
+    if incident.origin:
+        print(f"Position {format_origin(incident.origin)}.")
+    if incident.suppressed_until:
+        print(f"New incidents on its channels are suppressed until {incident.suppressed_until}.")
+    if incident.suppressed_by:
+        print(f"It is suppressed by incident {incident.suppressed_by}.")
+    if incident.actions:
+        print()
+        rows = ((item.time, item.author, item.action, item.note) for item in incident.actions)
+        tables.print_table(("Time", "Token", "Action", "Note"), rows)
+
+
+def _print_incidents(items: Iterable[api.Incident]) -> int:
+    return tables.print_table(
+        ("Id", "Start", ">Seconds", ">Centre MHz", ">Width kHz", ">Alerts", ">Peak score", "State"),
+        (
+            (
+                item.id,
+                item.start_time,
+                f"{item.duration_s:.2f}",
+                tables.format_megahertz((item.low_hz + item.high_hz) / 2),
+                f"{(item.high_hz - item.low_hz) / 1e3:.1f}",
+                item.alert_count,
+                item.peak_score,
+                item.state + ", ongoing" * item.ongoing + ", recovered" * item.recovered,
+            )
+            for item in items
+        ),
+    )
+
+
+for _name in get_args(api.IncidentActionName):
+    _help = f"{_ACTION_HELP[_name]} Needs an admin token."
+    incidents.command(_name, help=_help)(_create_action_command(_name))

@@ -1,0 +1,122 @@
+"""Incidents, and the changes to them that are saved in the map log."""
+
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from fastapi import APIRouter, Depends, Path, Query, Request, Response
+from pydantic import Field
+
+from spectrum_watch import api
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.history import incidents
+from spectrum_watch.gateway.history.blocks import KEY_PATTERN
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.routes.history import Cursor, OriginParameters
+from spectrum_watch.gateway.routes.parameters import (
+    SpectrumParameters,
+    read_body,
+    refuse_parameters,
+)
+from spectrum_watch.gateway.routes.queries import count_frames, run_query, select_frames
+from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
+
+MAX_BODY_BYTES = 1 << 16
+
+T = TypeVar("T")
+IncidentId = Annotated[str, Path(pattern=KEY_PATTERN)]
+
+router = APIRouter(tags=["incidents"])
+
+
+class IncidentParameters(SpectrumParameters, OriginParameters):
+    state: list[api.IncidentState] = Field(["new", "acknowledged"], max_length=3)
+    ongoing: bool | None = None
+    min_duration_s: float = Field(0, ge=0, le=1e9)
+    min_score: float = Field(0, ge=0, le=1e9)
+    sort: api.IncidentSort = "start"
+    order: Literal["asc", "desc"] = "desc"
+    cursor: Cursor = None
+    limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
+
+
+@router.get("/v1/incidents", responses=describe_responses(api.IncidentPage))
+async def get_incidents(
+    gateway: CurrentGateway, query: Annotated[IncidentParameters, Query()]
+) -> Response:
+    """List the incidents that overlap an interval, and the ongoing ones."""
+    channels = query.get_channels(gateway.log.configuration.band)
+    gateway.log.require_holder()  # Any later record can change an incident.
+    frames, stale_s = await select_frames(gateway, query)
+    selection = incidents.IncidentQuery(
+        frames=frames,
+        channels=channels,
+        states=tuple(query.state),
+        ongoing=query.ongoing,
+        min_frame_count=count_frames(gateway, query.min_duration_s),
+        min_score=query.min_score,
+        sort=query.sort,
+        is_descending=query.order == "desc",
+        after_id=query.cursor,
+        limit=query.get_origin_query().limit_page(query.limit),
+        origin=query.get_origin_query(),
+    )
+    end_frame = gateway.log.follower.saved_end_frame
+    return await run_query(gateway, end_frame, incidents.read_incidents, selection, stale_s)
+
+
+@router.get(
+    "/v1/incidents/{incident_id}",
+    responses=describe_responses(api.Incident),
+    dependencies=[Depends(refuse_parameters)],
+)
+async def get_incident(gateway: CurrentGateway, incident_id: IncidentId) -> Response:
+    """Return one incident."""
+    return JsonResponse(await load_incident(gateway, incident_id))
+
+
+@router.post(
+    "/v1/incidents/{incident_id}/actions",
+    responses=describe_responses(api.Incident),
+    dependencies=[Depends(require_admin), Depends(refuse_parameters)],
+    openapi_extra={"requestBody": {"required": True, **describe_type(api.IncidentAction)}},
+)
+async def change_incident(
+    gateway: CurrentGateway, request: Request, incident_id: IncidentId, author: TokenName
+) -> Response:
+    """Acknowledge, annotate, suppress or reopen an incident, and return it."""
+    action = await read_json(request, api.IncidentAction, MAX_BODY_BYTES)
+    await load_incident(gateway, incident_id)
+    attachment = encode_attachment(incident_action=(incident_id, action), author=author)
+    await gateway.index.wait_for_end(await gateway.log.save_change(attachment) + 1)
+    return JsonResponse(await load_incident(gateway, incident_id))
+
+
+@router.put(
+    "/v1/incident-settings",
+    responses=describe_responses(api.IncidentSettings),
+    dependencies=[Depends(require_admin), Depends(refuse_parameters)],
+    openapi_extra={"requestBody": {"required": True, **describe_type(api.IncidentSettings)}},
+)
+async def replace_incident_settings(
+    gateway: CurrentGateway, request: Request, author: TokenName
+) -> Response:
+    """Set the hold time from now on. Earlier incidents keep their ids and alerts."""
+    settings = await read_json(request, api.IncidentSettings, MAX_BODY_BYTES)
+    await gateway.log.save_change(encode_attachment(incident_settings=settings, author=author))
+    return JsonResponse(settings)
+
+
+async def load_incident(gateway: Gateway, incident_id: str) -> api.Incident:
+    gateway.log.require_holder()
+    end_frame, job = gateway.log.follower.saved_end_frame, incidents.find_incident
+    return await gateway.index.query(gateway.report_pool, end_frame, job, incident_id, end_frame)
+
+
+async def read_json(request: Request, body_type: type[T], limit_bytes: int) -> T:
+    body = await read_body(request, limit_bytes)
+    try:
+        return msgspec.json.decode(body, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"malformed {body_type.__name__}: {error}") from None
