@@ -89,3 +89,29 @@ allow (5 mismatches). See `stopping-rule.md` for most of the others.
 A frame that ended early published the terms of whatever was fitted, which the fault suite could not
 recompute (14 of 24 `crowded` frames at 400 receivers). Unless nothing was fitted, one more iteration
 now fits the listed channels. It needs no scan, and `crowded` at 600 and 800 receivers did not take it in 24 frames each.
+
+## Emitters of graded power
+
+**Problem.** 120 carriers spread over 29 dB gave `ok` maps of about 36 channels with 100 receivers.
+A term's excess is `(M − k)` times the channel's share of the residual, so SOMP stops before 48
+channels. The remaining power is in about 20 channels, which the 4σ clip removes from the variance.
+
+| Option | Result |
+|---|---|
+| Residual level over a learned noise floor | Not built: a cluster may never see an idle band, and gains differ |
+| Share of the residual in channels above the level that 8 idle ones exceed | `over-full` 0.63, but an empty band ranges from −0.09 to 0.11 |
+| **The same, above the level that 1 exceeds (kept)** | Empty: −0.02 to 0.06. It needs fewer exact terms |
+
+Medians and ranges with exact scores, 64 frames each, seed 1:
+
+| Scenario | 32 receivers | 100 | 200 |
+|---|---|---|---|
+| `over-full` | 0.58 (0.41–0.72) | 0.55 (0.31–0.77) | 0.54 (0.39–0.71) |
+| `mixed` | 0.13 (up to 0.33) | 0.03 (0.10) | 0.00 (0.04) |
+| `limit-20` | 0.17 (0.34) | 0.08 (0.15) | 0.04 (0.09) |
+| `co-sited` | 0.33 (0.65) | 0.11 (0.26) | 0.05 (0.17) |
+
+The ranges overlap, so one frame needs 0.45, and the running sum pools what exceeds 0.36. With 32
+receivers some `co-sited` frames are flagged. There the true unlisted share is 0.48 at the median
+and up to 0.83, and the maps list 8 of 30 channels, so that is not a false alarm. 1,000 graded
+channels look like noise to 32 receivers (0.04); only the pooled variance can see them.

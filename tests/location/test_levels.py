@@ -3,6 +3,7 @@ import struct
 import numpy as np
 import pytest
 
+from spectrum_watch.cluster.locations import read_locations
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap
@@ -38,6 +39,12 @@ def test_calibration_applies_before_the_strongest_are_chosen():
     fleet = LevelFleet(calibrations_db=[-30] + [-100] * (RECEIVER_COUNT - 1))
     fleet.run_frames(100, {7: RISING_DB + 20})
     assert fleet.finish_reports()[0].segments[0].strongest[0] == (0, 0)
+
+
+def test_calibration_is_optional_for_each_row_of_a_locations_file(tmp_path):
+    path = tmp_path / "sites.csv"
+    path.write_text("latitude;longitude;calibration_db\n1;2;-93,5\n3;4;\n")
+    assert read_locations(path) == [(1, 2, "default", -93.5), (3, 4, "default")]
 
 
 def test_pause_separates_transmissions_and_time_slots_do_not():

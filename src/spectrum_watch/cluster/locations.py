@@ -12,7 +12,7 @@ from pathlib import Path
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.errors import InputError
 
-COLUMNS = ["id", "latitude", "longitude", "region"]
+COLUMNS = ["id", "latitude", "longitude", "region", "calibration_db"]
 MAX_TITLE_ROW_COUNT = 50
 
 _COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "long": "longitude", "lng": "longitude"}
@@ -64,14 +64,18 @@ def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
     if "id" in row and not re.fullmatch(rf"0*{receiver_id}([.,]0+)?", row["id"].strip()):
         raise InputError(f"id is {row['id']!r}, expected {receiver_id}: ids count up from 0")
     region = row.get("region", "").strip() or "default"
-    return _parse_degrees(row, "latitude", 90), _parse_degrees(row, "longitude", 180), region
+    latitude = _parse_number(row, "latitude", 90, "decimal degrees")
+    location = latitude, _parse_number(row, "longitude", 180, "decimal degrees"), region
+    if not row.get("calibration_db", "").strip():
+        return location
+    return *location, _parse_number(row, "calibration_db", 1000, "a number of dB")
 
 
-def _parse_degrees(row: Mapping[str, str], column: str, limit: int) -> float:
+def _parse_number(row: Mapping[str, str], column: str, limit: int, expected: str) -> float:
     text = row[column].strip().removesuffix("°").replace(",", ".").replace("\N{MINUS SIGN}", "-")
     try:
         if abs(value := float(text)) <= limit:
             return value
     except ValueError:
         pass
-    raise InputError(f"{column} {row[column][:80]!r} is not decimal degrees within ±{limit}")
+    raise InputError(f"{column} {row[column][:80]!r} is not {expected} within ±{limit}")

@@ -37,8 +37,8 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 logger = logging.getLogger(__name__)
 
-Location = tuple[float, float, str]
-"""Latitude, longitude and region."""
+Location = tuple[float, float, str] | tuple[float, float, str, float]
+"""Latitude, longitude, region and optionally the calibration in dB."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,111 @@
+"""Levels, positions, region filters and licence areas, through a real gateway and the commands."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.location.geodesy import LocalPlane
+from spectrum_watch.protocol.levels import LevelReport, Segment, add_levels, encode_report
+from spectrum_watch.simulation.geography import create_locations
+from tests.gateway.mock_cluster import FIRST_FRAME, RECEIVER_COUNT, MockCluster, wait_until
+from tests.gateway.test_http import ADMIN, create_client, get_when_available
+from tests.live_cluster import run_command
+
+LOCATIONS = create_locations(range(RECEIVER_COUNT))
+LICENSED_SITE, OTHER_SITE = (0.7, 0.7), (2.0, 2.0)
+SITES = {3: LICENSED_SITE, 5: OTHER_SITE, 6: OTHER_SITE, 9: OTHER_SITE}
+LICENCES = b"""id,low (MHz),high (MHz),latitude,longitude,radius (km)
+local,100,110,0.7,0.7,5
+national,109,110,,,
+"""
+
+
+def create_report(first_frame, start_offset):
+    segments = [Segment(channel, start_offset, 100, 50, []) for channel in SITES]
+    for segment, site in zip(segments, SITES.values(), strict=True):
+        points_km = LocalPlane(*site).project_coordinates([item[:2] for item in LOCATIONS])
+        codes = np.rint(200 - 70 * np.log10(np.hypot(*points_km.T))).astype(int).tolist()
+        add_levels(segment.strongest, zip(codes, range(RECEIVER_COUNT), strict=True))
+    return encode_report(LevelReport(first_frame, b"\xff" * 5, segments))
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    """SITES transmit for 2 s. One report is saved meanwhile, and one afterwards."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with MockCluster(directory) as mock, create_client(mock.urls[0]) as client:
+        configuration = mock.cluster.configuration
+        sites = [
+            replace(site, latitude=item[0], longitude=item[1], region=item[2], calibration_db=0)
+            for site, item in zip(configuration.receivers, LOCATIONS, strict=True)
+        ]
+        text = msgspec.toml.encode(replace(configuration, receivers=tuple(sites)))
+        (directory / "cluster.toml").write_bytes(text)
+        mock.log.append()
+        mock.start_gateways(0)
+        get_when_available(client, "/v1/licences")
+        client.put("/v1/licences", content=LICENCES, headers=ADMIN).raise_for_status()
+        start_frame = mock.log.end_frame
+        reports = {190: create_report(start_frame, 0), 290: create_report(start_frame + 100, -100)}
+        for offset in range(300):
+            mock.log.append(SITES if offset < 200 else (), levels=reports.get(offset, b""))
+        wait_until(
+            lambda: client.get("/v1/status").json()["last_indexed_frame"] == start_frame + 299
+        )
+        yield client
+
+
+def get_json(client, path, **parameters):
+    return get_when_available(client, path, from_frame=FIRST_FRAME, **parameters)
+
+
+def test_emissions_have_their_strongest_receivers_and_position(client):
+    emissions = get_json(client, "/v1/emissions", locate=True)["emissions"]
+    assert [item["first_channel"] for item in emissions] == [3, 5, 9]
+    for emission in emissions:
+        position, receivers = emission["origin"]["position"], emission["origin"]["receivers"]
+        actual = position["latitude"], position["longitude"]
+        assert actual == pytest.approx(SITES[emission["first_channel"]], abs=0.05)
+        assert [item["calibrated"] for item in receivers] == [True] * 16
+
+
+@pytest.mark.parametrize(
+    ("name", "region", "expected"),
+    [
+        ("emissions", "south-west", [3]),
+        ("emissions", "north-east", [5, 9]),
+        ("alerts", "south-west", []),
+        ("alerts", "north-east", [5]),
+    ],
+)
+def test_region_filter(client, name, region, expected):
+    items = get_json(client, f"/v1/{name}", region=region)[name]
+    assert [item["first_channel"] for item in items] == expected
+
+
+def test_unknown_region_is_refused(client):
+    response = client.get("/v1/emissions", params={"from_frame": FIRST_FRAME, "region": "North"})
+    assert response.status_code == 400
+    assert "north-east" in response.text
+
+
+def test_only_the_emitter_outside_every_licence_area_alerts_and_only_once(client):
+    [alert] = get_json(client, "/v1/alerts", locate=True)["alerts"]
+    assert (alert["unlicensed_channels"], alert["outside_licence_area"]) == ([5, 6], True)
+    assert alert["emission_id"] == get_json(client, "/v1/emissions")["emissions"][1]["id"]
+    assert alert["origin"] == get_json(client, "/v1/origin", low_hz=105e6, high_hz=107e6)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (["locate", "103.5MHz"], "km (90%)"),
+        (["locate", "120.5MHz"], "unknown: no levels are saved"),
+        (["emissions", "--locate", "--region", "south-west"], "position 0."),
+        (["alerts", "--locate"], "outside its licence area  position"),
+    ],
+)
+def test_commands(client, arguments, expected):
+    options = ["--from", f"frame:{FIRST_FRAME}", "--url", str(client.base_url)]
+    assert expected in run_command(*arguments, *options).stdout
