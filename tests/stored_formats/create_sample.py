@@ -18,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 
+from spectrum_watch.api import IncidentPage
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
@@ -26,6 +27,8 @@ from tests.peers import BAND, create_tiny_cluster, generate_matrix, generate_val
 
 FRAME_COUNT = 1300
 """Enough for a holder to compact a block."""
+RESENT_FRAME_COUNT = 300
+"""The oldest are already `insufficient`, so they get recovered maps."""
 LICENCES = "id,holder,low (MHz),high (MHz)\nL-1,Example,0,500\n"
 
 
@@ -51,11 +54,15 @@ def record_history(cluster, subscriber, radios, target):
     ]
     first_frame = BAND.get_frame(time.time())
     frames = range(first_frame, first_frame + FRAME_COUNT)
-    send_frames(radios, frames)
+    send_frames(radios, range(first_frame - RESENT_FRAME_COUNT, frames.stop))
     assert [process.wait() for process in changes] == [0, 0]
     wait_until(lambda: subscriber.get_status().last_indexed_frame >= frames[-1])
     interval = "--from", f"frame:{frames[-30]}", "--to", f"frame:{frames.stop}"
     run_command("export", target / "sample.evidence.jsonl", *interval, "-C", directory)
+    incident = subscriber.get_object("/v1/incidents", IncidentPage).incidents[0]
+    path = target / "incident.evidence.jsonl"
+    run_command("export", path, "--incident", incident.id, "-C", directory)
+    shutil.copy(cluster.authority_path, target)
     run_command("backup", directory, target / "maps.backup")
     for radio in radios:
         radio.wait_until_acknowledged()

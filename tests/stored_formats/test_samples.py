@@ -87,7 +87,15 @@ def test_backup(cluster, expected):
 
 def test_evidence_bundle(cluster, expected):
     summary = verify_bundle(cluster.directory / "sample.evidence.jsonl").summary
-    assert (summary.record_count, summary.final_hash) == (30, expected["final_hash"])
+    assert summary.final_hash == expected["final_hash"]
+
+
+@pytest.mark.parametrize("sample", SAMPLES[1:], ids=lambda path: path.name)
+def test_incident_bundle_is_authentic(sample):
+    path = sample / "incident.evidence.jsonl"
+    output = run_command("verify", path, "--authority", sample / "authority.crt").stdout
+    assert "It is authentic" in output
+    assert "Strongest receivers" in output
 
 
 def test_receiver_matrix_and_measurement_log(cluster, expected):

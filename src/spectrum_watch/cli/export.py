@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import quote
 
 import httpx
 import typer
@@ -13,7 +14,7 @@ import typer
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.cli import queries
 from spectrum_watch.cli.options import JsonOption, error_console, print_json
-from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
 
@@ -35,8 +36,14 @@ def export(
             show_default=False,
         ),
     ],
-    start: FromOption,
+    start: Annotated[
+        str | None, typer.Option("--from", metavar="TIME", help=queries.TIME_HELP)
+    ] = None,
     end: ToOption = "now",
+    incident: Annotated[
+        str | None,
+        typer.Option(metavar="ID", help="An incident's evidence bundle, instead of an interval."),
+    ] = None,
     export_format: Annotated[
         ExportFormat | None, typer.Option("--format", help="Default: from the file name.")
     ] = None,
@@ -47,10 +54,17 @@ def export(
     as_json: JsonOption = False,
 ) -> None:
     """Save an interval's maps as CSV, JSON Lines, SigMF annotations or an evidence bundle."""
-    export_format = export_format or _infer_format(path)
-    chunks = _download(
-        subscriber, export_format, queries.parse_interval(start, end) | {"recovered": recovered}
-    )
+    if incident is not None:
+        if start is not None or end != "now" or export_format not in (None, "evidence"):
+            raise InputError("--incident cannot be combined with --from, --to or another --format")
+        export_format = "evidence"
+        chunks = _download(subscriber, f"/v1/incidents/{quote(incident, safe='')}/evidence", {})
+    elif start is None:
+        raise InputError("give --from, or --incident")
+    else:
+        export_format = export_format or _infer_format(path)
+        interval = queries.parse_interval(start, end) | {"recovered": recovered}
+        chunks = _download(subscriber, f"/v1/exports/{export_format}", interval)
     if str(path) == "-":
         sys.stdout.buffer.writelines(chunks)
         return
@@ -68,10 +82,7 @@ def _infer_format(path: Path) -> ExportFormat:
     raise InputError(f"give --format, or a file name that ends in {', '.join(_SUFFIX_FORMATS)}")
 
 
-def _download(
-    subscriber: Subscriber, export_format: ExportFormat, interval: dict[str, object]
-) -> Iterator[bytes]:
-    path = f"/v1/exports/{export_format}"
+def _download(subscriber: Subscriber, path: str, interval: dict[str, object]) -> Iterator[bytes]:
     with closing(
         subscriber.open_response("GET", path, interval, timeout_s=QUERY_TIMEOUT_S)
     ) as body:

@@ -8,8 +8,14 @@ from pydantic import Field
 from spectrum_watch import api
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
 from spectrum_watch.gateway.evidence import Author, read_checkpoints
-from spectrum_watch.gateway.routes.parameters import Frame, IntervalParameters
-from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
+from spectrum_watch.gateway.incident_evidence import generate_incident_evidence
+from spectrum_watch.gateway.routes.incidents import IncidentId, load_incident
+from spectrum_watch.gateway.routes.parameters import Frame, IntervalParameters, refuse_parameters
+from spectrum_watch.gateway.routes.responses import (
+    ChunkedResponse,
+    JsonResponse,
+    describe_responses,
+)
 from spectrum_watch.replication.quorum import compute_majority
 
 DEFAULT_INTERVAL_MS = 60_000
@@ -41,3 +47,18 @@ async def list_checkpoints(
     if query.from_frame is None and query.from_time is None:
         frames = frames[-DEFAULT_INTERVAL_MS // gateway.log.configuration.band.frame_period_ms :]
     return JsonResponse(await gateway.report_pool.call(read_checkpoints, frames, query.limit))
+
+
+@router.get(
+    "/v1/incidents/{incident_id}/evidence",
+    responses={200: {"content": {"application/jsonl": {}}}},
+    dependencies=[Depends(refuse_parameters)],
+)
+async def export_incident(
+    gateway: CurrentGateway, author: CurrentAuthor, incident_id: IncidentId
+) -> Response:
+    """Download an incident's signed evidence bundle."""
+    incident = await load_incident(gateway, incident_id)
+    chunks = gateway.exporter.generate_bundle(generate_incident_evidence, author, incident)
+    disposition = f'attachment; filename="incident-{incident.id}.evidence.jsonl"'
+    return ChunkedResponse(chunks, "application/jsonl", {"content-disposition": disposition})

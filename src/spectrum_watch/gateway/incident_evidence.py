@@ -1,0 +1,88 @@
+"""An incident's evidence bundle: its maps, levels, position, licences and a readable summary."""
+
+import sqlite3
+from collections.abc import Iterator
+
+import msgspec
+
+from spectrum_watch import api
+from spectrum_watch.configuration import Band
+from spectrum_watch.formats.evidence import create_manifest
+from spectrum_watch.gateway.evidence import Author, generate_signed_bundle
+from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.levels import OriginSearch
+from spectrum_watch.gateway.history.licences import load_licensing
+from spectrum_watch.gateway.worker import LogReader
+
+DESCRIBED_ITEM_COUNT = 5
+
+
+def generate_incident_evidence(
+    reader: LogReader, author: Author, incident: api.Incident
+) -> Iterator[bytes]:
+    frames = range(incident.start_frame, incident.end_frame)
+    channels = range(incident.first_channel, incident.last_channel + 1)
+    with open_snapshot(reader, frames.stop) as database:
+        search = OriginSearch(reader, database)
+        incident.origin = origin = search.find_origin(channels, frames)
+        reports = [range(frame, frame + 1) for frame in search.list_report_frames(channels, frames)]
+        licences = _list_licences(database, reader.configuration.band, incident)
+    manifest = create_manifest(reader.configuration, reader.list_receivers(), frames)
+    manifest.incident = msgspec.to_builtins(incident)
+    manifest.licences = msgspec.to_builtins(licences)
+    manifest.description = [
+        f"Incident {incident.id}: {incident.low_hz / 1e6:.3f} to {incident.high_hz / 1e6:.3f} MHz, "
+        f"from {incident.start_time} to {incident.end_time}.",
+        f"It was detected in {incident.active_frame_count:,} of {len(frames):,} frames"
+        + (", partly in maps recovered after an outage." if incident.recovered else "."),
+        *_describe_origin(origin),
+        _describe_licences(licences),
+    ]
+    yield from generate_signed_bundle(reader, author, manifest, reports)
+
+
+def _list_licences(
+    database: sqlite3.Connection, band: Band, incident: api.Incident
+) -> list[api.Licence]:
+    """Return the licences for any of the incident's frequencies at any time during it."""
+    licences: list[api.Licence] = []
+    end_frame = incident.end_frame
+    while end_frame > incident.start_frame and (
+        table := load_licensing(database, band, end_frame - 1)
+    ):
+        start, end = map(band.get_start_time, (max(table.frame, incident.start_frame), end_frame))
+        licences[:0] = (
+            item
+            for item in table.licences
+            if item.low_hz < incident.high_hz
+            and item.high_hz > incident.low_hz
+            and (item.valid_from is None or item.valid_from.timestamp() < end)
+            and (item.valid_until is None or item.valid_until.timestamp() > start)
+        )
+        end_frame = table.frame
+    return list(dict.fromkeys(licences))
+
+
+def _describe_origin(origin: api.Origin) -> Iterator[str]:
+    if origin.receivers:
+        levels = "; ".join(
+            f"{item.id} in {item.region}, {item.level_db:.1f} dB"
+            + ("" if item.calibrated else " (uncalibrated)")
+            for item in origin.receivers[:DESCRIBED_ITEM_COUNT]
+        )
+        yield f"Strongest receivers: {levels}."
+    if position := origin.position:
+        yield (
+            f"Estimated position: latitude {position.latitude:.4f}, longitude "
+            f"{position.longitude:.4f}; 90% ellipse with semi-axes of "
+            f"{position.semi_major_km:.1f} and {position.semi_minor_km:.1f} km."
+        )
+    else:
+        yield f"The position is unknown: {str(origin.unknown_reason).replace('_', ' ')}."
+
+
+def _describe_licences(licences: list[api.Licence]) -> str:
+    if not licences:
+        return "No loaded licence was in force on these frequencies."
+    names = ", ".join(f"{item.id} ({item.holder})" for item in licences[:DESCRIBED_ITEM_COUNT])
+    return f"Licences in force on these frequencies, anywhere: {len(licences):,}, such as {names}."
