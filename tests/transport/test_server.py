@@ -316,6 +316,19 @@ def test_radio_link_keeps_the_hello_of_ingest_protocol_1(cluster, start_server):
         assert msgspec.msgpack.decode(peer.read_body())[:-1] == [0, 1, cluster_id, "receiver", 0]
 
 
+@pytest.mark.parametrize("read_bytes", [7, 100])
+def test_tls_records_may_span_reads(tls_cluster, start_server, monkeypatch, read_bytes):
+    monkeypatch.setattr("spectrum_watch.transport.link.READ_BYTES", read_bytes)
+    events = start_server(tls_cluster).machine.events
+    messages = [Health(None, "x" * size, {}) for size in range(0, 256, 15)]
+    with connect_peer(tls_cluster) as peer:
+        peer.open_session(RECEIVER)
+        for message in messages:
+            peer.send(message)
+        wait_until(lambda: len(events) > len(messages))
+        assert [event for _, event in events] == ["connect", *messages]
+
+
 def test_message_before_a_tls_shutdown_is_delivered(tls_cluster, start_server):
     events = start_server(tls_cluster).machine.events
     with connect_peer(tls_cluster) as peer:

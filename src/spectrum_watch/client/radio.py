@@ -92,8 +92,8 @@ class RadioMachine(StateMachine):
                 self._on_result(message)
 
     def advance(self, now: float) -> float:
-        for _ in range(min(len(self.unsent), MAX_BURST_COUNT)):
-            self.send(self._receiver, self.unsent.popleft())
+        while self.unsent and len(self.outbox) < MAX_BURST_COUNT:
+            self.outbox.append((self._receiver, self.unsent.popleft()))
         return now + BURST_PERIOD_S if self.unsent else math.inf
 
     def _follow_setup(self, setup: Setup) -> None:
@@ -193,6 +193,7 @@ class Radio:
         deadline = time.monotonic() + timeout_s
         while not condition():
             if time.monotonic() >= deadline:
-                cause = self._server.last_refusal or "no answer"
+                failure = self._server.dialers[self._receiver].describe_failure()
+                cause = self._server.last_refusal or failure or "no answer"
                 raise TimeoutError(f"{self._receiver} did not {action} in {timeout_s} s: {cause}")
             self._server.step(BURST_PERIOD_S if self._machine.unsent else 0.02)

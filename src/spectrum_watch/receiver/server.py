@@ -2,11 +2,12 @@
 
 import time
 
-from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.server import Server
+from spectrum_watch.transport.sockets import get_min_round_trip_s
 
 
 class _ReceiverServer(Server):
@@ -18,6 +19,15 @@ class _ReceiverServer(Server):
         self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
+
+    def handle_open(self, peer: NodeId, now: float) -> None:
+        if peer.role is Role.AGGREGATOR:
+            self._receiver.ingest.clock.round_trip_s = max(
+                get_min_round_trip_s(link.socket)
+                for node, link in self.peers.items()
+                if node.role is Role.AGGREGATOR
+            )
+        super().handle_open(peer, now)
 
     def advance(self, now: float) -> float:
         receiver, peers = self._receiver, self.peers

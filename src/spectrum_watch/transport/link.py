@@ -83,6 +83,8 @@ class TlsLink(Link):
             self._incoming, self._outgoing, dialed is None, super().get_required_name()
         )
         self._is_handshaking = True
+        self._is_partial = False
+        """Whether OpenSSL holds the start of a record."""
         self._queued_plaintext = b""
 
     def get_required_name(self) -> str:
@@ -94,15 +96,18 @@ class TlsLink(Link):
         if self._is_handshaking:
             self._advance_handshake()
         try:
-            while incoming.pending:
-                if record := self._tls.read(MAX_RECORD_BYTES):
+            # An exact size keeps the allocation small. An incomplete record is no longer counted
+            # in `pending`, and may have any size.
+            while size := incoming.pending:
+                if record := self._tls.read(MAX_RECORD_BYTES if data or self._is_partial else size):
                     data += record
                 elif data:
                     break
                 else:
                     raise ConnectionResetError("TLS was shut down by the peer")
-        except ssl.SSLWantReadError:  # The last record is incomplete.
-            pass
+                self._is_partial = False
+        except ssl.SSLWantReadError:
+            self._is_partial = True
         return data
 
     def write(self, data: bytes) -> None:

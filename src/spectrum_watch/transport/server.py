@@ -122,6 +122,9 @@ class Server:
         self.send_outbox(now)
         return deadline
 
+    def handle_open(self, peer: NodeId, now: float) -> None:
+        self.machine.handle_connect(peer, now)
+
     def serve_link(self, link: Link, now: float) -> bool:
         """Write and read `link` once, and return whether it may have more to read."""
         try:
@@ -162,8 +165,14 @@ class Server:
             self._epoll.modify(link.descriptor, mask)
 
     def send_outbox(self, now: float) -> None:
-        previous, data, batch = None, b"", []
         outbox = self.machine.outbox
+        if len(outbox) == 1:  # What a radio or a receiver has in nearly every step.
+            peer, message = outbox.pop()
+            if (link := self.peers.get(peer)) is not None:
+                self._send(link, encode_message(message), now, 1)
+        if not outbox:
+            return
+        previous, data, batch = None, b"", []
         for index, (peer, message) in enumerate(outbox, 1):  # Closing a link may append.
             link = self.peers.get(peer)
             if link is not None:
@@ -247,7 +256,7 @@ class Server:
         link.peer, link.peer_instance = peer, hello.instance
         self.peers[peer] = link
         self.machine.peer_versions[peer] = hello.package_version
-        self.machine.handle_connect(peer, now)
+        self.handle_open(peer, now)
 
     def _close(self, link: Link, error: Exception, now: float) -> None:
         if is_refusal := isinstance(error, ProtocolError | ssl.SSLError):
