@@ -48,3 +48,17 @@ needs five coincidences of another shape could well be missed.
 
 Running the map log alone is about ten times cheaper per seed than running every role, and promise 1
 needs the most seeds. Hence the two modes.
+
+## Production-like timing
+
+With 50 ms frames, 2 ms links and free CPU, no seed had a round trip or an `fsync` longer than a frame.
+Drawing 10 and 25 ms frames, field links, CPU time and co-sited emitters made a `full` seed about four
+times dearer (1.4 CPU s). The first runs found two faults that the old settings could not reach:
+
+- With an `fsync` as long as a frame, a holder always had a write waiting, and never answered a read
+  (23 of 1,048 seeds).
+- After the holders' clocks had been 30 s ahead, the coordinator kept a range query open for future
+  frames, and a healthy fleet got no live map for 30 s (5 of the first 8 such seeds).
+
+Random faults last at most 2 s, too short for backlogs and full logs. So the long outages are scripts,
+in a mode of their own.

@@ -22,6 +22,7 @@ SEED_COUNT = 4
 MESSAGE_TYPES = [
     *(ingest.Matrix, ingest.Measurement, control.CoordinatorStatus),
     *(fusion.Tick, fusion.Request, fusion.Answer, fusion.Sums, fusion.Health, fusion.Membership),
+    fusion.Poll,
     *(replication.Probe, replication.PreVote, replication.Prepare, replication.Promise),
     *(replication.Synchronize, replication.Append, replication.Accepted, replication.Commit),
     *(reads.Segment, reads.HolderStatus),
