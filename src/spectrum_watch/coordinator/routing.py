@@ -18,6 +18,8 @@ QUEUEING_WEIGHT = 1 / 8
 SLOW_FACTOR = 3
 SLOW_BUDGET_FRACTION = 1 / 25
 """An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
+MAX_DEMOTED_FRACTION = 1 / 4
+"""Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
 """Receivers return to an aggregator once it has not been slow for this long."""
 
@@ -67,14 +69,18 @@ class Routing:
 
     def start_poll(self, now: float) -> list[NodeId]:
         """Judge the aggregators by their earlier polls, and return those to poll again."""
-        delays_s = [view.queueing_s for view in self._views.values()]
-        limit_s = SLOW_FACTOR * median_low(delays_s or [0]) + SLOW_BUDGET_FRACTION * self._budget_s
+        usual_s = SLOW_FACTOR * median_low([v.queueing_s for v in self._views.values()] or [0])
+        limit_s = usual_s + SLOW_BUDGET_FRACTION * self._budget_s
+        timeout_s = self._timeout_s + 2 * usual_s
+        free_count = math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
+        free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
-            if view.is_responsive and now - view.unanswered_since > self._timeout_s:
+            if view.is_responsive and now - view.unanswered_since > timeout_s:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
-            if view.queueing_s > limit_s:
-                self._is_stale |= view.demoted_until is None
+            if view.queueing_s > limit_s and (free_count > 0 or view.demoted_until is not None):
+                if view.demoted_until is None:
+                    self._is_stale, free_count = True, free_count - 1
                 view.demoted_until = now + DEMOTION_S
             elif view.demoted_until is not None and now >= view.demoted_until:
                 view.demoted_until, self._is_stale = None, True

@@ -19,7 +19,7 @@ from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
-MAX_UNFINISHED_COUNT = 128
+MAX_UNFINISHED_COUNT = 64
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
