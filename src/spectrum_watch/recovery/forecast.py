@@ -12,7 +12,7 @@ from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.forecast import (
     Model,
     Paths,
-    find_base_size,
+    plan_trunk,
     predict_order,
     sample_paths,
 )
@@ -20,10 +20,12 @@ from spectrum_watch.recovery.kernels.model import Observations, add_table, add_v
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.votes import Scan, compute_noise_variance, remove_skew
 
-_MIN_VOTE_DEVIATION = 3.4
-_MIN_TERM_FRACTION = 0.35  # Of the threshold's excess over 1.
+_MIN_VOTE_SIGMA = 3.1
+_MIN_TERM_FRACTION = 0.42  # Of the threshold's excess over 1.
 _NEW_CHANNEL_ODDS = 0.5
 """Times exp(sigma^2 / 2) / N, the odds that a channel that stands out by sigma is occupied."""
+_RECENT_CHANNEL_ODDS = 0.001
+"""The same, without the division by N, for a channel of recent frames."""
 
 # Common random numbers make a plan a pure function of the iterations.
 _NORMALS = np.random.default_rng(0).standard_normal(16381)
@@ -62,7 +64,10 @@ def forecast_paths(
             is_candidate[group] = True
     channels = is_candidate.nonzero()[0]
     observations = _collect_observations(criterion, history, voted, channels, turnover)
-    model = fit_model(criterion, observations, _NEW_CHANNEL_ODDS / shape.channel_count)
+    prior_odds = np.full(len(channels), _NEW_CHANNEL_ODDS / shape.channel_count)
+    if len(history) == 1:
+        prior_odds[channels.searchsorted(ordered)] = _RECENT_CHANNEL_ODDS
+    model = fit_model(criterion, observations, prior_odds)
     if allowed is not None:
         model.presences[:] = np.isin(channels, allowed)
 
@@ -70,12 +75,10 @@ def forecast_paths(
     model = Model(*[array.take(order, axis=-1) for array in model])
     terms, deviations = terms.take(order, axis=1), deviations.take(order, axis=1)
     maskings = observations.maskings[order]
-    base = find_base_size(
+    trunk = plan_trunk(
         criterion, terms[: selected_count + 1], deviations, model.presences, maskings, base_sigma
     )
-    prefix_terms = np.zeros(len(order))
-    prefix_terms[: len(terms)] = terms.diagonal() - deviations.diagonal()
-    paths = sample_paths(criterion, model, base, prefix_terms, maskings, _NORMALS)
+    paths = sample_paths(criterion, model, trunk, maskings, _NORMALS)
     return Forecast(
         channels[order], model.presences, observations.peak_terms[order], maskings, paths
     )
@@ -83,7 +86,9 @@ def forecast_paths(
 
 def _list_voted_channels(shape: Shape, scan: Scan) -> Integers:
     """Return the channels whose vote stands out, at most M of them."""
-    channels = scan.flag_votes(_MIN_VOTE_DEVIATION).nonzero()[0]
+    skewness = scan.width.idle_skewness / math.sqrt(scan.voter_count)
+    deviation = _MIN_VOTE_SIGMA + skewness * (_MIN_VOTE_SIGMA**2 - 1) / 6  # Cornish-Fisher.
+    channels = scan.flag_votes(deviation).nonzero()[0]
     if len(channels) > shape.projection_count:
         return channels[scan.votes[channels].argsort(kind="stable")[-shape.projection_count :]]
     return channels

@@ -40,6 +40,8 @@ class Occupancy:
     """This frame's input to `crowding.CrowdingMonitor`."""
     is_verified: bool = True
     """False if the frame ended at an iteration limit, so that SOMP may list other channels."""
+    base_channels: tuple[int, ...] = ()
+    """Those that SOMP selects before its order matters. A hint for later frames."""
     margins: tuple[Margin, ...] = ()
 
     def estimate_change_probability(self, missing_count: int) -> float:
@@ -73,6 +75,7 @@ def build_occupancy(
         supporter_counts=tuple(supporter_counts.astype(int).tolist()),
         residual_level_db=float(table.levels_db[last]),
         is_verified=is_verified,
+        base_channels=tuple(table.channels[table.members[rows[0]]].tolist()),
         margins=_list_margins(criterion, table, rows),
     )
 

@@ -33,7 +33,9 @@ from spectrum_watch.recovery.verifier import (
 )
 from spectrum_watch.recovery.votes import list_widths
 
-_HISTORY_LENGTH = 5
+_MIN_CONTESTED_COUNT = 8
+"""With this many recent channels outside the base, terms at the full fit do not predict a path."""
+_HISTORY_LENGTH = 3
 _MAX_PLANNED_STATE_COUNT = 96
 
 
@@ -50,8 +52,8 @@ class Budget:
     """The fraction of the contributors that is assumed to change between iterations."""
 
 
-CHEAP_ROUND_TRIP_BUDGET = Budget(2000, 800, 1 / 64, 2.5, 0.005)
-COSTLY_ROUND_TRIP_BUDGET = Budget(20000, 1400, 1 / 11, 3.0, 0.01)
+CHEAP_ROUND_TRIP_BUDGET = Budget(600, 600, 1 / 90, 2.5, 0.005)
+COSTLY_ROUND_TRIP_BUDGET = Budget(10000, 1000, 1 / 11, 3.0, 0.01)
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,22 +81,37 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
         # A band that does not change can be verified by this query alone.
         criterion = create_criterion(shape, max(policy.expected_count, 1))
         width = choose_width(shape, criterion, policy.budget.iteration_price)
-    state = State((1 << len(hint)) - 1, REPORT_ORDERED | REPORT_SCAN)
-    return Query(tuple(hint), (), (state,), width.threshold_code, width.rice_bits)
+    states = [State((1 << len(hint)) - 1, REPORT_ORDERED | REPORT_SCAN)]
+    base = set(hint).intersection(recent[-1].base_channels if recent else ())
+    if (
+        base
+        and len(set(hint) - base) >= _MIN_CONTESTED_COUNT
+        and any(
+            len(occupancy.channels) - len(occupancy.base_channels) >= _MIN_CONTESTED_COUNT
+            for occupancy in recent
+        )
+    ):
+        hint.sort(key=base.__contains__, reverse=True)
+        states.append(State((1 << len(base)) - 1, REPORT_NON_MEMBERS))
+    return Query(tuple(hint), (), tuple(states), width.threshold_code, width.rice_bits)
 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
     """Return the query that follows `iterations`, which did not verify."""
     budget = policy.budget
     history = [iteration.decode_evidence(shape) for iteration in iterations[-_HISTORY_LENGTH:]]
-    criterion = create_criterion(shape, max(policy.expected_count, history[-1].contributor_count))
+    criterion = create_criterion(
+        shape, max(policy.expected_count, history[-1].contributor_count), len(iterations) + 1
+    )
     is_last = is_last_iteration(shape, iterations, len(iterations) + 1)
     allowed = list_confirmed_channels(shape, iterations) if is_last else None
     forecast = forecast_paths(
         shape, criterion, history, budget.turnover, budget.base_sigma, allowed
     )
     price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
-    rows, reports = _select_states(shape, forecast, price, budget.max_state_byte_count)
+    rows, reports = _select_states(
+        shape, forecast, price, budget.max_state_byte_count, len(iterations) > 1
+    )
     paths = forecast.paths
     requirements = Requirements(
         forecast.channels,
@@ -105,7 +122,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         paths.terms[rows],
         paths.deviations[rows],
     )
-    is_ordered = _select_ordered_candidates(shape, forecast, requirements)
+    is_ordered = _select_ordered_candidates(shape, forecast, requirements, criterion.threshold)
     scans = list_usable_scans(shape, iterations)
     search = plan_search(shape, criterion, requirements, is_ordered, scans, price)
     query = _build_query(requirements, reports, is_ordered, search)
@@ -116,7 +133,9 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
     """Return whether the last iteration will probably end the frame once its sum is complete."""
     evidence = iterations[-1].decode_evidence(shape)
-    criterion = create_criterion(shape, max(policy.expected_count, evidence.contributor_count))
+    criterion = create_criterion(
+        shape, max(policy.expected_count, evidence.contributor_count), len(iterations)
+    )
     scans = [
         s.extrapolate(criterion.contributor_count) for s in list_usable_scans(shape, iterations)
     ]
@@ -129,12 +148,15 @@ def _get_max_ordered_count(shape: Shape) -> int:
 
 
 def _select_states(
-    shape: Shape, forecast: Forecast, price: float, max_byte_count: int
+    shape: Shape, forecast: Forecast, price: float, max_byte_count: int, is_measured: bool
 ) -> tuple[Integers, Integers]:
     """Return the rows of the states that are worth their size, the likeliest first, and reports."""
     paths = forecast.paths
     visits, stops = paths.visit_probabilities.copy(), paths.stop_probabilities.copy()
-    visits[paths.last_row] = stops[paths.last_row] = 2  # The next plan needs it in any case.
+    # Without its whole trunk a query cannot verify. With predictions from votes it rarely can.
+    is_trunk = np.arange(len(visits)) <= paths.last_row
+    visits[is_trunk & (visits > 0.3)] += 1
+    visits[paths.last_row] = stops[paths.last_row] = 3  # The next plan needs it in any case.
     sizes = paths.members.sum(axis=1)
     byte_counts = 2 * (np.count_nonzero(paths.members.any(axis=0)) - sizes + 1)
     is_stop = stops * price >= sizes + 2
@@ -142,19 +164,21 @@ def _select_states(
     rows = (-visits).argsort(kind="stable")[:_MAX_PLANNED_STATE_COUNT]
     rows = rows[visits[rows] * price >= byte_counts[rows]]
     ordered_counts = np.logical_or.accumulate(paths.members[rows]).sum(axis=1)
-    is_affordable = byte_counts[rows].cumsum() <= max_byte_count
+    if is_measured:
+        max_byte_count += int(byte_counts[visits > 1].sum()) * 3 // 4
+    is_affordable = byte_counts[rows].cumsum() <= min(max_byte_count, MAX_TERM_BYTE_COUNT // 4)
     rows = rows[is_affordable & (ordered_counts <= _get_max_ordered_count(shape))]
     return rows, np.where(is_stop[rows], REPORT_ORDERED, REPORT_NON_MEMBERS)
 
 
 def _select_ordered_candidates(
-    shape: Shape, forecast: Forecast, requirements: Requirements
+    shape: Shape, forecast: Forecast, requirements: Requirements, threshold: float
 ) -> Flags:
     """Flag the members of the states, and the channels that may come close to being selected."""
     is_ordered: Flags = np.logical_or.reduce(requirements.states)
-    upper_terms = requirements.terms + 3 * requirements.deviations
+    upper_terms = requirements.terms + 3 * requirements.deviations + (threshold - 1) / 6
     is_close = (upper_terms >= requirements.ceilings[:, None]).any(axis=0)
-    is_close |= forecast.peak_terms >= requirements.ceilings.min()
+    is_close |= forecast.peak_terms >= threshold
     columns = (is_close & ~is_ordered & (forecast.presences > 0.5)).nonzero()[0]
     is_ordered[columns[: _get_max_ordered_count(shape) - np.count_nonzero(is_ordered)]] = True
     return is_ordered

@@ -24,8 +24,8 @@ from spectrum_watch.recovery.votes import (
 )
 
 _PLANNING_VOTE_SIGMA = VOTE_SIGMA + 0.4
-_MIN_FLOOR_DEVIATION = 2.1
-"""About 2.5% of idle channels exceed it. A new scan costs less than measuring more."""
+_MIN_FLOOR_DEVIATION = 2.5
+"""About 1% of idle channels exceed it. A new scan costs less than measuring more."""
 _MAX_UNORDERED_COUNT = 320
 _MIN_PROPOSALS_PER_CHANNEL = 4
 """Sparser votes hide most of a crowded band's dispersion, which a small roster barely sees."""

@@ -29,6 +29,7 @@ MAX_CROWDED_ITERATION_COUNT = 4
 """Noise decides SOMP's order in a crowded band, so following it would build a backlog."""
 
 
+_CROWDED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
 
@@ -38,7 +39,7 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
     At the iteration limit there is always a result, but it may not be verified.
     """
     evidence = iterations[-1].decode_evidence(shape)
-    criterion = create_criterion(shape, evidence.contributor_count)
+    criterion = create_criterion(shape, evidence.contributor_count, len(iterations))
     rows = verify_path(criterion, evidence.table, list_usable_scans(shape, iterations))
     is_verified = rows is not None
     if rows is None:
@@ -142,19 +143,18 @@ def is_last_iteration(shape: Shape, iterations: Sequence[Iteration], number: int
         return number >= MAX_ITERATION_COUNT
     # Only earlier iterations decide, so that the planner knows which query is the last.
     earlier = iterations[: number - 1]
-    if len(list_confirmed_channels(shape, earlier)) > shape.max_support_size:
-        return True
-    table = earlier[-1].decode_evidence(shape).table
-    sizes = np.where(table.reports & REPORT_MEMBERS, table.members.sum(axis=1), -1)
-    return _assess_state(shape, earlier, int(sizes.argmax())).is_saturated
+    return len(list_confirmed_channels(shape, earlier, _CROWDED_FRACTION)) > shape.max_support_size
 
 
-def list_confirmed_channels(shape: Shape, iterations: Sequence[Iteration]) -> Integers:
-    """Return the channels whose exact score has reached the threshold in any state."""
+def list_confirmed_channels(
+    shape: Shape, iterations: Sequence[Iteration], fraction: float = 1.0
+) -> Integers:
+    """Return the channels whose exact score has reached `fraction` of the threshold's excess."""
     is_confirmed = np.zeros(shape.channel_count, np.bool_)
     for iteration in iterations:
         evidence = iteration.decode_evidence(shape)
         threshold = create_criterion(shape, evidence.contributor_count).threshold
+        threshold = 1 + fraction * (threshold - 1)
         is_confirmed[evidence.table.channels[evidence.table.peak_terms >= threshold]] = True
     return is_confirmed.nonzero()[0]
 

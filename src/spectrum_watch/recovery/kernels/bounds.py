@@ -11,10 +11,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from spectrum_watch.recovery.kernels.algebra import Flags, Floats, compile_entry_point, compile_leaf
+from spectrum_watch.recovery.kernels.algebra import (
+    Flags,
+    Floats,
+    Integers,
+    compile_entry_point,
+    compile_leaf,
+    compile_subroutine,
+)
 
-SKIP_SIGMA = 3.5
-"""A channel exactly at a skip's bound falls short of it with a probability of 2e-4."""
 VOTE_SIGMA = 3.0
 """A channel exactly at a state's ceiling stays under the vote floor with a probability of 1e-3."""
 TERM_SIGMA = 4.0
@@ -23,8 +28,7 @@ TERM_SIGMA = 4.0
 MIN_CEILING_FRACTION = 0.8
 """Of the threshold's excess over 1. Votes could not rule out channels under a lower ceiling."""
 
-_MAX_DRIFT_COUNT = 8
-"""Further from its target, a skip fails only if all of five or more channels fall short."""
+_MAX_NEAR_COUNT = 4
 
 
 class Criterion(NamedTuple):
@@ -35,6 +39,10 @@ class Criterion(NamedTuple):
     contributor_count: int
     threshold: float
     """As a mean term."""
+    near_sigma: float
+    """The margin of a shortcut's last _MAX_NEAR_COUNT steps, in standard deviations."""
+    distant_sigma: float
+    """The margin of its earlier steps, where a lost contest rarely changes the result."""
 
 
 @compile_leaf
@@ -43,7 +51,49 @@ def compute_drift_variance(criterion: Criterion, term: float, dimension: int) ->
     return 4 * term * term / (criterion.contributor_count * dimension)
 
 
-@compile_entry_point
+@compile_leaf
+def compute_margin(criterion: Criterion, term: float, dimension: int, missing_count: int) -> float:
+    """Return the margin over `term` in a state that lacks `missing_count` channels of a target.
+
+    A contest has one drift per step between the states, and all missing channels must lose it.
+    """
+    variance = compute_drift_variance(criterion, term, dimension)
+    sigma = criterion.near_sigma if missing_count <= _MAX_NEAR_COUNT else criterion.distant_sigma
+    return sigma * math.sqrt(variance * (2 * missing_count - 1) / missing_count)
+
+
+@compile_subroutine
+def find_reordering_end(
+    criterion: Criterion, members: Flags, terms: Floats, errors: Floats, chain: Integers
+) -> int:
+    """Return the last index in `chain` whose state SOMP reaches from the first, in some order.
+
+    `chain` holds rows of the arrays, each with one more member. At every step, the added channel
+    must beat the threshold and all channels outside the end state by a margin, which makes the
+    order among the added channels irrelevant. Each term may be wrong by its entry in `errors`.
+    """
+    for end in range(len(chain) - 1, 1, -1):
+        target, is_clear = chain[end], True
+        dimension = criterion.projection_count - members[target].sum()
+        for step in range(end, -1, -1):
+            row, rival, lowest = chain[step], criterion.threshold, math.inf
+            # At the end state, any of the added channels may have been the last.
+            before, after = (chain[0], target) if step == end else (row, chain[step + 1])
+            for column in range(members.shape[1]):
+                term, error = terms[row, column], errors[row, column]
+                if not members[target, column] and term + error > rival:
+                    rival = term + error
+                if members[after, column] and not members[before, column]:
+                    lowest = min(lowest, 0.0 if math.isnan(term) else term - error)
+            is_clear = lowest > rival + compute_margin(criterion, rival, dimension, end - step + 1)
+            if not is_clear:
+                break
+        if is_clear:
+            return end
+    return 0
+
+
+@compile_subroutine
 def compute_skip_ceiling(
     criterion: Criterion,
     start: Flags,
@@ -87,8 +137,7 @@ def compute_skip_ceiling(
         for missing_count in range(1, remaining_count + 1):
             dimension = target_dimension + missing_count
             share = max(subset_share, target_share / (1 + (missing_count - 1) * maskings[column]))
-            variance = compute_drift_variance(criterion, level, dimension)
-            margin = SKIP_SIGMA * math.sqrt(variance * min(2 * missing_count - 1, _MAX_DRIFT_COUNT))
+            margin = compute_margin(criterion, level, dimension, missing_count)
             excess = min(share, target_share) * dimension - margin
             ceiling = min(ceiling, 1 + excess * target_dimension / dimension)
             if 1 + excess < criterion.threshold or ceiling <= rival:

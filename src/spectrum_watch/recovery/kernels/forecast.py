@@ -19,14 +19,20 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
+from spectrum_watch.recovery.kernels.bounds import (
+    Criterion,
+    compute_skip_ceiling,
+    find_reordering_end,
+)
 
 Singles = NDArray[np.float32]
 
-MAX_SAMPLE_COUNT = 256
-_MAX_SAMPLED_STATE_COUNT = 384
-_MAX_SAMPLED_STEP_COUNT = 1200
+MAX_SAMPLE_COUNT = 128
+_MAX_SAMPLED_STATE_COUNT = 112
+_MAX_SAMPLED_STEP_COUNT = 500
+_MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
+_REORDERING_SIGMA = 0.7
 _GOLDEN_RATIO = 0.6180339887498949
 
 
@@ -40,10 +46,28 @@ class Model(NamedTuple):
     uncertainties: Singles
     """Each term's variance, in units of 4 * term / L. Infinite if it was not measured."""
     powers: Floats
+    coverages: Floats
+    """Roughly, the fraction of the receivers that hear the channel."""
+    carriers: Integers
+    """Equal for adjacent channels, which probably reach the same receivers."""
+    local_powers: Floats
+    """What the channel adds to the interference of the others in its carrier."""
     distances: Singles
     """The uncertainty that fitting the channel adds to the other terms."""
     presences: Floats
     """The probability that the channel is occupied."""
+
+
+class Trunk(NamedTuple):
+    """The verifier's shortcuts between prefixes of the predicted order."""
+
+    base_size: int
+    """The end of the first skip."""
+    base_ceiling: float
+    reordering_ends: Integers
+    """By prefix length, the length at which a reordering from there ends, or the same length."""
+    prefix_terms: Floats
+    """Lower bounds."""
 
 
 class Paths(NamedTuple):
@@ -59,6 +83,23 @@ class Paths(NamedTuple):
     ceilings: Floats
     last_row: int
     """The end of the path without noise."""
+
+
+@compile_subroutine
+def compute_interference(model: Model, members: Singles) -> Floats:
+    """Return the power of the noise and the other unfitted channels at each channel's receivers."""
+    powers, carrier_powers = np.empty(len(members)), np.zeros(len(members))
+    total = wide_area = 0.0
+    for column, member in enumerate(members):
+        total += (1 - member) * model.powers[column]
+        wide_area += (1 - member) * model.powers[column] * model.coverages[column]
+        carrier_powers[model.carriers[column]] += (1 - member) * model.local_powers[column]
+    for column, member in enumerate(members):
+        coverage, own = model.coverages[column], (1 - member) * model.powers[column]
+        shared = coverage * (total - own) + (1 - coverage) * (wide_area - coverage * own)
+        local = carrier_powers[model.carriers[column]] - (1 - member) * model.local_powers[column]
+        powers[column] = (1 + shared) * (1 + local)
+    return powers
 
 
 @compile_subroutine
@@ -79,14 +120,10 @@ def _predict_terms(
             sums[0, column] += cube
             sums[1, column] += cube * precision
             sums[2, column] += cube * precision * model.row_powers[row, column]
-    dimension, unfitted_power = criterion.projection_count - 1, 1.0
-    for column in range(len(state)):
-        dimension -= state[column]
-        unfitted_power += (1 - members[column]) * model.powers[column]
-    for column in range(len(state)):
+    dimension = criterion.projection_count - 1 - state.sum()
+    for column, other_power in enumerate(compute_interference(model, members)):
         uncertainty = sums[0, column] / (sums[1, column] + 1e-30)
         power = sums[2, column] / (sums[1, column] + 1e-30)
-        other_power = unfitted_power - (1 - members[column]) * model.powers[column]
         excess = power / (power + other_power) * (dimension + members[column])
         variance = 4 * (1 + excess) * min(uncertainty, 1.5) / criterion.contributor_count
         terms[column] = 1 + excess
@@ -119,51 +156,62 @@ def predict_order(criterion: Criterion, model: Model) -> tuple[Integers, int, Fl
 
 
 @compile_entry_point
-def find_base_size(
+def plan_trunk(
     criterion: Criterion,
     terms: Floats,
     deviations: Floats,
     presences: Floats,
     maskings: Floats,
     sigma: float,
-) -> tuple[int, float]:
-    """Return the longest prefix that one skip reaches even if predictions err by `sigma`, and the
-    skip's ceiling. `terms` and `deviations` have one row per prefix length."""
+) -> Trunk:
+    """Return the shortcuts along the predicted order that hold if predictions err by `sigma`.
+
+    `terms` and `deviations` have one row per prefix length.
+    """
     risk = math.erfc(sigma / math.sqrt(2)) / 2
-    empty, state = np.zeros(len(presences), np.bool_), np.zeros(len(presences), np.bool_)
-    no_terms, prefix_terms = np.zeros(len(presences)), np.zeros(len(presences))
-    target_terms = np.empty(len(presences))
-    result = 0, math.inf
-    for size in range(1, len(terms)):
-        last = size - 1
-        if presences[last] < 1 - risk:
-            break
-        state[last], prefix_terms[last] = True, terms[last, last] - sigma * deviations[last, last]
-        for column in range(len(state)):
-            term = (
-                terms[size, column]
-                + (-sigma if column < size else sigma) * deviations[size, column]
+    length, column_count = terms.shape
+    members, likely_terms = np.zeros(terms.shape, np.bool_), np.zeros(terms.shape)
+    errors = np.zeros(terms.shape)
+    no_terms, prefix_terms, target_terms = np.zeros((3, column_count))
+    base_size, base_ceiling, is_certain = 0, math.inf, True
+    for size in range(length):
+        for column, presence in enumerate(presences):
+            term, deviation = terms[size, column], deviations[size, column]
+            members[size, column] = column < size
+            if presence > 0.5:
+                likely_terms[size, column] = term
+                errors[size, column] = _REORDERING_SIGMA * deviation
+            if column < size:
+                target_terms[column] = term - sigma * deviation
+            else:
+                target_terms[column] = term + deviation if presence > 0.1 else 0.0
+        if size:
+            last = size - 1
+            is_certain &= presences[last] > 1 - risk
+            prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
+            ceiling = compute_skip_ceiling(
+                criterion, members[0], no_terms, members[size], target_terms, prefix_terms, maskings
             )
-            target_terms[column] = term if presences[column] > risk else 0.0
-        ceiling = compute_skip_ceiling(
-            criterion, empty, no_terms, state, target_terms, prefix_terms, maskings
-        )
-        if ceiling:
-            result = size, ceiling
-    return result
+            if ceiling and is_certain:
+                base_size, base_ceiling = size, ceiling
+    ends = np.arange(length)
+    size = base_size
+    while size < length:
+        ends[size] += find_reordering_end(criterion, members, likely_terms, errors, ends[size:])
+        size = max(ends[size], size + 1)
+    return Trunk(base_size, base_ceiling, ends, prefix_terms)
 
 
 @compile_entry_point
 def sample_paths(
     criterion: Criterion,
     model: Model,
-    base: tuple[int, float],
-    prefix_terms: Floats,
+    trunk: Trunk,
     maskings: Floats,
     normals: Floats,
 ) -> Paths:
-    """Run SOMP from the prefix `base` on predictions with noise, which is taken from `normals`."""
-    column_count, max_length = len(model.powers), criterion.max_support_size - base[0] + 1
+    """Run SOMP from the base on predictions with noise, which is taken from `normals`."""
+    column_count, max_length = len(model.powers), criterion.max_support_size - trunk.base_size + 1
     capacity = _MAX_SAMPLED_STATE_COUNT + max_length
     members = np.empty((capacity, column_count), np.bool_)
     terms, deviations = np.empty(members.shape), np.empty(members.shape)
@@ -180,8 +228,8 @@ def sample_paths(
         for column in range(column_count):
             uniform = sample_count * _GOLDEN_RATIO + normals[column] if sample_count else 0.5
             is_present[column] = model.presences[column] > uniform - math.floor(uniform)
-            state[column], noise[column] = column < base[0], 0
-        key = length = best = 0
+            state[column], noise[column] = column < trunk.base_size, 0
+        key = length = best = reordering_end = 0
         while best >= 0 and length < max_length:
             row = _find_key(keys[:row_count], key)
             if row == row_count:
@@ -189,22 +237,29 @@ def sample_paths(
                 for column in range(column_count):
                     members[row, column] = state[column]
                 _predict_terms(criterion, model, state, terms[row], deviations[row])
-            kept = _NOISE_PERSISTENCE if length else 0.0
-            added = math.sqrt(1 - kept * kept) if sample_count else 0.0
-            fresh = normals[step_count * column_count % (len(normals) - column_count) :]
+            size = trunk.base_size + length
+            # The first sample follows the order, so its rows are the prefixes.
+            is_forced = size < reordering_end
+            if row == length and size < len(trunk.reordering_ends):
+                reordering_end = max(reordering_end, trunk.reordering_ends[size])
+            if not is_forced:
+                fresh = normals[step_count * column_count % (len(normals) - column_count) :]
+                _advance_noise(noise, fresh, _NOISE_PERSISTENCE if length else 0.0)
+                step_count += 1
             best, best_term = -1, criterion.threshold
             for column in range(column_count):
-                noise[column] = kept * noise[column] + added * fresh[column]
-                term = terms[row, column] + noise[column] * deviations[row, column]
+                term = (
+                    terms[row, column]
+                    + (sample_count > 0) * noise[column] * deviations[row, column]
+                )
                 term = noisy_terms[length, column] = term * is_present[column]
                 if not state[column] and term > best_term:
                     best, best_term = column, term
-            rows[length], length, step_count = row, length + 1, step_count + 1
+            best = size if size < reordering_end else best
+            rows[length], length = row, length + 1
             if best >= 0:
                 state[best], key = True, key ^ column_keys[best]
-        _count_visits(
-            criterion, members, rows[:length], noisy_terms, prefix_terms, maskings, base[1], counts
-        )
+        _count_visits(criterion, members, rows[:length], noisy_terms, trunk, maskings, counts)
         last_row = last_row if sample_count else rows[length - 1]
         sample_count += 1
     visits, stops, ceilings = counts[0, :row_count], counts[1, :row_count], counts[2, :row_count]
@@ -212,6 +267,13 @@ def sample_paths(
         members[:row_count], terms[:row_count], deviations[:row_count], visits / sample_count,
         stops / sample_count, ceilings / np.maximum(visits, 1), last_row,
     )  # fmt: skip
+
+
+@compile_leaf
+def _advance_noise(noise: Floats, normals: Floats, persistence: float) -> None:
+    scale = math.sqrt(1 - persistence * persistence)
+    for column in range(len(noise)):
+        noise[column] = persistence * noise[column] + scale * normals[column]
 
 
 @compile_leaf
@@ -229,26 +291,31 @@ def _count_visits(
     members: Flags,
     rows: Integers,
     terms: Floats,
-    prefix_terms: Floats,
+    trunk: Trunk,
     maskings: Floats,
-    ceiling: float,
     counts: Floats,
 ) -> None:
     """Add the visits, stops and ceilings of the verifier on one sampled path to `counts`."""
-    step, is_target = 0, ceiling < math.inf
+    step, ceiling, is_target, reordering_end = 0, trunk.base_ceiling, trunk.base_size > 0, -1
     while step < len(rows):
         row, best_term = rows[step], criterion.threshold
         for column in range(members.shape[1]):
             best_term = max(best_term, 0.0 if members[row, column] else terms[step, column])
-        counts[0, row] += 1
-        counts[1, row] += is_target or step == len(rows) - 1
-        counts[2, row] += min(ceiling, best_term)
-        target, ceiling = len(rows), 0.0
-        while target > step + 2 and not ceiling:
+        size, is_inside = trunk.base_size + step, step < reordering_end
+        is_stop = is_target or step in (reordering_end, len(rows) - 1)
+        if row == step and size < len(trunk.reordering_ends) and trunk.reordering_ends[size] > size:
+            reordering_end = trunk.reordering_ends[size] - trunk.base_size
+        target, skip_ceiling = len(rows), 0.0
+        first_target = max(step + 2, len(rows) - _MAX_TARGET_COUNT)
+        while target > first_target and not (skip_ceiling or is_inside):
             target -= 1
-            ceiling = compute_skip_ceiling(
+            skip_ceiling = compute_skip_ceiling(
                 criterion, members[row], terms[step], members[rows[target]], terms[target],
-                prefix_terms, maskings,
+                trunk.prefix_terms, maskings,
             )  # fmt: skip
-        step, is_target = target if ceiling else step + 1, ceiling > 0
-        ceiling = ceiling or math.inf
+        if size or not skip_ceiling:  # A skip from the empty state needs no terms there.
+            counts[0, row] += 1
+            counts[1, row] += is_stop
+            counts[2, row] += min(ceiling, best_term)
+        is_target = skip_ceiling > 0
+        step, ceiling = (target, skip_ceiling) if is_target else (step + 1, math.inf)

@@ -12,7 +12,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
 )
 from spectrum_watch.recovery.kernels.bounds import Criterion
-from spectrum_watch.recovery.kernels.forecast import Model, Singles
+from spectrum_watch.recovery.kernels.forecast import Model, Singles, compute_interference
 from spectrum_watch.recovery.kernels.terms import TermTable
 
 _MAX_SHARE = 0.9
@@ -56,7 +56,6 @@ def add_votes(
         share = _add_term(observations, row, column, terms[index], dimension, changed_fraction)
         observations.uncertainties[row, column] += uncertainty
         observations.sigmas[column] = max(observations.sigmas[column], sigmas[index])
-        observations.maskings[column] = max(observations.maskings[column], min(3 * share, 1))
         _set_power(observations, column, share, False)
     return row + 1
 
@@ -82,8 +81,7 @@ def add_table(
         sigma = (max(1 + excess, 0.0) ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count)
         # Local steps can show a channel in the votes that is masked in every measured state.
         observations.sigmas[column] = max(sigma, observations.sigmas[column] - 1)
-        default_masking = min(max(4 * excess / criterion.projection_count, 0), 1)
-        observations.maskings[column] = table.maskings[index] or default_masking
+        observations.maskings[column] = max(table.maskings[index], 1e-9)
     for index, term in enumerate(table.prefix_terms):
         for column in columns[:index]:
             observations.members[row, column] = 1
@@ -133,13 +131,13 @@ def _set_power(observations: Observations, column: int, share: float, is_member:
 
 
 @compile_entry_point
-def fit_model(criterion: Criterion, observations: Observations, prior_odds: float) -> Model:
+def fit_model(criterion: Criterion, observations: Observations, prior_odds: Floats) -> Model:
     row_count, column_count = observations.members.shape
     presences, powers = np.empty(column_count), np.empty(column_count)
     distances = np.empty(column_count, np.float32)
     noise_share = 1.0
     for column, sigma in enumerate(observations.sigmas):
-        presences[column] = 1 / (1 + math.exp(-(max(sigma, 0) ** 2) / 2) / prior_odds)
+        presences[column] = 1 / (1 + math.exp(-(max(sigma, 0) ** 2) / 2) / prior_odds[column])
         noise_share -= presences[column] * observations.unfitted_powers[column]
     dimension = criterion.projection_count - min(presences.sum(), criterion.max_support_size)
     for column in range(column_count):
@@ -147,12 +145,31 @@ def fit_model(criterion: Criterion, observations: Observations, prior_odds: floa
         power = powers[column] = presences[column] * power / max(noise_share, 1 - _MAX_SHARE)
         distances[column] = 1 / dimension + power / (1 + power)
     members, shares = observations.members, observations.shares
-    row_powers = np.empty((row_count, column_count), np.float32)
+    model = Model(
+        members, np.empty(members.shape, np.float32), observations.uncertainties, powers,
+        np.empty(column_count), np.empty(column_count, np.int64), np.empty(column_count),
+        distances, presences,
+    )  # fmt: skip
+    _estimate_sites(observations, model)
     for row in range(row_count):
-        unfitted_power = 1.0
-        for column in range(column_count):
-            unfitted_power += (1 - members[row, column]) * powers[column]
-        for column in range(column_count):
-            other_power = unfitted_power - (1 - members[row, column]) * powers[column]
-            row_powers[row, column] = other_power * shares[row, column] / (1 - shares[row, column])
-    return Model(members, row_powers, observations.uncertainties, powers, distances, presences)
+        for column, power in enumerate(compute_interference(model, members[row])):
+            model.row_powers[row, column] = power * shares[row, column] / (1 - shares[row, column])
+    return model
+
+
+@compile_leaf
+def _estimate_sites(observations: Observations, model: Model) -> None:
+    """Fill in how local each channel is. One that has only votes is as local as the others."""
+    channels, maskings = observations.channels, observations.maskings
+    masking_sum, share_sum = 0.06, 0.05
+    for column, power in enumerate(model.powers):
+        if maskings[column] and model.presences[column] > 0.5:
+            masking_sum, share_sum = masking_sum + maskings[column], share_sum + power / (1 + power)
+    for column, power in enumerate(model.powers):
+        share = power / (1 + power)
+        if not maskings[column]:
+            maskings[column] = min(share * (masking_sum / share_sum) ** 1.5 + 0.01, 1.0)
+        model.coverages[column] = min((2 * share + 0.1) / maskings[column], 1.0)
+        is_adjacent = column > 0 and channels[column] == channels[column - 1] + 1
+        model.carriers[column] = model.carriers[column - 1] if is_adjacent else column
+        model.local_powers[column] = model.presences[column] * max(maskings[column] - share, 0)

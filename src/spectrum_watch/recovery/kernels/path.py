@@ -10,8 +10,13 @@ from spectrum_watch.recovery.kernels.algebra import (
     Integers,
     compile_entry_point,
     compile_leaf,
+    compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
+from spectrum_watch.recovery.kernels.bounds import (
+    Criterion,
+    compute_skip_ceiling,
+    find_reordering_end,
+)
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS
 
@@ -42,23 +47,64 @@ def trace_path(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats
             if is_full or best < 0:
                 return rows[:count], ceilings[:count], bool(table.reports[row] & REPORT_MEMBERS)
 
-        target, target_size, ceiling = -1, state.sum() + (row >= 0), math.inf
-        for other, size in enumerate(sizes):
-            is_eligible = table.reports[other] & REPORT_ORDERED == REPORT_ORDERED
-            is_eligible &= best < 0 or table.members[other, best]
-            if is_eligible and target_size < size <= criterion.max_support_size:
-                skip_ceiling = compute_skip_ceiling(
-                    criterion, state, terms, table.members[other], table.terms[other],
-                    table.prefix_terms, table.maskings,
-                )  # fmt: skip
-                if skip_ceiling:
-                    target, target_size, ceiling = other, size, skip_ceiling
+        target, ceiling = _find_skip(criterion, table, sizes, state, terms, best)
         if target >= 0:
             state = table.members[target].copy()
-        elif 0 <= best < len(table.prefix_terms):
-            state[best] = True
-        else:
+            continue
+        if row < 0:
             return rows[:count], ceilings[:count], False
+        state[best] = True
+        if _find_row(table, state) < 0:
+            chain, step_terms = _follow_measured_steps(criterion, table, sizes, row)
+            end = find_reordering_end(
+                criterion, table.members, table.terms, np.zeros(table.terms.shape), chain
+            )
+            for step in range(1, end):
+                rows[count], ceilings[count] = chain[step], step_terms[step]
+                count += 1
+            if end:
+                state = table.members[chain[end]].copy()
+
+
+@compile_subroutine
+def _find_skip(
+    criterion: Criterion, table: TermTable, sizes: Integers, state: Flags, terms: Floats, best: int
+) -> tuple[int, float]:
+    """Return the row of the largest state that a skip from `state` reaches, and its ceiling."""
+    target, target_size, ceiling = -1, state.sum() + (best >= 0), math.inf
+    for row, size in enumerate(sizes):
+        is_eligible = table.reports[row] & REPORT_ORDERED == REPORT_ORDERED
+        is_eligible &= best < 0 or table.members[row, best]
+        if is_eligible and target_size < size <= criterion.max_support_size:
+            skip_ceiling = compute_skip_ceiling(
+                criterion, state, terms, table.members[row], table.terms[row],
+                table.prefix_terms, table.maskings,
+            )  # fmt: skip
+            if skip_ceiling:
+                target, target_size, ceiling = row, size, skip_ceiling
+    return target, ceiling
+
+
+@compile_subroutine
+def _follow_measured_steps(
+    criterion: Criterion, table: TermTable, sizes: Integers, row: int
+) -> tuple[Integers, Floats]:
+    """Return the rows from `row` on when each step adds the best channel that leads to a measured
+    state, and those channels' terms."""
+    chain = np.empty(criterion.max_support_size + 1 - sizes[row], np.int64)
+    step_terms, length = np.zeros(len(chain)), 0
+    while row >= 0 and length < len(chain):
+        chain[length], following = row, -1
+        for other, size in enumerate(sizes):
+            if size == sizes[row] + 1 and table.reports[other] & REPORT_NON_MEMBERS:
+                added_count, term = 0, 0.0
+                for column in range(len(table.prefix_terms)):
+                    if table.members[other, column] and not table.members[row, column]:
+                        added_count, term = added_count + 1, table.terms[row, column]
+                if added_count == 1 and term > step_terms[length]:
+                    following, step_terms[length] = other, term
+        row, length = following, length + 1
+    return chain[:length], step_terms
 
 
 @compile_leaf

@@ -89,9 +89,8 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
                 precise_offset += 1
             elif kind:
                 terms[row, column], mean_squares[row, column] = coarse[offset], squares[offset]
-                if kind == REPORT_MEMBERS:
-                    masking = _estimate_masking(coarse[offset], squares[offset], dimension)
-                    maskings[column] = max(maskings[column], masking)
+                masking = _estimate_masking(coarse[offset], squares[offset], dimension)
+                maskings[column] = max(maskings[column], masking)
                 offset += 1
             if kind:
                 peaks[column] = max(peaks[column], terms[row, column])
