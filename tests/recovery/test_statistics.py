@@ -7,8 +7,8 @@ from spectrum_watch.recovery.statistics import (
     Shape,
     compute_threshold,
     get_minimum_roster_size,
-    measure_spread,
 )
+from spectrum_watch.recovery.crowding import measure_spread
 from tests.recovery.support import compute_scores
 
 

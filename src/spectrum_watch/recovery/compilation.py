@@ -5,8 +5,8 @@ import numpy as np
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.sums import sum_answers
-from spectrum_watch.recovery.verifier import verify_frame
+from spectrum_watch.recovery.sums import sum_payloads
+from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
 
 
 def compile_kernels() -> None:
@@ -18,6 +18,8 @@ def compile_kernels() -> None:
     shape, policy = pursuit.shape, Policy(1, is_round_trip_costly=False)
     query = plan_first_query(shape, (), policy)
     answer = pursuit.answer_query(query.encoded, np.ones(8, "<f4").tobytes())
-    iterations = [Iteration(query, sum_answers(shape, query.encoded, [(0, 1, answer)])[0][0])]
-    verify_frame(shape, iterations)
+    total, _ = sum_payloads(shape, query.encoded, {0: answer})
+    assert total is not None
+    iterations = [Iteration(query, total)]
     plan_query(shape, iterations, policy)
+    verify_frame(shape, iterations * MAX_ITERATION_COUNT)

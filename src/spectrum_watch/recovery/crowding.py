@@ -8,7 +8,7 @@ a map's channels. See journal/saturated-frames.md.
 """
 
 import math
-from dataclasses import Field, replace
+from dataclasses import Field, dataclass, replace
 from functools import lru_cache
 from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar
 
@@ -16,7 +16,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.special import gammainccinv
 
-from spectrum_watch.recovery.statistics import Shape, Spread, measure_spread
+from spectrum_watch.recovery.kernels.spread import compute_spread
+from spectrum_watch.recovery.statistics import Shape
 
 MAX_UNEXPLAINED_SHARE = 0.45
 _SHARE_ALLOWANCE = 0.36  # The mean estimate when unlisted emitters just outweigh the noise.
@@ -24,10 +25,39 @@ _SHARE_PER_EVIDENCE = 0.03
 _MIN_SENSITIVITY = 0.85
 
 # In standard errors of one frame's statistics.
+_DISPERSION_LIMIT_SIGMA = 8.0
+_WINDOW_LIMIT_SIGMA = 7.0
 _MIN_DISPERSION_ALLOWANCE = 2.0  # A dozen channels just under the threshold add up to 1.
 _MIN_WINDOW_ALLOWANCE = 5.5  # The best window of an idle band is near 2.5.
 _ALARM_LEVEL = 8.0
 _MAX_LEVEL = 11.0  # The excess over _ALARM_LEVEL bridges a weak frame, and delays the next `ok`.
+
+
+@dataclass(frozen=True, slots=True)
+class Spread:
+    """The traces of emitters too many to resolve, in standard errors above an idle band.
+
+    Such emitters raise their channels slightly. That widens the distribution over channels, and if
+    they are adjacent it raises the sum over a window, which a small roster sees much sooner.
+    """
+
+    dispersion: float
+    window_peak: float
+
+    @property
+    def crowding(self) -> float:
+        """1 or more means `saturated`."""
+        return max(
+            self.dispersion / _DISPERSION_LIMIT_SIGMA, (self.window_peak / _WINDOW_LIMIT_SIGMA) ** 2
+        )
+
+
+def measure_spread(deviations: NDArray[np.floating]) -> Spread:
+    """`deviations` holds the unfitted channels' scores in channel order, in sigma of an idle one.
+
+    Clipping keeps a few channels just under the threshold from raising either statistic.
+    """
+    return Spread(*compute_spread(np.ascontiguousarray(deviations, np.float64)))
 
 
 class Crowding(NamedTuple):

@@ -37,7 +37,6 @@ class Forecast(NamedTuple):
     presences: Floats
     peak_terms: Floats
     """The largest that was measured, or estimated from votes."""
-    maskings: Floats
     paths: Paths
 
 
@@ -79,9 +78,7 @@ def forecast_paths(
         criterion, terms[: selected_count + 1], deviations, model.presences, maskings, base_sigma
     )
     paths = sample_paths(criterion, model, trunk, maskings, _NORMALS)
-    return Forecast(
-        channels[order], model.presences, observations.peak_terms[order], maskings, paths
-    )
+    return Forecast(channels[order], model.presences, observations.peak_terms[order], paths)
 
 
 def _list_voted_channels(shape: Shape, scan: Scan) -> Integers:

@@ -16,7 +16,6 @@ from spectrum_watch.recovery.kernels.answers import (
 )
 from spectrum_watch.recovery.kernels.proposals import pack_columns
 from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.query import decode_queries
 
 LOCAL_STEP_COUNT = 3
 
@@ -74,18 +73,6 @@ class LocalPursuit:
                 f"({len(measurement)} bytes) is invalid"
             )
         return self.output[:size].tobytes()
-
-    def answer(self, queries: bytes, selection: int, measurements: bytes) -> bytes:
-        """Answer query i if bit i of `selection` is set, from the next of `measurements`."""
-        decoded = decode_queries(queries)
-        size = 4 * self.shape.projection_count
-        if selection >> len(decoded) or len(measurements) != size * selection.bit_count():
-            raise ProtocolError(f"selection {selection:#x} matches no queries and measurements")
-        selected = [query for index, query in enumerate(decoded) if selection >> index & 1]
-        return b"".join(
-            self.answer_query(query.encoded, measurements[index * size : (index + 1) * size])
-            for index, query in enumerate(selected)
-        )
 
 
 def _allocate_huge_pages(sizes: list[int], tail_size: int) -> list[NDArray[np.uint8]]:

@@ -20,14 +20,12 @@ the finest steps, and leaves no code that is out of range.
 """
 
 import struct
-from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from spectrum_watch.errors import ProtocolError
 
-MAX_QUERY_COUNT = 60
 MAX_ORDERED_COUNT = 255
 MAX_UNORDERED_COUNT = 512
 MAX_STATE_COUNT = 255
@@ -113,48 +111,29 @@ class Query:
         return struct.pack(f"<{len(fields)}H", *fields) + b"".join(states)
 
 
-def encode_queries(queries: Sequence[Query]) -> bytes:
-    """Return the wire form of several queries."""
-    if len(queries) > MAX_QUERY_COUNT:
-        raise ValueError(f"{len(queries)} queries exceed MAX_QUERY_COUNT ({MAX_QUERY_COUNT})")
-    return b"".join([query.encoded for query in queries])
-
-
-def decode_queries(data: bytes) -> list[Query]:
-    """Invert `encode_queries`. Checks the sizes; a receiver checks the indices that it uses."""
-    queries: list[Query] = []
-    offset = 0
-    while offset < len(data):
-        if len(queries) == MAX_QUERY_COUNT:
-            raise ProtocolError(f"the queries exceed MAX_QUERY_COUNT ({MAX_QUERY_COUNT})")
-        try:
-            query, offset = _decode_query(data, offset)
-        except struct.error as error:
-            raise ProtocolError(f"query {len(queries)} is truncated") from error
-        if not _is_within_limits(query):
-            raise ProtocolError(f"query {len(queries)} exceeds a size limit")
-        queries.append(query)
-    return queries
+@lru_cache(maxsize=256)
+def decode_query(data: bytes) -> Query:
+    """Invert `Query.encoded`. Checks the sizes; a receiver checks the indices that it uses."""
+    if len(data) < _HEADER.size:
+        raise ProtocolError(f"a query of {len(data)} bytes has no header")
+    ordered_count, unordered_count, state_count, *scan = _HEADER.unpack_from(data)
+    offset = _HEADER.size + 2 * (ordered_count + unordered_count)
+    size = _get_state_size(ordered_count)
+    if len(data) != offset + size * state_count:
+        raise ProtocolError(f"a query has {len(data)} bytes, not {offset + size * state_count}")
+    channels = struct.unpack_from(f"<{ordered_count + unordered_count}H", data, _HEADER.size)
+    states = [
+        State(int.from_bytes(bitmap, "little"), reports)
+        for reports, bitmap in struct.iter_unpack(f"<H{size - 2}s", data[offset:])
+    ]
+    query = Query(channels[:ordered_count], channels[ordered_count:], tuple(states), *scan)
+    if not _is_within_limits(query):
+        raise ProtocolError(f"a query exceeds a size limit: {query.layout}")
+    return query
 
 
 def _get_state_size(ordered_count: int) -> int:
     return 2 + 2 * -(-ordered_count // 16)
-
-
-def _decode_query(data: bytes, offset: int) -> tuple[Query, int]:
-    """Return the query that starts at `offset`, and the offset of its end."""
-    ordered_count, unordered_count, state_count, *scan = _HEADER.unpack_from(data, offset)
-    offset += _HEADER.size
-    channels = struct.unpack_from(f"<{ordered_count + unordered_count}H", data, offset)
-    offset += 2 * len(channels)
-    size = _get_state_size(ordered_count)
-    (body,) = struct.unpack_from(f"{size * state_count}s", data, offset)
-    states = [
-        State(int.from_bytes(bitmap, "little"), reports)
-        for reports, bitmap in struct.iter_unpack(f"<H{size - 2}s", body)
-    ]
-    query = Query(channels[:ordered_count], channels[ordered_count:], tuple(states), *scan)
-    return query, offset + len(body)
 
 
 def _is_within_limits(query: Query) -> bool:

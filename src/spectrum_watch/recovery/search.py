@@ -6,12 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
+from spectrum_watch.recovery.forecast import Forecast
+from spectrum_watch.recovery.iteration import create_criterion
+from spectrum_watch.recovery.kernels.algebra import Flags, Integers
 from spectrum_watch.recovery.kernels.bounds import VOTE_SIGMA, Criterion
 from spectrum_watch.recovery.kernels.scans import WidthTable, choose_scans
+from spectrum_watch.recovery.kernels.selection import Selection
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
-    compute_term_floors,
     compute_vote_floors,
     find_suspects,
 )
@@ -26,41 +28,30 @@ from spectrum_watch.recovery.votes import (
 _PLANNING_VOTE_SIGMA = VOTE_SIGMA + 0.4
 _MIN_FLOOR_DEVIATION = 2.5
 """About 1% of idle channels exceed it. A new scan costs less than measuring more."""
+_SCAN_PRICE_FACTOR = 5.0
+"""A scan also serves later iterations, and its stakes leave out the states that were not chosen."""
 _MAX_UNORDERED_COUNT = 320
 _MIN_PROPOSALS_PER_CHANNEL = 4
 """Sparser votes hide most of a crowded band's dispersion, which a small roster barely sees."""
-
-
-class Requirements(NamedTuple):
-    """The states in which other channels must stay under a ceiling, the likeliest first."""
-
-    channels: Integers
-    maskings: Floats
-    states: Flags
-    ceilings: Floats
-    probabilities: Floats
-    terms: Floats
-    deviations: Floats
 
 
 class Search(NamedTuple):
     scan_states: Flags
     width: ProposalWidth
     unordered_candidates: Integers
-    unordered_rows: list[int]
-    """The required states that report the unordered candidates."""
 
 
 def plan_search(
     shape: Shape,
     criterion: Criterion,
-    requirements: Requirements,
-    is_ordered: Flags,
+    forecast: Forecast,
+    selection: Selection,
     scans: list[Scan],
     price: float,
 ) -> Search:
     """Use the old `scans` where few channels exceed their floor, and new scans elsewhere."""
-    channels, maskings, states, ceilings, probabilities, _, _ = requirements
+    channels, maskings = forecast.channels, forecast.paths.maskings
+    states, _, ceilings, probabilities, is_ordered = selection
     is_listed = np.zeros(shape.channel_count, np.bool_)
     is_open = np.ones(len(states), np.bool_)
     if scans:
@@ -75,12 +66,12 @@ def plan_search(
         is_open = floors.max(axis=0) < _MIN_FLOOR_DEVIATION
         if not is_open.all():
             is_listed = find_suspects(scans, floors[:, ~is_open])
-    widths, table = _tabulate_widths(shape, criterion)
+    widths, table = _get_widths(shape, criterion.contributor_count)
     scan_states, width_index = choose_scans(
         criterion,
         states[is_open],
         ceilings[is_open],
-        probabilities[is_open] * price,
+        probabilities[is_open] * (_SCAN_PRICE_FACTOR * price),
         maskings,
         table,
     )
@@ -89,42 +80,30 @@ def plan_search(
     if len(suspects) + len(channels) > _MAX_UNORDERED_COUNT and scans:
         suspects = suspects[scans[-1].votes[suspects].argsort(kind="stable")[::-1]]
     unordered = np.concatenate([channels[~is_ordered], suspects])[:_MAX_UNORDERED_COUNT]
-    rows = _choose_unordered_rows(criterion, requirements, is_ordered) if len(unordered) else []
-    return Search(scan_states, widths[width_index], unordered, rows)
+    return Search(scan_states, widths[width_index], unordered)
 
 
 @lru_cache(maxsize=4096)
 def choose_width(shape: Shape, criterion: Criterion, price: float) -> ProposalWidth:
     """Return the best width for a scan at SOMP's last state."""
-    widths, table = _tabulate_widths(shape, criterion)
+    widths, table = _get_widths(shape, criterion.contributor_count)
     requirement = (
         np.zeros((1, 0), np.bool_),
         np.array([criterion.threshold]),
-        np.full(1, price, float),
+        np.full(1, _SCAN_PRICE_FACTOR * price),
     )
     return widths[int(choose_scans(criterion, *requirement, np.zeros(0), table)[1])]
 
 
-def _choose_unordered_rows(
-    criterion: Criterion, requirements: Requirements, is_ordered: Flags
-) -> list[int]:
-    """Return few states whose terms bound the unordered candidates in all the others."""
-    _, maskings, states, ceilings, _, terms, deviations = requirements
-    idle_peak = (1 + criterion.threshold) / 2
-    peaks = (terms + deviations)[:, ~is_ordered].max(axis=1, initial=idle_peak)
-    is_open = np.ones(len(states), np.bool_)
-    rows = []
-    while is_open[row := int(is_open.argmax())]:
-        floors = compute_term_floors(criterion, states[row], states, ceilings, maskings)
-        is_open &= floors[:, 0] <= peaks[row]
-        is_open[row] = False
-        rows.append(row)
-    return rows
+def _get_widths(shape: Shape, count: int) -> tuple[list[ProposalWidth], WidthTable]:
+    """Round `count` to five bits, so that a changing fleet rarely needs a new table."""
+    shift = max(count.bit_length() - 5, 0)
+    return _tabulate_widths(shape, count >> shift << shift)
 
 
-@lru_cache(maxsize=4096)
-def _tabulate_widths(shape: Shape, criterion: Criterion) -> tuple[list[ProposalWidth], WidthTable]:
-    count = criterion.contributor_count
+@lru_cache(maxsize=256)
+def _tabulate_widths(shape: Shape, count: int) -> tuple[list[ProposalWidth], WidthTable]:
+    criterion = create_criterion(shape, count)
     min_fraction = min(_MIN_PROPOSALS_PER_CHANNEL / count, 0.12)
     widths = [w for w in list_widths(shape.projection_count) if w.fraction >= min_fraction]
     terms = 1 + (criterion.threshold - 1) * np.array([0.5, 0.7])

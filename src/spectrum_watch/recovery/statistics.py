@@ -5,13 +5,9 @@ level. A score is the sum of L independent terms, approximated by the gamma law 
 and variance.
 """
 
-import math
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import count
-
-import numpy as np
-from numpy.typing import NDArray
 
 from spectrum_watch.errors import InputError
 
@@ -27,11 +23,6 @@ DEPENDENT_COLUMN_ENERGY = 1e-12
 MIN_PROJECTION_COUNT = 8
 MAX_PROJECTION_COUNT = 256
 MAX_CHANNEL_COUNT = 32768
-
-_CROWDING_CLIP_SIGMA = 4.0
-_DISPERSION_LIMIT_SIGMA = 8.0
-_WINDOW_LIMIT_SIGMA = 7.0
-_WINDOW_STEP = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,46 +76,3 @@ def get_minimum_roster_size(shape: Shape) -> int:
         if forged_score < compute_threshold(shape, contributor_count):
             break
     return roster_size
-
-
-@dataclass(frozen=True, slots=True)
-class Spread:
-    """The traces of emitters too many to resolve, in standard errors above an idle band.
-
-    Such emitters raise their channels slightly. That widens the distribution over channels, and if
-    they are adjacent it raises the sum over a window, which a small roster sees much sooner.
-    """
-
-    dispersion: float
-    window_peak: float
-
-    @property
-    def crowding(self) -> float:
-        """1 or more means `saturated`."""
-        return max(
-            self.dispersion / _DISPERSION_LIMIT_SIGMA, (self.window_peak / _WINDOW_LIMIT_SIGMA) ** 2
-        )
-
-
-def measure_spread(deviations: NDArray[np.floating]) -> Spread:
-    """`deviations` holds the unfitted channels' scores in channel order, in sigma of an idle one.
-
-    Clipping keeps a few channels just under the threshold from raising either statistic.
-    """
-    count = len(deviations)
-    centered = np.minimum(deviations - deviations.mean(), _CROWDING_CLIP_SIGMA)
-    dispersion = (float(centered @ centered) - count) / math.sqrt(2 * count)
-    starts, ends, scales = _list_windows(count)
-    sums = np.cumsum(centered - centered.mean())
-    return Spread(dispersion, float(((sums[ends] - sums[starts]) * scales).max(initial=0)))
-
-
-@lru_cache(maxsize=256)
-def _list_windows(count: int) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
-    """Return the bounds of windows of 256 or more channels, and the inverse of each sum's sigma."""
-    starts, widths = np.meshgrid(
-        np.arange(0, count, _WINDOW_STEP), _WINDOW_STEP * np.array([4, 6, 8, 12, 16, 24, 32])
-    )
-    is_inside = (starts + widths < count + _WINDOW_STEP) & (3 * widths < 2 * count)
-    starts, widths = starts[is_inside], widths[is_inside]
-    return starts, np.minimum(starts + widths, count - 1), (widths * (1 - widths / count)) ** -0.5

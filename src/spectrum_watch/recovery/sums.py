@@ -8,7 +8,6 @@ vote (1, 2 or 4 bytes), and then either every vote or, if that is shorter, the i
 non-zero votes and their values. All integers are little-endian.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -16,14 +15,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers, measure_answer
+from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
     MAX_PRECISE_CODE,
     MAX_WEIGHT,
     Layout,
     Query,
-    decode_queries,
+    decode_query,
 )
 from spectrum_watch.recovery.statistics import Shape
 
@@ -111,37 +110,6 @@ def sum_payloads(
     return ScoreSum(contributors, moments, votes.ravel()) if contributors else None, malformed
 
 
-def sum_answers(
-    shape: Shape, queries: bytes, answers: Sequence[tuple[int, int, bytes]]
-) -> tuple[dict[int, ScoreSum], list[int]]:
-    """Sum (receiver id, selection, payload) answers to one tick's queries.
-
-    Returns the sums by query index, and the indices in `answers` that contributed nothing because
-    they are malformed or repeat a receiver's answer to a query.
-    """
-    encoded = [query.encoded for query in decode_queries(queries)]
-    groups: list[dict[int, bytes]] = [{} for _ in encoded]
-    buffers = [
-        (form, np.empty(count, np.uint64), np.empty((scans, shape.channel_count), np.uint32))
-        for form, count, scans in map(_describe_answer, encoded)
-    ]
-    rejected = []
-    for position, (receiver, selection, payload) in enumerate(answers):
-        parts = {}
-        for index, (form, moments, votes) in enumerate(buffers):
-            if selection >> index & 1 and receiver not in groups[index]:
-                size = measure_answer(form, payload, moments, votes)
-                if size >= 0:
-                    parts[index], payload = payload[:size], payload[size:]
-        if payload or selection < 0 or len(parts) != selection.bit_count():
-            rejected.append(position)
-            continue
-        for index, part in parts.items():
-            groups[index][receiver] = part
-    totals = [sum_payloads(shape, *pair)[0] for pair in zip(encoded, groups, strict=True)]
-    return {index: total for index, total in enumerate(totals) if total}, rejected
-
-
 def _get_index_type(vote_count: int) -> np.dtype[np.unsignedinteger]:
     return _UNSIGNED_TYPES[2 if vote_count <= 1 << 16 else 4]
 
@@ -165,11 +133,9 @@ def _decode_votes(data: bytes, offset: int, vote_count: int) -> NDArray[np.uint3
 @lru_cache(maxsize=256)
 def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
     """Return the format of the answers to `query`, their moment count and their scan count."""
-    queries = decode_queries(query)
-    if len(queries) != 1:
-        raise ProtocolError(f"expected one query, got {len(queries)}")
-    coarse_count, level_count, precise_count, scan_count = queries[0].layout
-    answer_format = coarse_count, level_count, precise_count, queries[0].rice_bits
+    decoded = decode_query(query)
+    coarse_count, level_count, precise_count, scan_count = decoded.layout
+    answer_format = coarse_count, level_count, precise_count, decoded.rice_bits
     return answer_format, 2 * coarse_count + level_count + precise_count, scan_count
 
 

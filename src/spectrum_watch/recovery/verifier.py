@@ -16,11 +16,15 @@ import numpy as np
 from spectrum_watch.recovery.crowding import Crowding, assess_crowding, estimate_unexplained_share
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
-from spectrum_watch.recovery.kernels.bounds import TERM_SIGMA, VOTE_SIGMA, Criterion, compute_floors
+from spectrum_watch.recovery.kernels.bounds import (
+    VOTE_SIGMA,
+    Criterion,
+    compute_scan_floors,
+)
 from spectrum_watch.recovery.kernels.path import trace_path
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
-from spectrum_watch.recovery.query import MAX_COARSE_CODE, REPORT_MEMBERS, REPORT_UNORDERED
+from spectrum_watch.recovery.query import REPORT_MEMBERS
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.votes import Scan, compute_noise_variance
 
@@ -56,24 +60,15 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
 
 def verify_path(criterion: Criterion, table: TermTable, scans: list[Scan]) -> Integers | None:
     """Return the rows of `table` that SOMP visits, if both conditions hold."""
-    rows, ceilings, has_stopped = trace_path(criterion, table)
-    if not (has_stopped and scans):
+    path = trace_path(criterion, table)
+    if not (path.has_stopped and scans):
         return None
-    states, ceilings = table.members[rows], np.minimum(ceilings, criterion.projection_count)
-    floors = compute_vote_floors(criterion, scans, table.channels, states, ceilings, table.maskings)
+    floors = compute_vote_floors(
+        criterion, scans, table.channels, path.states, path.ceilings, table.maskings
+    )
     is_suspect = find_suspects(scans, floors)
-    is_listed_suspect = is_suspect[table.channels]
-    if np.count_nonzero(is_suspect) > np.count_nonzero(is_listed_suspect):
-        return None
-
-    is_listed_suspect[: len(table.prefix_terms)] = False
-    is_cleared = np.zeros((len(rows), np.count_nonzero(is_listed_suspect)), np.bool_)
-    for row in (table.reports & REPORT_UNORDERED).nonzero()[0] if is_cleared.size else ():
-        floors = compute_term_floors(
-            criterion, table.members[row], states, ceilings, table.maskings
-        )
-        is_cleared |= table.terms[row, is_listed_suspect] < floors
-    return rows if is_cleared.all() else None
+    is_suspect[path.cleared_channels] = False
+    return None if np.count_nonzero(is_suspect) else path.rows
 
 
 def list_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> list[Scan]:
@@ -103,10 +98,11 @@ def compute_vote_floors(
     channel that reaches the state's ceiling. The columns of `states` are `channels`."""
     floors = np.empty((len(scans), len(states)))
     for index, scan in enumerate(scans):
-        noise = np.array([compute_noise_variance(scan.width, criterion, scan.voter_count)])
-        fitted = scan.is_fitted[channels], len(scan.fitted)
-        terms = compute_floors(criterion, states, ceilings, maskings, *fitted, noise, sigma)
-        floors[index] = scan.predict_deviations(terms[:, 0], criterion.contributor_count)
+        noise = compute_noise_variance(scan.width, criterion, scan.voter_count)
+        terms = compute_scan_floors(
+            criterion, channels, states, ceilings, maskings, scan.fitted, noise, sigma
+        )
+        floors[index] = scan.predict_deviations(terms, criterion.contributor_count)
     return floors
 
 
@@ -120,21 +116,9 @@ def find_suspects(scans: list[Scan], floors: Floats) -> Flags:
     for index, floor in zip(floors.argmax(0).tolist(), floors.max(0).tolist(), strict=True):
         lowest[index] = min(floor, lowest.get(index, floor))
     for index, floor in lowest.items():
-        is_suspect |= scans[index].flag_votes(floor) | scans[index].is_fitted
+        is_suspect |= scans[index].flag_votes(floor)
+        is_suspect[scans[index].fitted] = True
     return is_suspect
-
-
-def compute_term_floors(
-    criterion: Criterion, fitted: Flags, states: Flags, ceilings: Floats, maskings: Floats
-) -> Floats:
-    """Return floors[state, 1]: the least 8-bit term at `fitted` of a channel at the ceiling."""
-    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
-    rounding = np.array([variance / criterion.contributor_count])
-    fit = fitted, int(np.count_nonzero(fitted))
-    floors: Floats = compute_floors(
-        criterion, states, ceilings, maskings, *fit, rounding, TERM_SIGMA
-    )
-    return floors
 
 
 def is_last_iteration(shape: Shape, iterations: Sequence[Iteration], number: int) -> bool:
@@ -188,8 +172,8 @@ def _assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cr
     terms = np.where(np.isnan(table.terms[row]), np.fmin.reduce(table.terms), table.terms[row])
     terms = np.concatenate([terms[~members], scan.estimate_terms(is_unlisted.nonzero()[0])])
     share = estimate_unexplained_share(shape, count, int(np.count_nonzero(members)), terms)
-    is_other = ~scan.is_fitted
-    is_other[table.channels[members]] = False
+    is_other = np.ones(shape.channel_count, np.bool_)
+    is_other[scan.fitted] = is_other[table.channels[members]] = False
     votes = scan.votes[is_other].astype(np.float64)
-    variance = votes.sum() / len(votes) * scan.width.idle_variance / scan.width.means[0]
+    variance = votes.sum() / max(len(votes), 1) * scan.width.idle_variance / scan.width.means[0]
     return assess_crowding(shape, count, votes * (variance or 1) ** -0.5, share, _VOTE_SENSITIVITY)

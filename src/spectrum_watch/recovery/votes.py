@@ -7,7 +7,8 @@ score's mean. Inverting the mean turns a vote into an estimated mean term with k
 
 import math
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,8 +40,7 @@ class ProposalWidth:
     """Conditional on the exact score."""
 
 
-@dataclass(frozen=True, eq=False)
-class Scan:
+class Scan(NamedTuple):
     """The votes that were cast at one state."""
 
     width: ProposalWidth
@@ -57,12 +57,6 @@ class Scan:
         return Scan(
             self.width, self.fitted, voter_count, self.votes, voter_count - self.voter_count
         )
-
-    @cached_property
-    def is_fitted(self) -> NDArray[np.bool_]:
-        flags = np.zeros(len(self.votes), np.bool_)
-        flags[self.fitted] = True
-        return flags
 
     def estimate_terms(self, channels: Integers) -> Floats:
         """Return the mean terms over the voters at which the votes of `channels` are expected."""
@@ -89,22 +83,27 @@ class Scan:
         deviations: Floats = excesses * (contributor_count / self._idle_law[1])
         return deviations
 
-    @cached_property
+    @property
     def _idle_law(self) -> tuple[float, float]:
         """The mean and standard deviation of an idle channel's vote."""
         mean = (self.voter_count - self.missing_count) * float(self.width.means[0])
         return mean, math.sqrt(self.voter_count * self.width.idle_variance)
 
 
-@lru_cache(maxsize=16384)
 def compute_noise_variance(width: ProposalWidth, criterion: Criterion, voter_count: int) -> float:
     """Return the variance of a mean term near the threshold, when it is estimated from votes."""
-    threshold, count = criterion.threshold, criterion.contributor_count
-    step = (threshold - 1) / 3
-    low, high = np.interp([threshold - step, threshold], width.terms, width.means)
-    variance = count * np.interp(threshold, width.terms, width.variances)
-    variance += max(voter_count - count, 0) * width.idle_variance
-    return float(variance * (step / max(high - low, 1e-9) / count) ** 2)
+    count = criterion.contributor_count
+    slope, variance = _linearize_weight(width, round(criterion.threshold, 2))
+    variance = count * variance + max(voter_count - count, 0) * width.idle_variance
+    return variance / (slope * count) ** 2
+
+
+@lru_cache(maxsize=8192)
+def _linearize_weight(width: ProposalWidth, term: float) -> tuple[float, float]:
+    """Return the slope of the mean weight just under `term`, and the weight's variance there."""
+    step = (term - 1) / 3
+    low, high = np.interp([term - step, term], width.terms, width.means).tolist()
+    return max(high - low, 1e-9) / step, float(np.interp(term, width.terms, width.variances))
 
 
 def remove_skew(deviations: Floats, skewness: Floats | float) -> Floats:

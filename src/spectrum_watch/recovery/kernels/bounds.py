@@ -19,6 +19,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
+from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
 VOTE_SIGMA = 3.0
 """A channel exactly at a state's ceiling stays under the vote floor with a probability of 1e-3."""
@@ -146,7 +147,7 @@ def compute_skip_ceiling(
     return ceiling
 
 
-@compile_entry_point
+@compile_subroutine
 def compute_floors(
     criterion: Criterion,
     states: Flags,
@@ -178,3 +179,39 @@ def compute_floors(
         for index, noise_variance in enumerate(noise_variances):
             floors[row, index] = term - sigma * math.sqrt(drift_variance + noise_variance)
     return floors
+
+
+@compile_subroutine
+def compute_term_floors(
+    criterion: Criterion, fitted: Flags, states: Flags, ceilings: Floats, maskings: Floats
+) -> Floats:
+    """Return, per state, the least 8-bit term at `fitted` of a channel that reaches its ceiling."""
+    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
+    rounding = np.full(1, variance / criterion.contributor_count)
+    floors: Floats = compute_floors(
+        criterion, states, ceilings, maskings, fitted, fitted.sum(), rounding, TERM_SIGMA
+    )
+    return floors[:, 0]
+
+
+@compile_entry_point
+def compute_scan_floors(
+    criterion: Criterion,
+    channels: Integers,
+    states: Flags,
+    ceilings: Floats,
+    maskings: Floats,
+    fitted: Integers,
+    noise_variance: float,
+    sigma: float,
+) -> Floats:
+    """Return the same for the term that a scan's vote implies. `fitted` lists channels."""
+    is_fitted = np.zeros(len(channels), np.bool_)
+    for channel in fitted:
+        for column in range(len(channels)):
+            is_fitted[column] |= channels[column] == channel
+    noise = np.full(1, noise_variance)
+    floors: Floats = compute_floors(
+        criterion, states, ceilings, maskings, is_fitted, len(fitted), noise, sigma
+    )
+    return floors[:, 0]

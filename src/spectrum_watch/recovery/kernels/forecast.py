@@ -81,6 +81,7 @@ class Paths(NamedTuple):
     stop_probabilities: Floats
     """That the state ends a skip or the path, so that it must report its members."""
     ceilings: Floats
+    maskings: Floats
     last_row: int
     """The end of the path without noise."""
 
@@ -265,7 +266,7 @@ def sample_paths(
     visits, stops, ceilings = counts[0, :row_count], counts[1, :row_count], counts[2, :row_count]
     return Paths(
         members[:row_count], terms[:row_count], deviations[:row_count], visits / sample_count,
-        stops / sample_count, ceilings / np.maximum(visits, 1), last_row,
+        stops / sample_count, ceilings / np.maximum(visits, 1), maskings, last_row,
     )  # fmt: skip
 
 

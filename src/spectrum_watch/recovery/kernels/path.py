@@ -1,6 +1,7 @@
 """Follows SOMP through the states that one iteration measured."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,21 +16,49 @@ from spectrum_watch.recovery.kernels.algebra import (
 from spectrum_watch.recovery.kernels.bounds import (
     Criterion,
     compute_skip_ceiling,
+    compute_term_floors,
     find_reordering_end,
 )
 from spectrum_watch.recovery.kernels.terms import TermTable
-from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS
+from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS, REPORT_UNORDERED
 
 REPORT_ORDERED = REPORT_MEMBERS | REPORT_NON_MEMBERS
 """What the target of a skip, and SOMP's last state, must report."""
 
 
-@compile_entry_point
-def trace_path(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats, bool]:
-    """Return the rows that SOMP visits, a ceiling for each, and whether it stops at the last.
+class Path(NamedTuple):
+    """SOMP's path if no channel but the cleared ones reaches the ceiling of a visited state."""
 
-    The path holds if no channel but the ordered candidates reaches the ceiling of a visited state.
-    """
+    rows: Integers
+    states: Flags
+    ceilings: Floats
+    has_stopped: bool
+    cleared_channels: Integers
+    """The ordered candidates, and the unordered ones whose terms stay under every ceiling."""
+
+
+@compile_entry_point
+def trace_path(criterion: Criterion, table: TermTable) -> Path:
+    rows, ceilings, has_stopped = _follow_states(criterion, table)
+    states = table.members[rows]
+    is_open = np.ones(states.shape, np.bool_)
+    for row, reports in enumerate(table.reports):
+        if has_stopped and reports & REPORT_UNORDERED:
+            fitted = table.members[row]
+            floors = compute_term_floors(criterion, fitted, states, ceilings, table.maskings)
+            for index, floor in enumerate(floors):
+                for column, term in enumerate(table.terms[row]):
+                    is_open[index, column] &= not term < floor
+    cleared, count = table.channels.copy(), 0
+    for column, channel in enumerate(table.channels):
+        if column < len(table.prefix_terms) or not is_open[:, column].any():
+            cleared[count], count = channel, count + 1
+    return Path(rows, states, ceilings, has_stopped, cleared[:count])
+
+
+@compile_subroutine
+def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats, bool]:
+    """Return the rows that SOMP visits, a ceiling for each, and whether it stops at the last."""
     sizes = table.members.sum(axis=1)
     rows = np.empty(criterion.max_support_size + 1, np.int64)
     ceilings = np.empty(len(rows))
@@ -42,7 +71,10 @@ def trace_path(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats
         best, best_term = _find_best(table, state, terms, criterion.threshold)
         if row >= 0:
             is_full = sizes[row] == criterion.max_support_size
-            rows[count], ceilings[count] = row, ceiling if is_full else min(ceiling, best_term)
+            rows[count], ceilings[count] = (
+                row,
+                min(ceiling, criterion.projection_count if is_full else best_term),
+            )
             count += 1
             if is_full or best < 0:
                 return rows[:count], ceilings[:count], bool(table.reports[row] & REPORT_MEMBERS)

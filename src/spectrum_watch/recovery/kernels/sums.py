@@ -32,7 +32,7 @@ def add_answers(
     for index, size in enumerate(sizes):
         # Parsing is deterministic, so a second pass subtracts exactly what a failed one added.
         for sign in (1, -1):
-            if add_answer(answer_format, data[:size], sign, moments, votes) == size:
+            if _add_answer(answer_format, data[:size], sign, moments, votes) == size:
                 break
             sizes[index] = -1
         malformed_count += sizes[index] < 0
@@ -40,16 +40,8 @@ def add_answers(
     return malformed_count
 
 
-@compile_entry_point
-def measure_answer(answer_format: AnswerFormat, data: bytes, moments: Moments, votes: Votes) -> int:
-    """Return the size of the answer that starts `data`, or -1 if it is malformed."""
-    return int(
-        add_answer(answer_format, np.frombuffer(data, np.uint8), np.int64(0), moments, votes)
-    )
-
-
 @compile_leaf
-def add_answer(
+def _add_answer(
     answer_format: AnswerFormat, data: Bytes, sign: int, moments: Moments, votes: Votes
 ) -> int:
     """Add `sign` times one answer, up to its first error. Return its size, or -1 on an error."""
