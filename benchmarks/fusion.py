@@ -15,12 +15,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from spectrum_watch.recovery.compilation import compile_kernels
+from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -84,20 +85,19 @@ class Fleet:
         self.shape = self.pursuits[0].shape
         self.schedule = schedule
         self.is_round_trip_costly = is_round_trip_costly
-        self._byte_count = self._receiver_s = self._collection_s = 0.0
+        self._byte_count = self._receiver_s = self._coordinator_s = 0.0
 
     def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
         """Return the total of the given receivers' answers."""
-        encoded, started_at = query.encoded, time.perf_counter()
+        encoded, started_at = query.encoded, time.thread_time()
         answers = {
             receiver: self.pursuits[receiver].answer_query(encoded, measurement)
             for receiver, measurement in measurements.items()
         }
-        self._receiver_s += time.perf_counter() - started_at
+        self._receiver_s += time.thread_time() - started_at
         self._byte_count += sum(map(len, answers.values()))
         total, malformed = sum_payloads(self.shape, encoded, answers)
         assert total and not malformed
-        self._collection_s += time.perf_counter() - started_at
         return total
 
     def solve(self, frame: NDArray[np.float32], recent: Sequence[Occupancy] = ()) -> Solution:
@@ -105,11 +105,10 @@ class Fleet:
         measurements = encode_measurements(frame)
         receivers = list(measurements)
         generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
-        self._byte_count = self._receiver_s = self._collection_s = 0.0
-        started_at = time.perf_counter()
+        self._byte_count = self._receiver_s = self._coordinator_s = 0.0
         iterations: list[Iteration] = []
         policy = Policy(len(receivers), self.is_round_trip_costly)
-        outcome: Query | Occupancy = plan_first_query(self.shape, recent, policy)
+        outcome: Query | Occupancy = self._time_call(plan_first_query, self.shape, recent, policy)
         while isinstance(outcome, Query):
             if self.schedule is not Schedule.COMPLETE:
                 receivers = generator.permutation(receivers).tolist()
@@ -117,14 +116,13 @@ class Fleet:
                 receivers = receivers[len(receivers) // 20 :]
             arrivals = [(receiver, measurements[receiver]) for receiver in receivers]
             outcome = self._run_iteration(outcome, arrivals, iterations)
-        coordinator_s = time.perf_counter() - started_at - self._collection_s
         contributors = iterations[-1].total.contributors
         return Solution(
             outcome,
             len(iterations),
             self._byte_count / len(measurements),
             self._receiver_s / len(measurements),
-            coordinator_s,
+            self._coordinator_s,
             [receiver for receiver in measurements if not contributors >> receiver & 1],
         )
 
@@ -139,6 +137,12 @@ class Fleet:
             occupancy = monitor.classify_frame(solution.occupancy)
             solutions.append(replace(solution, occupancy=occupancy))
         return solutions
+
+    def _time_call(self, function: Callable[..., Any], *arguments: object) -> Any:
+        started_at = time.thread_time()
+        result = function(*arguments)
+        self._coordinator_s += time.thread_time() - started_at
+        return result
 
     def _run_iteration(
         self, query: Query, arrivals: list[tuple[int, bytes]], iterations: list[Iteration]
@@ -156,14 +160,14 @@ class Fleet:
 
         iterations.append(Iteration(query, self.collect(query, dict(arrivals[:early_count]))))
         next_query = None
-        if is_early and not requires_all_replies(shape, iterations, policy):
-            next_query = plan_query(shape, iterations, policy)
+        if is_early and not self._time_call(requires_all_replies, shape, iterations, policy):
+            next_query = self._time_call(plan_query, shape, iterations, policy)
         merge_answers(arrivals[early_count:timely_count])
-        if occupancy := verify_frame(shape, iterations):
+        if occupancy := self._time_call(verify_frame, shape, iterations):
             if next_query:  # It has been sent, so its answers count.
                 self.collect(next_query, dict(arrivals))
             return occupancy
-        next_query = next_query or plan_query(shape, iterations, policy)
+        next_query = next_query or self._time_call(plan_query, shape, iterations, policy)
         merge_answers(arrivals[timely_count:])
         return next_query
 
@@ -255,7 +259,7 @@ def run_benchmark(
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     options = parser.parse_args()
     threadpool_limits(1)
-    compile_kernels()
+    compile_fusion_kernels()
     print(TABLE_HEADER)
     for name in options.scenarios:
         matrices, runs = load_runs(name, options)

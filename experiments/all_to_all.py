@@ -22,7 +22,7 @@ from msgspec import msgpack
 from threadpoolctl import threadpool_limits
 
 from experiments.streams import FRAME_PERIOD_S, create_parser, summarize_maps
-from spectrum_watch.recovery.compilation import compile_kernels
+from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
@@ -142,7 +142,7 @@ def main() -> None:
     count, scenario = options.receivers, Scenario(options.scenario, options.seed)
     frame_count = round(options.duration / FRAME_PERIOD_S)
     threadpool_limits(1)
-    compile_kernels()
+    compile_fusion_kernels()
     radios = RadioArray(scenario, range(count))
     radios.generate_measurements(0)  # Compiles before the fork.
     _listeners.extend(socket.create_server(("127.0.0.1", 0), backlog=count) for _ in range(count))

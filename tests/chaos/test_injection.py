@@ -5,21 +5,21 @@ import pytest
 
 from spectrum_watch.chaos.injection import _corrupt_answers
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.query import REPORT_SCAN, Query, State, encode_queries
-from spectrum_watch.recovery.sums import sum_answers
+from spectrum_watch.recovery.query import REPORT_SCAN, Query, State
+from spectrum_watch.recovery.sums import sum_payloads
 
 
 @pytest.mark.parametrize("reports", [0, REPORT_SCAN])
 def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, reports):
     matrix = np.random.default_rng(0).standard_normal((16, 64), np.float32)
     pursuit = LocalPursuit(matrix)
-    queries = encode_queries([Query((3, 5), (), (State(0, reports),), 1000, 4)])
+    query = Query((3, 5), (), (State(0, reports),), 1000, 4).encoded
 
     def list_rejected_answers():
-        payload = pursuit.answer(queries, 1, matrix[:, 3].tobytes())
-        return sum_answers(pursuit.shape, queries, [(0, 1, payload)])[1]
+        payload = pursuit.answer_query(query, matrix[:, 3].tobytes())
+        return sum_payloads(pursuit.shape, query, {0: payload})[1]
 
     assert list_rejected_answers() == []
-    monkeypatch.setattr(LocalPursuit, "answer", LocalPursuit.answer)  # Restores it after the test.
+    monkeypatch.setattr(LocalPursuit, "answer_query", LocalPursuit.answer_query)  # Restores it.
     _corrupt_answers()
     assert list_rejected_answers() == [0]

@@ -19,8 +19,7 @@ from spectrum_watch.protocol.records import MapRecord, Status, decode_record, en
 from spectrum_watch.recovery.query import (
     Query,
     State,
-    decode_queries,
-    encode_queries,
+    decode_query,
 )
 from tests.protocol.fuzzing import mutate_bytes
 
@@ -123,7 +122,7 @@ def test_fuzzed_messages_decode_or_raise_protocol_error_in_bounded_memory(channe
     ("decode", "data"),
     [
         (decode_record, encode_record(MapRecord(9, 1, Status.OK, ((0, 5),), (), (3,), (70,)))),
-        (decode_queries, encode_queries([Query((1, 2), (3,), (State(0b10, 0b1111),), 900, 3)] * 2)),
+        (decode_query, Query((1, 2), (3,), (State(0b10, 0b1111),), 900, 3).encoded),
     ],
     ids=["record", "queries"],
 )

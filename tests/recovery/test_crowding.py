@@ -2,10 +2,9 @@ import numpy as np
 import pytest
 
 from benchmarks.fusion import Fleet
-from spectrum_watch.recovery.crowding import CrowdingMonitor, compute_evidence
+from spectrum_watch.recovery.crowding import CrowdingMonitor, Spread, compute_evidence
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.recovery.crowding import Spread
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 
 MINIMUM_ROSTER = range(32)

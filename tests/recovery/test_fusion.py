@@ -7,7 +7,6 @@ from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import (
-    MAX_CROWDED_ITERATION_COUNT,
     MAX_ITERATION_COUNT,
     verify_frame,
 )
@@ -119,7 +118,7 @@ def test_overfull_band_is_saturated_at_bounded_cost(large_band, active_count, sn
         assert solution.occupancy.saturated
         assert set(solution.occupancy.channels) <= set(truth)
         assert len(solution.occupancy.channels) >= len(result.channels) - 2
-        assert solution.iteration_count <= MAX_CROWDED_ITERATION_COUNT
+        assert solution.iteration_count <= 4
         assert solution.byte_count < 6000
 
 

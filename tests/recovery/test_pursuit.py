@@ -13,8 +13,7 @@ from spectrum_watch.recovery.query import (
     REPORT_UNORDERED,
     Query,
     State,
-    decode_queries,
-    encode_queries,
+    decode_query,
 )
 from spectrum_watch.recovery.sums import sum_payloads
 from tests.recovery.support import compute_terms, create_matrices
@@ -100,7 +99,7 @@ def test_wide_scan_does_not_clip_a_local_emitter():
 
 def test_queries_survive_encoding():
     queries = [QUERY, Query(), Query(tuple(range(17)), (), (State(1 << 16, REPORT_SCAN),), 700, 3)]
-    assert decode_queries(encode_queries(queries)) == queries
+    assert [decode_query(query.encoded) for query in queries] == queries
 
 
 def test_answer_does_not_depend_on_the_measurement_sign(band):

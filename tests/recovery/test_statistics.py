@@ -3,12 +3,12 @@ import pytest
 from scipy.stats import gamma
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.crowding import measure_spread
 from spectrum_watch.recovery.statistics import (
     Shape,
     compute_threshold,
     get_minimum_roster_size,
 )
-from spectrum_watch.recovery.crowding import measure_spread
 from tests.recovery.support import compute_scores
 
 

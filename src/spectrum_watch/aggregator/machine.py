@@ -24,7 +24,7 @@ from spectrum_watch.protocol.fusion import (
 from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import NO_EPOCH
-from spectrum_watch.recovery.query import decode_queries
+from spectrum_watch.recovery.query import decode_query
 from spectrum_watch.recovery.statistics import Shape
 
 REPORT_PHASE = 0.75
@@ -118,7 +118,7 @@ class Aggregator(StateMachine):
 
     def _accept_tick(self, coordinator: NodeId, tick: Tick, now: float) -> None:
         for task, _ in tick.tasks:
-            if len(decode_queries(task.query)) != (task.frame_count == 1):
+            if bool(task.query and decode_query(task.query)) != (task.frame_count == 1):
                 raise ProtocolError(f"task {task.id} must have one frame and query, or neither")
         if tick.epoch < self._epoch:
             self.counters["stale_ticks"] += 1

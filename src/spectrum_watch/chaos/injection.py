@@ -251,6 +251,6 @@ def _filter_dialed_sockets(control: Any) -> None:
 def _corrupt_answers() -> None:
     from spectrum_watch.recovery.pursuit import LocalPursuit
 
-    answer = LocalPursuit.answer
+    answer = LocalPursuit.answer_query
     # Every term code is in range, so without proposals only the extra byte makes it malformed.
-    LocalPursuit.answer = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]
+    LocalPursuit.answer_query = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]

@@ -21,8 +21,10 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
 
     A process that calls this before it forks lets its children start in milliseconds.
     """
-    if role in (Role.RECEIVER, Role.AGGREGATOR, Role.COORDINATOR):
+    if role in (Role.RECEIVER, Role.AGGREGATOR):
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
+    if role is Role.COORDINATOR:
+        import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()
     run: Callable[[Cluster, NodeId], None] = getattr(

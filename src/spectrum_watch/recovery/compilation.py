@@ -1,25 +1,39 @@
-"""Compiles the Numba kernels, or loads them from the on-disk cache."""
+"""Compiles the Numba kernels, or loads them from the on-disk cache.
+
+Each kernel has one signature, so calling it on any input compiles all that it needs. Call these
+functions once before forking; they start no thread.
+"""
 
 import numpy as np
 
-from spectrum_watch.recovery.iteration import Iteration
-from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.sums import sum_payloads
-from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
+from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_SCAN, Query, State
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
+
+_SHAPE = Shape(8, 16)
+_QUERY = Query(states=(State(0, REPORT_MEMBERS | REPORT_SCAN),))
 
 
 def compile_kernels() -> None:
-    """Load every kernel that a node needs. Call it once before forking; it starts no thread.
+    """Load the kernels of a receiver and an aggregator."""
+    _sum_one_answer()
 
-    Each kernel has one signature, so calling it on any input compiles all that it needs.
-    """
+
+def compile_fusion_kernels() -> None:
+    """Also load those of the planner and the verifier, which only a coordinator imports."""
+    from spectrum_watch.recovery.iteration import Iteration
+    from spectrum_watch.recovery.planner import Policy, plan_query
+    from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
+
+    iterations = [Iteration(_QUERY, _sum_one_answer())]
+    plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
+    verify_frame(_SHAPE, iterations * MAX_ITERATION_COUNT)
+
+
+def _sum_one_answer() -> ScoreSum:
     pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
-    shape, policy = pursuit.shape, Policy(1, is_round_trip_costly=False)
-    query = plan_first_query(shape, (), policy)
-    answer = pursuit.answer_query(query.encoded, np.ones(8, "<f4").tobytes())
-    total, _ = sum_payloads(shape, query.encoded, {0: answer})
+    answer = pursuit.answer_query(_QUERY.encoded, np.ones(8, "<f4").tobytes())
+    total, _ = sum_payloads(_SHAPE, _QUERY.encoded, {0: answer})
     assert total is not None
-    iterations = [Iteration(query, total)]
-    plan_query(shape, iterations, policy)
-    verify_frame(shape, iterations * MAX_ITERATION_COUNT)
+    return total

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from spectrum_watch.recovery.iteration import Evidence
+from spectrum_watch.recovery.iteration import Evidence, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Floats, Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.forecast import (
@@ -74,8 +74,16 @@ def forecast_paths(
     model = Model(*[array.take(order, axis=-1) for array in model])
     terms, deviations = terms.take(order, axis=1), deviations.take(order, axis=1)
     maskings = observations.maskings[order]
+    # If the first skip fails, the query measures nothing of the path, so it keeps full margins.
+    base_criterion = create_criterion(shape, criterion.contributor_count)
     trunk = plan_trunk(
-        criterion, terms[: selected_count + 1], deviations, model.presences, maskings, base_sigma
+        criterion,
+        base_criterion,
+        terms[: selected_count + 1],
+        deviations,
+        model.presences,
+        maskings,
+        base_sigma,
     )
     paths = sample_paths(criterion, model, trunk, maskings, _NORMALS)
     return Forecast(channels[order], model.presences, observations.peak_terms[order], paths)

@@ -17,6 +17,7 @@ from spectrum_watch.recovery.kernels.path import REPORT_ORDERED
 from spectrum_watch.recovery.kernels.selection import Selection, select_states
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import (
+    REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
     Query,
@@ -25,7 +26,8 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import Search, choose_width, plan_search
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
-    is_last_iteration,
+    MAX_ITERATION_COUNT,
+    is_overfull,
     list_confirmed_channels,
     list_usable_scans,
     verify_path,
@@ -35,6 +37,11 @@ from spectrum_watch.recovery.votes import list_widths
 _MIN_CONTESTED_COUNT = 8
 """With this many recent channels outside the base, terms at the full fit do not predict a path."""
 _HISTORY_LENGTH = 3
+_FALLBACK_STATE = State(0, REPORT_MEMBERS)
+"""Lets a last iteration end the frame even if late answers undo a channel's confirmation."""
+_MIN_FIRST_PROPOSALS_PER_CHANNEL = 6
+_MAX_EARLY_PLAN_COUNT = 2
+"""Later plans must predict close contests, which a partial sum cannot."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 
 
@@ -75,7 +82,9 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
     hint = [channel for channel, count in counts.items() if count >= min(len(recent), 2)]
     hint = sorted(hint, key=scores.__getitem__, reverse=True)[: shape.max_support_size]
     widths = list_widths(shape.projection_count)
-    width = min(widths, key=lambda width: abs(width.fraction - policy.budget.first_fraction))
+    min_fraction = min(_MIN_FIRST_PROPOSALS_PER_CHANNEL / max(policy.expected_count, 1), 1 / 16)
+    fraction = max(policy.budget.first_fraction, min_fraction, 0 if hint else 1 / 45)
+    width = min(widths, key=lambda width: abs(width.fraction - fraction))
     if len(recent) > 1 and all(count == len(recent) for count in counts.values()):
         # A band that does not change can be verified by this query alone.
         criterion = create_criterion(shape, max(policy.expected_count, 1))
@@ -97,19 +106,25 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
     """Return the query that follows `iterations`, which did not verify."""
+    if is_overfull(shape, iterations):
+        support = list_confirmed_channels(shape, iterations)[: shape.max_support_size].tolist()
+        state = State((1 << len(support)) - 1, REPORT_ORDERED)
+        return Query(tuple(support), (), (state, _FALLBACK_STATE))
     budget = policy.budget
     history = [iteration.decode_evidence(shape) for iteration in iterations[-_HISTORY_LENGTH:]]
     criterion = create_criterion(
         shape, max(policy.expected_count, history[-1].contributor_count), len(iterations) + 1
     )
-    is_last = is_last_iteration(shape, iterations, len(iterations) + 1)
+    is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
     allowed = list_confirmed_channels(shape, iterations) if is_last else None
     forecast = forecast_paths(
         shape, criterion, history, budget.turnover, budget.base_sigma, allowed
     )
     price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
-    # A query cannot verify without its whole trunk, but one that votes predicted rarely can anyway.
-    trunk_weight = 0.25 if len(iterations) > 1 else 1.0
+    # A query cannot verify without its whole trunk. It rarely can anyway if only votes predicted
+    # the trunk, or if the band is crowded.
+    is_crowded = forecast.presences.sum() > shape.max_support_size + 1
+    trunk_weight = 1.0 if is_crowded or len(iterations) == 1 else 0.25
     selection = select_states(
         criterion, forecast.paths, forecast.presences, forecast.peak_terms, float(price),
         budget.max_state_byte_count, trunk_weight,
@@ -117,12 +132,13 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     scans = list_usable_scans(shape, iterations)
     search = plan_search(shape, criterion, forecast, selection, scans, price)
     query = _build_query(forecast.channels, selection, search)
-    # A channel can lose its confirmation when late answers arrive, but the empty state is safe.
-    return replace(query, states=(*query.states, State(0, REPORT_ORDERED))) if is_last else query
+    return replace(query, states=(*query.states, _FALLBACK_STATE)) if is_last else query
 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
-    """Return whether the last iteration will probably end the frame once its sum is complete."""
+    """Return whether the last iteration should be complete before another query is planned."""
+    if len(iterations) > _MAX_EARLY_PLAN_COUNT:
+        return True
     evidence = iterations[-1].decode_evidence(shape)
     criterion = create_criterion(
         shape, max(policy.expected_count, evidence.contributor_count), len(iterations)
@@ -130,8 +146,7 @@ def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: 
     scans = [
         s.extrapolate(criterion.contributor_count) for s in list_usable_scans(shape, iterations)
     ]
-    rows = verify_path(criterion, evidence.table, scans)
-    return rows is not None or is_last_iteration(shape, iterations, len(iterations))
+    return verify_path(criterion, evidence.table, scans) is not None
 
 
 def _build_query(channels: Integers, selection: Selection, search: Search) -> Query:

@@ -29,11 +29,8 @@ from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.votes import Scan, compute_noise_variance
 
 MAX_ITERATION_COUNT = 8
-MAX_CROWDED_ITERATION_COUNT = 4
-"""Noise decides SOMP's order in a crowded band, so following it would build a backlog."""
 
-
-_CROWDED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
+_OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
 
@@ -47,7 +44,7 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
     rows = verify_path(criterion, evidence.table, list_usable_scans(shape, iterations))
     is_verified = rows is not None
     if rows is None:
-        if not is_last_iteration(shape, iterations, len(iterations)):
+        if not is_last_iteration(shape, iterations):
             return None
         rows = _choose_unverified_state(shape, criterion, iterations)
         if not len(rows):
@@ -55,6 +52,7 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
     occupancy = build_occupancy(shape, criterion, evidence.table, rows, is_verified)
     is_crowded, crowding_evidence = _assess_state(shape, iterations, int(rows[-1]))
     saturated = occupancy.saturated or is_crowded
+    saturated |= not is_verified and is_overfull(shape, iterations[:-1])
     return replace(occupancy, saturated=saturated, crowding_evidence=crowding_evidence)
 
 
@@ -121,26 +119,36 @@ def find_suspects(scans: list[Scan], floors: Floats) -> Flags:
     return is_suspect
 
 
-def is_last_iteration(shape: Shape, iterations: Sequence[Iteration], number: int) -> bool:
-    """Return whether iteration `number`, counted from 1, must end the frame."""
-    if not MAX_CROWDED_ITERATION_COUNT <= number < MAX_ITERATION_COUNT:
-        return number >= MAX_ITERATION_COUNT
-    # Only earlier iterations decide, so that the planner knows which query is the last.
-    earlier = iterations[: number - 1]
-    return len(list_confirmed_channels(shape, earlier, _CROWDED_FRACTION)) > shape.max_support_size
+def is_last_iteration(shape: Shape, iterations: Sequence[Iteration]) -> bool:
+    """Return whether the last of `iterations` ends the frame even if it does not verify."""
+    return len(iterations) >= MAX_ITERATION_COUNT or is_overfull(shape, iterations[:-1])
+
+
+def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
+    """Return whether exact terms show more occupied channels than SOMP can list.
+
+    Noise decides SOMP's order in such a band, and following it would build a backlog.
+    """
+    return (
+        len(iterations) > 1
+        and len(list_confirmed_channels(shape, iterations, _OCCUPIED_FRACTION))
+        > shape.max_support_size
+    )
 
 
 def list_confirmed_channels(
     shape: Shape, iterations: Sequence[Iteration], fraction: float = 1.0
 ) -> Integers:
-    """Return the channels whose exact score has reached `fraction` of the threshold's excess."""
-    is_confirmed = np.zeros(shape.channel_count, np.bool_)
+    """Return the channels whose exact score has reached `fraction` of the threshold's excess in
+    any state, the best first."""
+    peaks = np.zeros(shape.channel_count)
     for iteration in iterations:
         evidence = iteration.decode_evidence(shape)
-        threshold = create_criterion(shape, evidence.contributor_count).threshold
-        threshold = 1 + fraction * (threshold - 1)
-        is_confirmed[evidence.table.channels[evidence.table.peak_terms >= threshold]] = True
-    return is_confirmed.nonzero()[0]
+        table, criterion = evidence.table, create_criterion(shape, evidence.contributor_count)
+        fractions = (table.peak_terms - 1) / (criterion.threshold - 1)
+        peaks[table.channels] = np.maximum(peaks[table.channels], fractions)
+    channels = (peaks >= fraction).nonzero()[0]
+    return channels[(-peaks[channels]).argsort(kind="stable")]
 
 
 def _choose_unverified_state(
@@ -157,6 +165,7 @@ def _choose_unverified_state(
     rows = (is_eligible & (table.members.sum(axis=1) <= shape.max_support_size)).nonzero()[0]
     excesses = np.nan_to_num(table.terms[rows] - criterion.threshold)
     violations = np.maximum(np.where(table.members[rows], -excesses, excesses), 0).sum(axis=1)
+    violations[table.reports[rows] == REPORT_MEMBERS] = np.inf  # Its non-members are not known.
     return np.array(rows[violations.argsort(kind="stable")[:1]], np.int64)
 
 

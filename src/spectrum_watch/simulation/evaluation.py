@@ -6,11 +6,12 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from spectrum_watch.api import OccupancyMap
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.reference import Reference
-from spectrum_watch.simulation.sources import Source
+from spectrum_watch.simulation.sources import Signals, Source
 
 FRAMES_PER_BATCH = 96
 
@@ -119,6 +120,7 @@ def compare_with_reference(
         ]
         if batch:
             measurements = np.array([signals.get_measurements(index) for index, _ in batch])
+            preceding = np.array([_get_preceding(signals, index) for index, _ in batch])
             mask = np.zeros(measurements.shape[:2], bool)
             for row, (_, item) in zip(mask, batch, strict=True):
                 for first, last in item.contributors:
@@ -127,7 +129,7 @@ def compare_with_reference(
                             f"frame {item.frame} lists receiver {last}, which has no radio"
                         )
                     row[first : last + 1] = True
-            expected = own_expected = reference.run(measurements)
+            expected = own_expected = reference.run(measurements, preceding=preceding)
             if any(item.excluded.keys() - {"invalid"} for _, item in batch):
                 own_expected = reference.run(measurements, mask)
             for (_, item), result, own_result in zip(batch, expected, own_expected, strict=True):
@@ -138,3 +140,9 @@ def compare_with_reference(
     return Agreement(
         len(sample), match_count / max(len(sample), 1), own_match_count / max(solved_count, 1)
     )
+
+
+def _get_preceding(signals: Signals, index: int) -> NDArray[np.float32]:
+    """Return the measurements before `index`, or zeros, which no valid one repeats, at index 0."""
+    measurements = signals.get_measurements(max(index - 1, 0))
+    return measurements if index else np.zeros_like(measurements)

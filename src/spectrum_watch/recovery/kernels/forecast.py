@@ -28,7 +28,8 @@ from spectrum_watch.recovery.kernels.bounds import (
 Singles = NDArray[np.float32]
 
 MAX_SAMPLE_COUNT = 128
-_MAX_SAMPLED_STATE_COUNT = 112
+_MAX_SAMPLED_STATE_COUNT = 96
+_MAX_SAMPLED_ENTRY_COUNT = 200_000  # Predicting one state reads every entry of the model.
 _MAX_SAMPLED_STEP_COUNT = 500
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
@@ -68,6 +69,8 @@ class Trunk(NamedTuple):
     """By prefix length, the length at which a reordering from there ends, or the same length."""
     prefix_terms: Floats
     """Lower bounds."""
+    terms: Floats
+    deviations: Floats
 
 
 class Paths(NamedTuple):
@@ -159,6 +162,7 @@ def predict_order(criterion: Criterion, model: Model) -> tuple[Integers, int, Fl
 @compile_entry_point
 def plan_trunk(
     criterion: Criterion,
+    base_criterion: Criterion,
     terms: Floats,
     deviations: Floats,
     presences: Floats,
@@ -191,7 +195,13 @@ def plan_trunk(
             is_certain &= presences[last] > 1 - risk
             prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
             ceiling = compute_skip_ceiling(
-                criterion, members[0], no_terms, members[size], target_terms, prefix_terms, maskings
+                base_criterion,
+                members[0],
+                no_terms,
+                members[size],
+                target_terms,
+                prefix_terms,
+                maskings,
             )
             if ceiling and is_certain:
                 base_size, base_ceiling = size, ceiling
@@ -200,7 +210,7 @@ def plan_trunk(
     while size < length:
         ends[size] += find_reordering_end(criterion, members, likely_terms, errors, ends[size:])
         size = max(ends[size], size + 1)
-    return Trunk(base_size, base_ceiling, ends, prefix_terms)
+    return Trunk(base_size, base_ceiling, ends, prefix_terms, terms, deviations)
 
 
 @compile_entry_point
@@ -213,7 +223,11 @@ def sample_paths(
 ) -> Paths:
     """Run SOMP from the base on predictions with noise, which is taken from `normals`."""
     column_count, max_length = len(model.powers), criterion.max_support_size - trunk.base_size + 1
-    capacity = _MAX_SAMPLED_STATE_COUNT + max_length
+    affordable_count = _MAX_SAMPLED_ENTRY_COUNT // (model.members.size + 1)
+    max_row_count = (
+        len(trunk.terms) + min(affordable_count, _MAX_SAMPLED_STATE_COUNT) - trunk.base_size
+    )
+    capacity = max_row_count + max_length
     members = np.empty((capacity, column_count), np.bool_)
     terms, deviations = np.empty(members.shape), np.empty(members.shape)
     counts, keys = np.zeros((3, capacity)), np.empty(capacity, np.int64)
@@ -223,7 +237,7 @@ def sample_paths(
     row_count = step_count = sample_count = last_row = 0
     while (
         sample_count < MAX_SAMPLE_COUNT
-        and row_count < _MAX_SAMPLED_STATE_COUNT
+        and row_count < max_row_count
         and step_count < _MAX_SAMPLED_STEP_COUNT
     ):
         for column in range(column_count):
@@ -232,13 +246,17 @@ def sample_paths(
             state[column], noise[column] = column < trunk.base_size, 0
         key = length = best = reordering_end = 0
         while best >= 0 and length < max_length:
-            row = _find_key(keys[:row_count], key)
+            row, size = _find_key(keys[:row_count], key), trunk.base_size + length
             if row == row_count:
                 keys[row], row_count = key, row_count + 1
                 for column in range(column_count):
                     members[row, column] = state[column]
-                _predict_terms(criterion, model, state, terms[row], deviations[row])
-            size = trunk.base_size + length
+                if sample_count or size >= len(trunk.terms):
+                    _predict_terms(criterion, model, state, terms[row], deviations[row])
+                else:
+                    for column in range(column_count):
+                        terms[row, column] = trunk.terms[size, column]
+                        deviations[row, column] = trunk.deviations[size, column]
             # The first sample follows the order, so its rows are the prefixes.
             is_forced = size < reordering_end
             if row == length and size < len(trunk.reordering_ends):

@@ -13,7 +13,7 @@ _WINDOW_WIDTHS = (256, 384, 512, 768, 1024, 1536, 2048)
 
 @compile_entry_point
 def compute_spread(deviations: Floats) -> tuple[float, float]:
-    """Return the dispersion of `deviations` and their best sum over a window, in standard errors."""
+    """Return the dispersion of `deviations` and their best window sum, in standard errors."""
     count = len(deviations)
     mean = energy = total = 0.0
     for index in range(count):
