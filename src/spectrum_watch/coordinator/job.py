@@ -47,8 +47,8 @@ class Job:
     exchanges: list[Exchange] = field(default_factory=list)
     """The iterations of the current attempt."""
     next_query: Query | None = None
-    verified: tuple[Occupancy, int] | None = None
-    """The result so far of the last iteration, and its contributors."""
+    result: Occupancy | None = None
+    """What the last iteration verified when it was last evaluated."""
     record: MapRecord | None = None
     is_recoverable: bool = False
     """Whether `record` is `insufficient` without proof that the measurements do not exist."""

@@ -19,7 +19,7 @@ from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
-MAX_UNFINISHED_COUNT = 64
+MAX_UNFINISHED_COUNT = 96
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
@@ -27,7 +27,7 @@ BACKLOG_SPEED = 6
 RECOVERY_SPEED = 2.5
 """How fast old frames open, in multiples of real time."""
 
-MAX_EVALUATION_COUNT = 16
+MAX_EVALUATION_COUNT = 6
 """In one step, so that a backlog cannot delay the heartbeats that keep this coordinator elected."""
 
 
@@ -53,7 +53,7 @@ class Scheduler:
         self._jobs: list[Job] = []
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
-        self._follows_insufficient = False
+        self._follows_insufficient = self._is_tick_pending = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
         self.solver = Solver(configuration, routing, health, counters)
         self.backfill = Backfill(last_record, counters)
@@ -74,12 +74,16 @@ class Scheduler:
 
     def evaluate_jobs(self, now: float, is_tick: bool) -> bool:
         """Act on the answers so far. Return whether another call would do more at once."""
+        updated_jobs = self.solver.updated_jobs
+        is_tick = self._is_tick_pending = is_tick or self._is_tick_pending
+        if not (is_tick or updated_jobs):
+            return False
         limit = self.solver.evaluation_count + MAX_EVALUATION_COUNT
         is_oldest = True
         for job in self._list_unfinished_jobs():
             if self.solver.evaluation_count >= limit:
                 return True
-            if job.needs_task:
+            if job.needs_task or not (is_tick or job in updated_jobs):
                 pass
             elif job.is_recovery and self._is_resend_pending(job):
                 self._postpone_recovery(job)
@@ -90,6 +94,8 @@ class Scheduler:
             elif is_tick:
                 self._handle_missing_quorum(job, is_oldest, now)
             is_oldest &= job.record is not None
+        updated_jobs.clear()
+        self._is_tick_pending = False
         return False
 
     def take_records(self) -> list[MapRecord]:

@@ -71,6 +71,8 @@ class Solver:
         """Each open task, with the assignments under which it was sent."""
         self._histories = _History(), _History()
         self.evaluation_count = 0
+        self.updated_jobs: set[Job] = set()
+        """The jobs with replies that the scheduler has not acted on."""
 
     def create_task(self, job: Job, saved_end_frame: int, now: float) -> tuple[Task, bytes]:
         """Start `job`'s next iteration. Return its task, and the receivers that are not asked."""
@@ -102,7 +104,8 @@ class Solver:
         """Ignore further answers for `job`. Its next task, if any, starts again."""
         for exchange in job.exchanges:
             del self._tasks[exchange.task_id]
-        job.exchanges, job.next_query, job.verified = [], None, None
+        self.updated_jobs.discard(job)
+        job.exchanges, job.next_query, job.result = [], None, None
 
     def add_sums(self, message: Sums, now: float) -> None:
         for task_id, bitmap, data in message.sums:
@@ -116,6 +119,7 @@ class Solver:
                 self.abandon_attempt(job)
                 continue
             replies.add_sum(decode_sum(self._shape, exchange.query, contributors, data))
+            self.updated_jobs.add(job)
             if exchange.quorum_at is None and job.is_quorum(replies.contributors):
                 exchange.quorum_at = now
         for task_id, outcome, bitmap in message.outcomes:
@@ -133,39 +137,45 @@ class Solver:
         awaited = self.get_awaited_receivers(job)
         if awaited and not is_tick:
             return
-        count = replies.contributors.bit_count()
-        expected_count = count + awaited.bit_count()
+        count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
         target_time, limit_time = self.get_deadlines(job)
-        is_due = not awaited or now >= target_time
-        if not is_due and (
-            job.is_recovery
-            or count - exchange.evaluated_count <= MAX_MISSING_FRACTION * expected_count
-            or (
-                count < MIN_PLANNING_FRACTION * expected_count
-                and now < exchange.asked_at + self._routing.deadlines.iteration_s
+        if awaited and not exchange.evaluated_count and now < target_time:
+            if not job.is_recovery and (
+                count >= MIN_PLANNING_FRACTION * (count + missing_count)
+                or now >= exchange.asked_at + self._routing.deadlines.iteration_s
+            ):
+                self._evaluate_answers(job, awaited, is_early=True)
+            return
+
+        def may_end() -> bool:
+            if not awaited or now >= limit_time:
+                return True
+            return now >= target_time and (
+                job.result is None or _is_cheap(job.result, missing_count, count)
             )
-        ):
-            return
-        if count != exchange.evaluated_count or job.verified is None:
-            exchange.evaluated_count = count
-            self.evaluation_count += 1
-            iterations = [item.get_iteration() for item in job.exchanges]
-            if occupancy := verify_frame(self._shape, iterations):
-                job.verified = occupancy, replies.contributors
-                self._histories[job.is_recovery].add_result(job.frame, occupancy)
-            else:
-                policy = self._choose_policy(job, replies.contributors | awaited)
-                job.verified = None
-                if is_due or not requires_all_replies(self._shape, iterations, policy):
-                    job.next_query = plan_query(self._shape, iterations, policy)
-        if job.verified is None or not is_due:
-            return
-        occupancy, contributors = job.verified
-        if not awaited or now >= limit_time or _is_cheap(occupancy, awaited.bit_count(), count):
-            occupancy = self._histories[job.is_recovery].crowding.classify_frame(occupancy)
+
+        if may_end() and (count != exchange.evaluated_count or job.result is None):
+            self._evaluate_answers(job, awaited, is_early=False)
+        if job.result and may_end():
+            occupancy = self._histories[job.is_recovery].crowding.classify_frame(job.result)
             self._counters["unverified_maps"] += not (occupancy.is_verified or occupancy.saturated)
-            job.record = job.create_map(occupancy, contributors, self._health.duplicates)
+            job.record = job.create_map(occupancy, replies.contributors, self._health.duplicates)
             self.abandon_attempt(job)
+
+    def _evaluate_answers(self, job: Job, awaited: int, *, is_early: bool) -> None:
+        """Set the result or the next query, or neither if the awaited answers will probably do."""
+        contributors = job.replies.contributors
+        job.exchanges[-1].evaluated_count = contributors.bit_count()
+        self.evaluation_count += 1
+        iterations = [item.get_iteration() for item in job.exchanges]
+        is_hint = is_early and len(iterations) == 1
+        job.result = None if is_hint else verify_frame(self._shape, iterations)
+        if job.result:
+            self._histories[job.is_recovery].add_result(job.frame, job.result)
+            return
+        policy = self._choose_policy(job, contributors | awaited)
+        if is_hint or not (is_early and requires_all_replies(self._shape, iterations, policy)):
+            job.next_query = plan_query(self._shape, iterations, policy)
 
     def get_awaited_receivers(self, job: Job) -> int:
         """Return the receivers whose answers to the last iteration are worth waiting for."""
@@ -191,7 +201,7 @@ class Solver:
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
         is_distant = self._routing.deadlines.iteration_s > 2 * self._tick_period_s
-        return Policy(expected.bit_count(), is_distant and job.end_time is not None)
+        return Policy(expected.bit_count(), is_distant and not job.is_recovery)
 
 
 def _is_cheap(occupancy: Occupancy, missing_count: int, contributor_count: int) -> bool:
