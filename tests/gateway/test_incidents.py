@@ -8,8 +8,11 @@ import msgspec
 import pytest
 
 from spectrum_watch import api
+from spectrum_watch.configuration import Cluster
+from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents import IncidentQuery, read_incidents
+from spectrum_watch.gateway.webhook import read_webhook_url
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import (
     FIRST_FRAME,
@@ -95,6 +98,14 @@ def test_alerts_within_the_hold_time_are_one_incident(reader):
 def test_filters_and_order(reader, options, expected_starts):
     starts = [item.start_frame - FIRST_FRAME for item in list_incidents(reader, **options)]
     assert starts == expected_starts
+
+
+@pytest.mark.parametrize("text", ["http://hooks.example/x", "hooks.example", "https://a https://b"])
+def test_unusable_webhook_file_is_refused(tmp_path, text):
+    (tmp_path / "tokens").mkdir()
+    (tmp_path / "tokens/webhook").write_text(text)
+    with pytest.raises(InputError, match="one https:// URL"):
+        read_webhook_url(Cluster(tmp_path, create_configuration()))
 
 
 @pytest.fixture

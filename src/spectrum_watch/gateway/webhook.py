@@ -70,7 +70,10 @@ class Webhook:
                 except (InputError, UnavailableError, OSError) as error:
                     if str(error) != self.problem:
                         logger.warning("cannot deliver incidents: %s", error)
-                    self.problem, delay_s = str(error), min(2 * delay_s, MAX_RETRY_DELAY_S)
+                    delay_s = min(
+                        2 * delay_s if self.problem else POLL_INTERVAL_S, MAX_RETRY_DELAY_S
+                    )
+                    self.problem = str(error)
 
     async def _deliver_backlog(self, client: httpx.AsyncClient) -> None:
         if not read_webhook_url(self._cluster) or not (batch := await self._list_undelivered()):
@@ -82,6 +85,7 @@ class Webhook:
                 return
         while batch and (url := read_webhook_url(self._cluster)):
             await self._deliver_batch(client, url, batch)
+            self.problem = None
             await asyncio.sleep(POLL_INTERVAL_S)  # Bounds the rate of writes to the log.
             batch = await self._list_undelivered()
 

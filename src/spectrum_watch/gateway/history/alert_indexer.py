@@ -44,7 +44,9 @@ class AlertIndexer:
         self._previous_map = state.previous_map
         self._incidents = IncidentTracker(database, band)
 
-    def encode_checkpoint(self) -> bytes:
+    def finish_batch(self) -> bytes:
+        """Write the incidents, and return the checkpoint."""
+        self._incidents.save()
         detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
         previous_map = self._previous_map and _remove_payloads(self._previous_map)
         return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_map))
@@ -78,7 +80,6 @@ class AlertIndexer:
                 self._previous_map = None
             for number, recovered_map in enumerate(record.recovered):
                 self._add_recovered((record.frame, number), recovered_map, hashes[record.frame])
-        self._incidents.save()
         if has_alerts:
             database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
 

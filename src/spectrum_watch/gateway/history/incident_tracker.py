@@ -72,8 +72,6 @@ class IncidentTracker:
     def save(self) -> None:
         for incident in self._changed.values():
             self._write(incident)
-        self._changed.clear()
-        self._latest.clear()
 
     def add_attachment(self, frame: int, attachment: Attachment) -> None:
         settings = self._settings
@@ -105,16 +103,21 @@ class IncidentTracker:
             return
         scores = dict(zip(record.channels, record.score_tenths, strict=True))
         frame, end_frame, counted_keys = record.frame, record.end_frame, set()
+        hold_end_frame = end_frame + self._hold_frames
         for channel in alerted_channels:
             if (incident := self._find(channel, frame, is_recovered)) is None:
                 continue
-            incident.hold_end_frame = max(incident.hold_end_frame, end_frame + self._hold_frames)
-            if channel in scores:
-                incident.end_frame = max(incident.end_frame, end_frame)
-                incident.peak_score_tenths = max(incident.peak_score_tenths, scores[channel])
-                incident.active_frame_count += incident.key not in counted_keys
-                incident.recovered |= is_recovered
+            if hold_end_frame > incident.hold_end_frame:
+                incident.hold_end_frame = hold_end_frame
+            if channel not in scores:
+                continue
+            if scores[channel] > incident.peak_score_tenths:
+                incident.peak_score_tenths = scores[channel]
+            if incident.key not in counted_keys:
                 counted_keys.add(incident.key)
+                incident.end_frame = max(incident.end_frame, end_frame)
+                incident.active_frame_count += 1
+                incident.recovered |= is_recovered
 
     def _add_alert(self, key: Key, violation: Violation, is_recovered: bool) -> None:
         frame, channels = violation.frame, violation.unlicensed_channels
@@ -166,7 +169,10 @@ class IncidentTracker:
             if channel not in self._latest:
                 self._latest[channel] = self._load(clause.format("DESC"), channel, 0, frame)
             candidates = self._latest[channel]
-        return next((item for item in candidates if frame < item.hold_end_frame), None)
+        for incident in candidates:
+            if frame < incident.hold_end_frame:
+                return incident
+        return None
 
     def _apply_action(
         self, incident: Incident, frame: int, author: str, action: api.IncidentAction

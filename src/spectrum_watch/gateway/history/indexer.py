@@ -107,7 +107,7 @@ def index_batch(
         _index_strips(database, band, [records[0], records[-1], *recovered], end_frame)
         _index_fates(database, band, counts.FATE_SERIES, records)
         _index_fates(database, band, counts.RECOVERED_FATE_SERIES, recovered)
-        checkpoint = alert_indexer.encode_checkpoint()
+        checkpoint = alert_indexer.finish_batch()
         position = Position(end_frame, record_hash, checkpoint, records[-1].unrecovered)
         write_position(database, position)
     return position
