@@ -47,6 +47,7 @@ def forecast_paths(
     turnover: float,
     base_sigma: float,
     allowed: Integers | None,
+    sampling_work: int,
 ) -> Forecast:
     """Sample SOMP's paths over `criterion.contributor_count` contributors.
 
@@ -85,7 +86,7 @@ def forecast_paths(
         maskings,
         base_sigma,
     )
-    paths = sample_paths(criterion, model, trunk, maskings, _NORMALS)
+    paths = sample_paths(criterion, model, trunk, maskings, _NORMALS, sampling_work)
     return Forecast(channels[order], model.presences, observations.peak_terms[order], paths)
 
 

@@ -1,7 +1,8 @@
 """Chooses each query of a frame. A poor choice costs bytes or iterations, not a channel.
 
 The planner puts a price, in answer bytes, on one more iteration. It requests a state, a term or a
-wider scan if the probability of needing it, times that price, exceeds its size.
+wider scan if the probability of needing it, times that price, exceeds its size. Its one decision that
+can affect a map is to give up, by marking a query as the last; the map is then flagged unverified.
 """
 
 from collections import Counter, defaultdict
@@ -26,7 +27,6 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import Search, choose_width, plan_search
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
-    MAX_ITERATION_COUNT,
     is_overfull,
     list_confirmed_channels,
     list_usable_scans,
@@ -34,6 +34,11 @@ from spectrum_watch.recovery.verifier import (
 )
 from spectrum_watch.recovery.votes import list_widths
 
+MAX_ITERATION_COUNT = 8
+_MIN_MARGINAL_COUNT = 16
+"""A path with this many steps near the threshold takes about six iterations to verify."""
+_SAMPLING_WORK = 150_000
+"""The model entries that sampling may read. It costs about 1 ns each."""
 _MIN_CONTESTED_COUNT = 8
 """With this many recent channels outside the base, terms at the full fit do not predict a path."""
 _HISTORY_LENGTH = 3
@@ -67,6 +72,8 @@ class Policy:
     expected_count: int
     """The number of receivers that will probably answer the query."""
     is_round_trip_costly: bool
+    is_behind: bool = False
+    """Maps are overdue, so a marginal frame ends unverified rather than add to the backlog."""
 
     @property
     def budget(self) -> Budget:
@@ -109,16 +116,20 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     if is_overfull(shape, iterations):
         support = list_confirmed_channels(shape, iterations)[: shape.max_support_size].tolist()
         state = State((1 << len(support)) - 1, REPORT_ORDERED)
-        return Query(tuple(support), (), (state, _FALLBACK_STATE))
+        return Query(tuple(support), (), (state, _FALLBACK_STATE), is_last=True)
     budget = policy.budget
     history = [iteration.decode_evidence(shape) for iteration in iterations[-_HISTORY_LENGTH:]]
     criterion = create_criterion(
         shape, max(policy.expected_count, history[-1].contributor_count), len(iterations) + 1
     )
     is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
+    if policy.is_behind and len(iterations) > 1:
+        fractions = (history[-1].table.prefix_terms - 1) / (criterion.threshold - 1)
+        is_last |= int(np.count_nonzero(abs(fractions - 1.1) < 0.5)) >= _MIN_MARGINAL_COUNT
     allowed = list_confirmed_channels(shape, iterations) if is_last else None
+    work = _SAMPLING_WORK // (4 if policy.is_behind else 1)
     forecast = forecast_paths(
-        shape, criterion, history, budget.turnover, budget.base_sigma, allowed
+        shape, criterion, history, budget.turnover, budget.base_sigma, allowed, work
     )
     price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
     # A query cannot verify without its whole trunk. It rarely can anyway if only votes predicted
@@ -132,7 +143,9 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     scans = list_usable_scans(shape, iterations)
     search = plan_search(shape, criterion, forecast, selection, scans, price)
     query = _build_query(forecast.channels, selection, search)
-    return replace(query, states=(*query.states, _FALLBACK_STATE)) if is_last else query
+    if is_last:
+        return replace(query, states=(*query.states, _FALLBACK_STATE), is_last=True)
+    return query
 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:

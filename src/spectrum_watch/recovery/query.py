@@ -20,7 +20,7 @@ the finest steps, and leaves no code that is out of range.
 """
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
@@ -84,6 +84,8 @@ class Query:
     """The smallest term that a scan proposes, times THRESHOLD_CODES_PER_TERM. A proposal's weight
     is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
     rice_bits: int = 0
+    is_last: bool = field(default=False, compare=False)
+    """The frame ends with this query even if it does not verify. Not encoded."""
 
     @cached_property
     def layout(self) -> Layout:

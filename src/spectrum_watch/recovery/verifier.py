@@ -28,8 +28,6 @@ from spectrum_watch.recovery.query import REPORT_MEMBERS
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.votes import Scan, compute_noise_variance
 
-MAX_ITERATION_COUNT = 8
-
 _OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
@@ -37,14 +35,14 @@ _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' di
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
     """Return SOMP's result over the last iteration's contributors, or None if it is not known.
 
-    At the iteration limit there is always a result, but it may not be verified.
+    If its query `is_last`, there is always a result, but it may not be verified.
     """
     evidence = iterations[-1].decode_evidence(shape)
     criterion = create_criterion(shape, evidence.contributor_count, len(iterations))
     rows = verify_path(criterion, evidence.table, list_usable_scans(shape, iterations))
     is_verified = rows is not None
     if rows is None:
-        if not is_last_iteration(shape, iterations):
+        if not iterations[-1].query.is_last:
             return None
         rows = _choose_unverified_state(shape, criterion, iterations)
         if not len(rows):
@@ -117,11 +115,6 @@ def find_suspects(scans: list[Scan], floors: Floats) -> Flags:
         is_suspect |= scans[index].flag_votes(floor)
         is_suspect[scans[index].fitted] = True
     return is_suspect
-
-
-def is_last_iteration(shape: Shape, iterations: Sequence[Iteration]) -> bool:
-    """Return whether the last of `iterations` ends the frame even if it does not verify."""
-    return len(iterations) >= MAX_ITERATION_COUNT or is_overfull(shape, iterations[:-1])
 
 
 def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:

@@ -29,7 +29,6 @@ Singles = NDArray[np.float32]
 
 MAX_SAMPLE_COUNT = 128
 _MAX_SAMPLED_STATE_COUNT = 96
-_MAX_SAMPLED_ENTRY_COUNT = 200_000  # Predicting one state reads every entry of the model.
 _MAX_SAMPLED_STEP_COUNT = 500
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
@@ -220,10 +219,11 @@ def sample_paths(
     trunk: Trunk,
     maskings: Floats,
     normals: Floats,
+    work: int,
 ) -> Paths:
     """Run SOMP from the base on predictions with noise, which is taken from `normals`."""
     column_count, max_length = len(model.powers), criterion.max_support_size - trunk.base_size + 1
-    affordable_count = _MAX_SAMPLED_ENTRY_COUNT // (model.members.size + 1)
+    affordable_count = work // (model.members.size + 1) + 1  # A prediction reads every entry.
     max_row_count = (
         len(trunk.terms) + min(affordable_count, _MAX_SAMPLED_STATE_COUNT) - trunk.base_size
     )
