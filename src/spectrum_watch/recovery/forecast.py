@@ -46,13 +46,11 @@ def forecast_paths(
     history: Sequence[Evidence],
     turnover: float,
     base_sigma: float,
-    allowed: Integers | None,
     sampling_work: int,
 ) -> Forecast:
     """Sample SOMP's paths over `criterion.contributor_count` contributors.
 
-    A fraction `turnover` of them is assumed to change. If `allowed` is given, paths hold no other
-    channel.
+    A fraction `turnover` of them is assumed to change.
     """
     voted = [[_list_voted_channels(shape, scan) for scan in item.scans] for item in history]
     is_candidate = np.zeros(shape.channel_count, np.bool_)
@@ -68,8 +66,6 @@ def forecast_paths(
     if len(history) == 1:
         prior_odds[channels.searchsorted(ordered)] = _RECENT_CHANNEL_ODDS
     model = fit_model(criterion, observations, prior_odds)
-    if allowed is not None:
-        model.presences[:] = np.isin(channels, allowed)
 
     order, selected_count, terms, deviations = predict_order(criterion, model)
     model = Model(*[array.take(order, axis=-1) for array in model])

@@ -1,8 +1,8 @@
 """Chooses each query of a frame. A poor choice costs bytes or iterations, not a channel.
 
 The planner puts a price, in answer bytes, on one more iteration. It requests a state, a term or a
-wider scan if the probability of needing it, times that price, exceeds its size. Its one decision that
-can affect a map is to give up, by marking a query as the last; the map is then flagged unverified.
+wider scan if the probability of needing it, times that price, exceeds its size. Its one decision
+that can affect a map is to mark a query as the last; the map may then be flagged unverified.
 """
 
 from collections import Counter, defaultdict
@@ -126,16 +126,13 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     if policy.is_behind and len(iterations) > 1:
         fractions = (history[-1].table.prefix_terms - 1) / (criterion.threshold - 1)
         is_last |= int(np.count_nonzero(abs(fractions - 1.1) < 0.5)) >= _MIN_MARGINAL_COUNT
-    allowed = list_confirmed_channels(shape, iterations) if is_last else None
     work = _SAMPLING_WORK // (4 if policy.is_behind else 1)
-    forecast = forecast_paths(
-        shape, criterion, history, budget.turnover, budget.base_sigma, allowed, work
-    )
+    forecast = forecast_paths(shape, criterion, history, budget.turnover, budget.base_sigma, work)
     price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
     # A query cannot verify without its whole trunk. It rarely can anyway if only votes predicted
     # the trunk, or if the band is crowded.
     is_crowded = forecast.presences.sum() > shape.max_support_size + 1
-    trunk_weight = 1.0 if is_crowded or len(iterations) == 1 else 0.25
+    trunk_weight = 1.0 if is_crowded or is_last or len(iterations) == 1 else 0.25
     selection = select_states(
         criterion, forecast.paths, forecast.presences, forecast.peak_terms, float(price),
         budget.max_state_byte_count, trunk_weight,
@@ -143,9 +140,14 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     scans = list_usable_scans(shape, iterations)
     search = plan_search(shape, criterion, forecast, selection, scans, price)
     query = _build_query(forecast.channels, selection, search)
-    if is_last:
-        return replace(query, states=(*query.states, _FALLBACK_STATE), is_last=True)
-    return query
+    if not is_last:
+        return query
+    # The predicted result may hold a channel that no term confirms, which makes it ineligible.
+    predicted = forecast.channels[selection.states[0]]
+    safe = set(np.intersect1d(predicted, list_confirmed_channels(shape, iterations)).tolist())
+    members = sum((channel in safe) << i for i, channel in enumerate(query.ordered_candidates))
+    states = (*query.states, State(members, REPORT_ORDERED), _FALLBACK_STATE)
+    return replace(query, states=states, is_last=True)
 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
