@@ -128,6 +128,16 @@ Priority is no cure. The remaining suspects are shared physical cores and the ho
 blocks. Two runs that compared busy loops, and queries served from the tail, with queries that read
 a holder were spoilt by steal: p50 without load was 35 to 1,996 ms. The cause is open.
 
+### Catching up
+
+Each subscriber behind the tail ran its own jobs: 400 that were five minutes behind got 36 to 56
+maps/s, and reads continued after they left (by reading, because `asyncio.wait_for` can discard a
+cancellation). They now share aligned, cached chunks. With mock holders and raw sockets, all 400 caught
+up in 4.2 s, and a page a second after they left took 6 ms (one run). More workers were not tried.
+
+In the same set-up, without TLS, 1,000 live subscribers added 3.8, 3.6 and 3.8 ms to p99 over two
+gateways, and 8.0, 8.2 and 9.4 ms on one. So writing from several processes is still not built.
+
 ## Frames in the future
 
 `/v1/maps` answered 503 for any frame that it lacked, so a client retried a mistyped frame until its

@@ -320,6 +320,20 @@ def test_alerts_arrive_live_and_a_failed_stream_shows(page, mock):
     expect(page.get_by_role("cell", name=f"{record.frame}-205")).to_have_count(0)
 
 
+def test_ongoing_incident_is_listed_and_acknowledged(page, mock):
+    load_licence(mock)
+    for _ in range(1500):  # Longer than the alert stream looks back.
+        mock.log.append([2000])
+    page.goto("/#alerts")
+    page.get_by_role("row", name="976.807").get_by_role("link").click()
+    expect(page.locator("main")).to_contain_text("no levels are saved")
+    page.get_by_label("Note").fill(HOLDER)
+    page.get_by_role("button", name="Acknowledge").click()
+    enter_token(page, "admin-token")
+    expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
+    expect(page.get_by_role("row", name="976.807")).to_contain_text("acknowledged")
+
+
 def test_state_follows_the_maps_the_regions_and_the_stream(page, mock):
     page.goto("/")
     expect(page.locator("#state")).to_have_text("stale")

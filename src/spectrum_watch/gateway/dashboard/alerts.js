@@ -25,9 +25,13 @@ export function showAlerts(context) {
     if (frame === null) return [createNoLicencesNote()];
     if (values.from === null && values.to === null && !values.region) {
       const fromFrame = Math.max(live.endFrame - 1 - live.band.getFrame(LIVE_LOOKBACK_MS), 0);
-      const ongoing = followIncidents({ from_frame: fromFrame, ongoing: true }, {}, signal);
+      const ongoing = followIncidents(
+        { from_frame: fromFrame, ongoing: true, sort: "duration" },
+        {},
+        signal,
+      );
       const panels = [
-        createPanel("Unlicensed and on the air", ongoing),
+        createPanel("Ongoing incidents, longest first", ongoing),
         createPanel(`New alerts, latest ${MAX_ROW_COUNT}`, followAlerts(fromFrame, context)),
       ];
       return [createElement("div.columns.wide", {}, panels)];

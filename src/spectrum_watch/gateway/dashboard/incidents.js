@@ -8,6 +8,7 @@ import { formatCount, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { createNoLicencesNote } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
+import { renderOrigin } from "./origin.js";
 import { renderPagedList } from "./paging.js";
 import { parseDuration } from "./parsing.js";
 import { refreshPeriodically } from "./refresh.js";
@@ -114,7 +115,7 @@ function renderIncidents(incidents, emptyText) {
 
 function showIncident({ root, live, query, signal }) {
   const path = `v1/incidents/${encodeURIComponent(query.id)}`;
-  const [details, origin] = [createElement("div.stack"), createElement("div.stack")];
+  const details = createElement("div.stack");
   const createAction =
     (action) =>
     async ({ note, duration }, form) => {
@@ -146,20 +147,9 @@ function showIncident({ root, live, query, signal }) {
         forms.createActionForm(ACTION_FIELDS, actions),
         createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
       ),
-    ];
-  };
-  const renderIncidentOrigin = async () => {
-    const { start_frame, end_frame, first_channel, last_channel } = await getJson(path);
-    return [
-      await renderOrigin({
-        from_frame: start_frame,
-        to_frame: end_frame,
-        first_channel,
-        last_channel,
-      }),
+      await renderOrigin(incident.origin),
     ];
   };
   const refresh = refreshPeriodically(details, renderDetails, signal);
-  refreshPeriodically(origin, renderIncidentOrigin, signal);
-  root.append(details, origin);
+  root.append(details);
 }

@@ -30,12 +30,12 @@ export function showOrigin(context) {
     selection.from_time ??= band.getTime(status.first_frame);
     selection.to_time ??= band.getTime(endFrame);
     pinTimes(forms.formatIntervalFields(selection));
-    return [await renderOrigin(selection)];
+    return [await renderOrigin(await getJson("v1/origin", selection))];
   });
 }
 
-export async function renderOrigin(selection) {
-  const [origin, fleet] = await Promise.all([getJson("v1/origin", selection), getJson("v1/fleet")]);
+export async function renderOrigin(origin) {
+  const fleet = await getJson("v1/fleet");
   const heardIds = new Set(origin.receivers.map((item) => item.id));
   const markers = fleet.receivers.map((item) => ({
     ...item,
