@@ -1,30 +1,34 @@
-"""A real coordinator and holder in virtual time, with aggregators that follow a script.
+"""A real coordinator, holder and aggregators in virtual time, with receivers that follow a script.
 
-The scripted aggregators run no receivers. They compute each id's answer from seeded noise and one
-active channel, so a roster of 800 costs little.
+A scripted receiver answers from seeded noise and one active channel, so 800 cost little.
 """
 
 import math
-from collections import Counter
-from functools import cache
+from collections import Counter, deque
+from functools import cache, lru_cache
 from random import Random
 
 from msgspec.structs import replace
 
+from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.configuration import Band, NodeId, ReceiverSite, Role, Timing
 from spectrum_watch.coordinator.machine import Coordinator
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import get_genesis
-from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap, iterate_bits
 from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
-from spectrum_watch.protocol.fusion import Health, Membership, Outcome, Sums, Tick
+from spectrum_watch.protocol.fusion import (
+    PROVISIONAL_OUTCOMES,
+    Answer,
+    Health,
+    Outcome,
+    Request,
+    Sums,
+)
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment, Subscribe
 from spectrum_watch.protocol.records import FRAME_LIMIT, decode_record
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.sums import sum_answers
 from tests.peers import COORDINATOR, generate_matrix, generate_values
-from tests.receiver.driver import SHAPE
 from tests.simulator.clients import get_first_frame
 from tests.simulator.cluster import create_configuration
 from tests.simulator.disks import HolderProcess
@@ -42,60 +46,75 @@ def get_pursuit_and_values(number):
     return LocalPursuit(matrix), (generate_values(number) + 2 * matrix[:, ACTIVE_CHANNEL]).tobytes()
 
 
-class ScriptedAggregator(StateMachine):
-    def __init__(self, cluster):
-        super().__init__()
+@lru_cache(maxsize=1 << 14)
+def compute_payload(number, query):
+    pursuit, values = get_pursuit_and_values(number)
+    return pursuit.answer_query(query, values)
+
+
+class AggregatorWithReceivers(Aggregator):
+    """Answers its own requests in order, each after its receiver's delay."""
+
+    def __init__(self, configuration, cluster):
+        super().__init__(configuration)
         self._cluster = cluster
-        self._reported = {}
-        self._delayed = []
-
-    def handle_connect(self, peer, now):
-        self._reported = {}
-
-    def handle_message(self, peer, message, now):
-        cluster = self._cluster
-        if type(message) is Tick:
-            groups = {}
-            for number in iterate_bits(decode_bitmap(message.assigned)):
-                if number in cluster.fingerprints:
-                    groups.setdefault(cluster.delays_s.get(number, 0), []).append(number)
-            for delay_s, numbers in groups.items():
-                sums = self._create_sums(message, numbers)
-                self._delayed += [(now + delay_s, item) for item in cluster.alter_sums(sums)]
-            return
-        changes = dict.fromkeys(self._reported.keys() - cluster.fingerprints.keys())
-        for number, fingerprint in cluster.fingerprints.items() - self._reported.items():
-            changes[number] = Health(fingerprint, None, {})
-        self._reported = dict(cluster.fingerprints)
-        self.send(peer, Membership(changes, {}))
+        self._healths, self._requests, self._held = {}, {}, {}
 
     def advance(self, now):
-        self.outbox += [(COORDINATOR, sums) for time, sums in self._delayed if time <= now]
-        self._delayed = [item for item in self._delayed if now < item[0] < math.inf]
-        return min((time for time, _ in self._delayed), default=math.inf)
+        self._follow_script(now)
+        for peer, message in self.outbox:
+            if type(message) is Request and peer.number in self._healths:
+                self._requests[peer.number].append((now, message))
+        self.outbox[:] = [item for item in self.outbox if item[0].role is not Role.RECEIVER]
+        deadline = math.inf
+        for number in self._healths:
+            requests, delay_s = self._requests[number], self._cluster.delays_s.get(number, 0)
+            while requests and requests[0][0] + delay_s <= now:
+                answer = self._create_answer(number, requests.popleft()[1])
+                self.handle_message(NodeId(Role.RECEIVER, number), answer, now)
+            if requests:
+                deadline = min(deadline, requests[0][0] + delay_s)
+        deadline = min(deadline, super().advance(now))
+        self.outbox[:] = [
+            (peer, self._cluster.alter_sums(message) if type(message) is Sums else message)
+            for peer, message in self.outbox
+        ]
+        return deadline
 
-    def _create_sums(self, tick, numbers):
-        work, answers, outcomes = tick.work, [], Counter()
-        for number in numbers:
-            answered = 0
-            for index, (start, end) in enumerate(work.spans):
-                first, last = (self._cluster.get_outcome(number, key) for key in (start, end - 1))
-                outcome = first if first is last else Outcome.MIXED
-                if outcome is Outcome.STORED and index < len(work.frames):
-                    answered |= 1 << index
-                else:
-                    outcomes[index, outcome] += 1 << number
-            if answered:
-                pursuit, values = get_pursuit_and_values(number)
-                payload = pursuit.answer(work.queries, answered, values * answered.bit_count())
-                answers.append((number, answered, payload))
-        sums, _ = sum_answers(SHAPE, work.queries, answers)
-        return Sums(
-            tick.epoch,
-            tick.number,
-            [(key, encode_bitmap(item.contributors), item.encode()) for key, item in sums.items()],
-            [(*key, encode_bitmap(bitmap)) for key, bitmap in outcomes.items()],
-        )
+    def _follow_script(self, now):
+        if self._healths == self._cluster.healths:
+            return
+        for number in self._healths.keys() - self._cluster.healths.keys():
+            self.handle_disconnect(NodeId(Role.RECEIVER, number), now)
+        for number, health in self._cluster.healths.items():
+            if number not in self._healths:
+                self._requests[number], self._held[number] = deque(), []
+            if health != self._healths.get(number):
+                self.handle_message(NodeId(Role.RECEIVER, number), health, now)
+        self._healths = dict(self._cluster.healths)
+
+    def _create_answer(self, number, request):
+        cluster, saved_end_frame = self._cluster, request.progress.saved_end_frame
+        closed_end_frame = saved_end_frame - request.progress.unclosed_frame_count
+        cluster.closed_end_frames[number] = max(cluster.closed_end_frames[number], closed_end_frame)
+        held = [item for item in self._held[number] if item[0] >= saved_end_frame]
+        new = [(saved_end_frame + task.frame_offset, task) for task in request.tasks]
+        self._held[number], answer = [], Answer(request.sequence, {}, {})
+        for index, (frame, task) in enumerate(held + new):
+            first, last = (
+                cluster.get_outcome(number, key)
+                if key >= cluster.closed_end_frames[number]
+                else Outcome.SKIPPED
+                for key in (frame, frame + task.frame_count - 1)
+            )
+            outcome = first if first is last else Outcome.MIXED
+            if outcome in PROVISIONAL_OUTCOMES and task.is_live:
+                self._held[number].append((frame, task))
+            if outcome is Outcome.STORED and task.query:
+                answer.payloads[task.id] = compute_payload(number, task.query)
+            elif index >= len(held) or outcome not in PROVISIONAL_OUTCOMES:
+                answer.outcomes[task.id] = outcome
+        return answer
 
 
 class Observer(StateMachine):
@@ -125,12 +144,12 @@ class Observer(StateMachine):
 
 
 class ScriptedCluster:
-    """Tests set `fingerprints` (the connected ids), `delays_s`, `get_outcome` and `alter_sums`."""
+    """Tests set `healths` (by connected id), `delays_s`, `get_outcome` and `alter_sums`."""
 
     def __init__(self, receiver_count=40, timing=TIMING):
-        self.fingerprints, self.delays_s = {}, {}
+        self.delays_s, self.closed_end_frames = {}, Counter()
         self.get_outcome = lambda number, frame: Outcome.STORED
-        self.alter_sums = lambda sums: [sums]
+        self.alter_sums = lambda sums: sums
         self.set_connected(range(receiver_count))
         self.world = world = World(Random(0))
         configuration = replace(
@@ -153,7 +172,7 @@ class ScriptedCluster:
         Process(world, COORDINATOR, create_coordinator, [HOLDER, *aggregators])
         Process(world, NodeId(Role.GATEWAY, 0), lambda _: self.observer, [HOLDER, COORDINATOR])
         for node in aggregators:
-            Process(world, node, lambda _: ScriptedAggregator(self))
+            Process(world, node, lambda _: AggregatorWithReceivers(configuration, self))
         for process in world.processes.values():
             process.start()
         self.run_for(1)
@@ -163,7 +182,9 @@ class ScriptedCluster:
         return BAND.get_frame(UNIX_OFFSET_S + self.world.now)
 
     def set_connected(self, numbers):
-        self.fingerprints = {number: str(number).encode() for number in numbers}
+        self.healths = {
+            number: Health(Random(number).randbytes(64), None, {}, True) for number in numbers
+        }
 
     def run_for(self, duration_s):
         """Return the records that were saved meanwhile for frames that had not yet begun."""

@@ -4,19 +4,19 @@ import math
 
 import pytest
 from msgspec.structs import replace
-from spectrum_watch.coordinator.fleet import GATHERING_TIMEOUT_S
 
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.routing import DEMOTION_S
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
-from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, TIMING, ScriptedCluster
+from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, HOLDER, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
 
 INSUFFICIENT_TIMEOUT_S = TIMING.insufficient_timeout_ms / 1000
-STRAGGLER_TIMEOUT_S = TIMING.straggler_timeout_ms / 1000
+BUDGET_S = TIMING.latency_budget_ms / 1000
 
 
 @pytest.fixture
@@ -32,6 +32,18 @@ def check_maps(records, contributors, **excluded):
         assert (record.contributors, dict(record.excluded)) == (contributors, expected)
 
 
+def check_history(cluster, contributors=((0, 39),)):
+    """Every frame up to the present has exactly one map, live or recovered."""
+    records = cluster.observer.records
+    maps = [record for record in records if record.status is not Status.INSUFFICIENT]
+    maps += [item for record in records for item in record.recovered]
+    assert sorted(item.frame for item in maps) == [*range(records[0].frame, records[-1].end_frame)]
+    assert {item.channels for item in maps} == {(ACTIVE_CHANNEL,)}
+    assert contributors is None or {item.contributors for item in maps} == {contributors}
+    assert records[-1].unrecovered == ()
+    assert cluster.current_frame - records[-1].end_frame <= BAND.get_frame(BUDGET_S)
+
+
 def test_480_of_800_make_a_map_and_479_do_not():
     cluster = ScriptedCluster(800)
     cluster.set_connected(range(480))
@@ -44,21 +56,77 @@ def test_480_of_800_make_a_map_and_479_do_not():
 
 def test_outage_shorter_than_the_timeout_loses_no_frame(cluster):
     cluster.set_connected(range(20))
-    assert cluster.run_for(INSUFFICIENT_TIMEOUT_S - 1) == []
+    assert cluster.run_for(0.8 * INSUFFICIENT_TIMEOUT_S) == []
     cluster.set_connected(range(40))
     latest = cluster.run_for(1)[-1]
     assert {record.status for record in cluster.observer.records} == {Status.OK}
     assert cluster.get_latency_s(latest) < 0.2
 
 
-def test_fleet_that_starts_to_reconnect_before_the_timeout_loses_no_frame(cluster):
+def test_recovery_waits_until_the_fleet_has_stopped_growing(cluster):
     cluster.set_connected([])
-    cluster.run_for(INSUFFICIENT_TIMEOUT_S - 0.5)
+    cluster.run_for(3)
+    frame = cluster.current_frame
     for count in range(2, 41, 2):
         cluster.set_connected(range(count))
-        cluster.run_for(0.1)
-    assert cluster.run_for(1)
-    assert {record.status for record in cluster.observer.records} == {Status.OK}
+        cluster.run_for(0.2)
+    cluster.run_for(5)
+    check_history(cluster, None)
+    recovered = [item for record in cluster.observer.records for item in record.recovered]
+    check_maps([item for item in recovered if item.frame < frame], ((0, 39),))
+
+
+@pytest.mark.parametrize("interval_s", [0.53, 1.27])
+def test_recovery_survives_restarts_of_the_coordinator(cluster, interval_s):
+    cluster.set_connected(range(20))
+    cluster.run_for(6)
+    cluster.set_connected(range(40))
+    for _ in range(3):
+        cluster.run_for(interval_s)
+        cluster.world.processes[COORDINATOR].stop()
+        cluster.world.processes[COORDINATOR].start()
+    cluster.run_for(5)
+    check_history(cluster)
+
+
+def test_frames_that_returning_receivers_lack_are_closed_without_a_map(cluster):
+    cluster.set_connected(range(20))
+    cluster.run_for(2)
+    frame = cluster.current_frame
+    assert cluster.closed_end_frames[0] <= frame - BAND.get_frame(2)
+    cluster.get_outcome = lambda number, key: (
+        Outcome.SKIPPED if number >= 20 and key < frame else Outcome.STORED
+    )
+    cluster.set_connected(range(40))
+    assert cluster.run_for(2)[-1].unrecovered == ()
+    assert not any(record.recovered for record in cluster.observer.records)
+    assert cluster.closed_end_frames[0] > frame
+
+
+def test_new_coordinator_lets_the_fleet_connect_before_it_closes_a_backlog(cluster):
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.set_connected(range(24))
+    cluster.run_for(2)
+    cluster.world.processes[COORDINATOR].start()
+    for count in range(28, 41, 4):
+        cluster.run_for(0.5)
+        cluster.set_connected(range(count))
+    cluster.run_for(3)
+    check_history(cluster)
+
+
+def test_clock_that_steps_ahead_during_an_outage_closes_no_future_frame(cluster):
+    cluster.get_outcome = lambda _, key: (
+        Outcome.STORED if key <= cluster.current_frame else Outcome.DELAYED
+    )
+    cluster.set_connected(range(20))
+    cluster.world.processes[HOLDER].clock_step_s = 30
+    cluster.run_for(3)
+    assert cluster.observer.records[-1].end_frame <= cluster.current_frame + 1
+    cluster.world.processes[HOLDER].clock_step_s = 0
+    cluster.set_connected(range(40))
+    cluster.run_for(5)
+    check_history(cluster)
 
 
 def test_receiver_that_keeps_reconnecting_does_not_extend_the_outage_timeout(cluster):
@@ -70,14 +138,15 @@ def test_receiver_that_keeps_reconnecting_does_not_extend_the_outage_timeout(clu
     assert cluster.current_frame - latest.end_frame < BAND.get_frame(1)
 
 
-def test_long_outage_keeps_pace_and_recovers_unaided(cluster):
+def test_long_outage_keeps_pace_and_is_recovered_behind_live_frames(cluster):
     cluster.set_connected(range(20))
-    records = cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)
+    records = cluster.run_for(10)
     assert {record.status for record in records} == {Status.INSUFFICIENT}
-    assert cluster.get_latency_s(records[-1]) < 1
-    assert len(records) <= sum(record.frame_count for record in records) / 2
+    assert cluster.get_latency_s(records[-1]) <= BUDGET_S
     cluster.set_connected(range(40))
-    check_maps(cluster.run_for(1)[5:], ((0, 39),))
+    records = cluster.run_for(6)
+    assert max(map(cluster.get_latency_s, records)) < BUDGET_S / 2
+    check_history(cluster)
 
 
 def test_day_without_measurements_is_saved_as_a_few_ranges(cluster):
@@ -115,7 +184,7 @@ def test_frame_that_may_still_arrive_is_held_for_the_timeout_and_order_is_kept(c
     frame = cluster.current_frame + 1
     cluster.get_outcome = lambda _, key: Outcome.WAITING if key == frame else Outcome.STORED
     first, *others = cluster.run_for(INSUFFICIENT_TIMEOUT_S + 1)
-    assert first.status is Status.INSUFFICIENT
+    assert (first.status, first.unrecovered) == (Status.INSUFFICIENT, ((frame, frame + 1),))
     assert cluster.get_latency_s(first) >= INSUFFICIENT_TIMEOUT_S - 0.1
     check_maps(others, ((0, 39),))
 
@@ -127,8 +196,8 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
     def repeat_first_sums(sums):
         if len(repeated) < 5 and sums.sums and decode_bitmap(sums.sums[0][1]) & 1:
             repeated.append(sums)
-            return [replace(sums, sums=sums.sums * 2)]
-        return [sums]
+            return replace(sums, sums=sums.sums * 2)
+        return sums
 
     cluster.alter_sums = repeat_first_sums
     records = cluster.run_for(1)
@@ -137,34 +206,29 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
     assert cluster.observer.status.counters["coordinator_refused_sums"] >= 5
 
 
-def add_delays(sums):
-    waiting = [item for item in sums.outcomes if item[1] is Outcome.WAITING]
-    delays = [(index, Outcome.DELAYED, bitmap) for index, _, bitmap in waiting]
-    return [replace(sums, outcomes=sums.outcomes + delays)]
-
-
-@pytest.mark.parametrize(("is_delayed", "reason"), [(False, "no_measurement"), (True, "late")])
-def test_measurement_that_may_be_on_its_way_is_late(cluster, is_delayed, reason):
-    cluster.get_outcome = lambda number, _: Outcome.WAITING if number == 39 else Outcome.STORED
-    if is_delayed:
-        cluster.alter_sums = add_delays
-    check_maps(cluster.run_for(1), ((0, 38),), **{reason: ((39, 39),)})
+@pytest.mark.parametrize(
+    ("outcome", "reason"), [(Outcome.WAITING, "no_measurement"), (Outcome.DELAYED, "late")]
+)
+def test_missing_measurement_is_late_only_if_it_may_be_on_its_way(cluster, outcome, reason):
+    cluster.get_outcome = lambda number, _: outcome if number == 39 else Outcome.STORED
+    records = cluster.run_for(1)
+    check_maps(records, ((0, 38),), **{reason: ((39, 39),)})
+    assert max(map(cluster.get_latency_s, records)) <= BUDGET_S
 
 
 def test_radios_that_are_catching_up_after_an_outage_lose_no_frame(cluster):
     cluster.set_connected(range(20))
     cluster.run_for(INSUFFICIENT_TIMEOUT_S + 1)
     cluster.set_connected(range(40))
-    cluster.alter_sums, cluster.get_outcome = add_delays, lambda *_: Outcome.WAITING
-    frame = cluster.current_frame + 2
+    cluster.get_outcome = lambda *_: Outcome.DELAYED
     cluster.run_for(1.5)
     cluster.get_outcome = lambda *_: Outcome.STORED
     cluster.run_for(4)
-    check_maps([item for item in cluster.observer.records if item.end_frame > frame], ((0, 39),))
+    check_history(cluster)
 
 
 def test_slow_receiver_is_waited_for(cluster):
-    cluster.delays_s[3] = STRAGGLER_TIMEOUT_S / 2
+    cluster.delays_s[3] = BUDGET_S / 5
     check_maps(cluster.run_for(1), ((0, 39),))
 
 
@@ -172,7 +236,8 @@ def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):
     cluster.delays_s[39] = math.inf
     records = cluster.run_for(1)
     check_maps(records, ((0, 38),), late=((39, 39),))
-    assert cluster.get_latency_s(records[-1]) < STRAGGLER_TIMEOUT_S
+    assert cluster.get_latency_s(records[-1]) < 0.4 * BUDGET_S
+    assert max(map(cluster.get_latency_s, records)) <= BUDGET_S
     assert cluster.observer.status.lagging == ((39, 39),)
     cluster.delays_s[39] = 0.01
     check_maps(cluster.run_for(1)[5:], ((0, 39),))
@@ -180,42 +245,31 @@ def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):
 
 def test_receiver_that_stalls_briefly_is_waited_for_after_its_first_timely_answer(cluster):
     cluster.delays_s[39] = math.inf
-    cluster.run_for(2.5 * STRAGGLER_TIMEOUT_S)
+    cluster.run_for(2 * BUDGET_S)
     assert cluster.observer.records[-1].excluded == ((Exclusion.LATE, ((39, 39),)),)
-    cluster.delays_s[39] = STRAGGLER_TIMEOUT_S / 2
+    cluster.delays_s[39] = BUDGET_S / 5
     check_maps(cluster.run_for(1)[1:], ((0, 39),))
 
 
-@pytest.mark.parametrize(("round_trip_s", "lead_tick_count"), [(0.045, 0), (0.055, 1), (0.4, 1)])
-def test_distant_fleet_is_asked_at_most_one_tick_before_a_frame_ends(
-    cluster, round_trip_s, lead_tick_count
-):
+@pytest.mark.parametrize(("round_trip_s", "lead_tick_count"), [(0.02, 0), (0.06, 1), (0.4, 2)])
+def test_distant_fleet_is_asked_before_a_frame_ends(cluster, round_trip_s, lead_tick_count):
     cluster.delays_s = dict.fromkeys(range(40), round_trip_s)
-    cluster.run_for(15)  # Earlier round trips leave the window's sample.
+    cluster.run_for(6)  # The round trips are measured meanwhile.
     leads_s = []
 
     def record_lead(sender, recipient, tick):
-        end_time = BAND.get_start_time(max(tick.work.frames) + 1)
-        leads_s.append(end_time - UNIX_OFFSET_S - cluster.world.now)
+        for task, _ in tick.tasks:
+            end_time = BAND.get_start_time(tick.progress.saved_end_frame + task.frame_offset + 1)
+            leads_s.append(end_time - UNIX_OFFSET_S - cluster.world.now)
 
     cluster.world.send_observers[Tick].append(record_lead)
     check_maps(cluster.run_for(2), ((0, 39),))
     assert max(leads_s) == pytest.approx(lead_tick_count * TIMING.tick_period_ms / 1000, abs=0.004)
 
 
-def test_returning_receiver_that_stalls_again_delays_no_map(cluster):
-    cluster.set_connected(range(39))
-    cluster.run_for(0.5)
-    cluster.set_connected(range(40))
-    cluster.run_for(0.15)
-    cluster.delays_s[39] = math.inf
-    cluster.run_for(0.5)
-    assert "coordinator_straggler_timeouts" not in cluster.observer.status.counters
-
-
 def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
     cluster.delays_s = dict.fromkeys(range(40), 0.4)
-    for step in range(10 * round(INSUFFICIENT_TIMEOUT_S + 2)):
+    for step in range(70):
         cluster.set_connected(set(range(40)) - {step % 40})
         cluster.run_for(0.1)
     assert {record.status for record in cluster.observer.records} == {Status.OK}
@@ -224,10 +278,10 @@ def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
 
 def test_slow_fleet_with_an_old_backlog_loses_no_frame(cluster):
     cluster.delays_s = dict.fromkeys(range(40), 1.5)
-    cluster.run_for(3 * INSUFFICIENT_TIMEOUT_S)
+    cluster.run_for(15)
     cluster.delays_s = {}
-    assert cluster.get_latency_s(cluster.run_for(4)[-1]) < 0.2
-    assert {record.status for record in cluster.observer.records} == {Status.OK}
+    cluster.run_for(10)
+    check_history(cluster, None)
 
 
 def test_fleet_that_is_connected_but_silent_is_insufficient_with_bounded_delay(cluster):
@@ -243,7 +297,7 @@ def test_insufficient_map_does_not_wait_for_its_successor(cluster):
     frame = cluster.current_frame + 2
     outcomes = {-1: Outcome.STORED, 0: Outcome.INVALID, 1: Outcome.WAITING}
     cluster.get_outcome = lambda _, key: outcomes[(key > frame) - (key < frame)]
-    latest = cluster.run_for(1)[-1]
+    latest = cluster.run_for(INSUFFICIENT_TIMEOUT_S)[-1]
     assert (latest.frame, latest.status) == (frame, Status.INSUFFICIENT)
 
 
@@ -252,26 +306,15 @@ def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
     check_maps(cluster.run_for(1), ((0, 39),))
 
 
-def test_receivers_return_to_their_primary_once_it_has_stopped_gaining_links(cluster):
-    primary, assignments = NodeId(Role.AGGREGATOR, 1), []
-
-    def record_assignment(sender, recipient, tick):
-        if recipient == primary:
-            assignments.append(decode_bitmap(tick.assigned))
-
-    cluster.set_connected(range(30))
-    cluster.world.processes[primary].stop()
-    cluster.run_for(1)
-    cluster.world.send_observers[Tick].append(record_assignment)
-    cluster.world.processes[primary].start()
-    for count in range(31, 36, 2):  # Each new receiver is even, so it has the other primary.
-        cluster.set_connected([*range(30), *range(30, count, 2)])
-        cluster.run_for(GATHERING_TIMEOUT_S / 2)
-    assert assignments == []
-    for step in range(6):  # One receiver that keeps reconnecting does not postpone the return.
-        cluster.set_connected(range(30 + step % 2))
-        cluster.run_for(GATHERING_TIMEOUT_S / 4)
-    assert set(assignments) == {sum(1 << number for number in range(1, 30, 2))}
+def test_slow_aggregator_loses_its_receivers_until_it_has_recovered(cluster):
+    for _ in range(20):
+        cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == [1]
+    assert max(map(cluster.get_latency_s, cluster.observer.records[-10:])) < 0.06
+    cluster.run_for(DEMOTION_S + 1)
+    assert cluster.observer.status.slow_aggregators == []
+    check_history(cluster)
 
 
 @pytest.mark.parametrize("is_silent", [False, True])
@@ -310,9 +353,12 @@ def test_old_frames_in_flight_survive_a_fleet_that_returns_in_parts(cluster, pha
 
 
 def test_receiver_with_a_lower_ids_matrix_is_excluded(cluster):
-    cluster.fingerprints[39] = cluster.fingerprints[2]
+    cluster.healths[39] = cluster.healths[2]
     check_maps(cluster.run_for(1), ((0, 38),), invalid=((39, 39),))
     assert "same matrix" in cluster.observer.status.problems[39]
+    assert cluster.closed_end_frames[39] == cluster.closed_end_frames[1]
+    cluster.set_connected(range(40))
+    check_maps(cluster.run_for(1), ((0, 39),))
 
 
 def test_roster_change_takes_effect_at_its_frame_and_survives_the_coordinator(cluster):
@@ -367,22 +413,12 @@ def test_unsafe_roster_change_is_refused(cluster, action, numbers, cause):
     check_maps(cluster.run_for(0.5), ((0, 39),))
 
 
-def test_receivers_that_pause_one_tick_apart_share_one_straggler_timeout():
-    timeout_s = 0.5
-    cluster = ScriptedCluster(timing=replace(TIMING, straggler_timeout_ms=round(1000 * timeout_s)))
-    tick_numbers = []
-
-    def pause_one_more_after_a_tick(sums):
-        tick_numbers.append(sums.number)
-        if sums.number > tick_numbers[0]:
-            cluster.delays_s[0] = math.inf
-        return [sums]
-
-    cluster.delays_s = dict.fromkeys(range(31, 40), math.inf)
-    cluster.alter_sums = pause_one_more_after_a_tick
-    records = cluster.run_for(2)
-    check_maps(records[1:], ((1, 30),), late=((0, 0), (31, 39)))
-    assert 0.5 * timeout_s < max(map(cluster.get_latency_s, records)) < 1.5 * timeout_s
+def test_receivers_that_pause_one_after_another_delay_no_map_beyond_the_budget(cluster):
+    for number in range(31, 40):
+        cluster.delays_s[number] = math.inf
+        cluster.run_for(TIMING.tick_period_ms / 1000)
+    check_maps(cluster.run_for(1), ((0, 30),), late=((31, 39),))
+    assert max(map(cluster.get_latency_s, cluster.observer.records[-26:])) <= BUDGET_S
 
 
 def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
