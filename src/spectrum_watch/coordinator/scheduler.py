@@ -63,12 +63,14 @@ class Scheduler:
     def has_live_jobs(self) -> bool:
         return bool(self._jobs)
 
-    def start_tick(
+    def open_frames(
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
-    ) -> list[tuple[Task, bytes]]:
-        """Open the frames before `end_frame`, and return the tasks that are due."""
+    ) -> None:
+        """Open one tick's share of the frames before `end_frame`."""
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
+
+    def create_tasks(self, saved_end_frame: int, now: float) -> list[tuple[Task, bytes]]:
         due = [job for job in self._list_unfinished_jobs() if job.needs_task]
         return [self.solver.create_task(job, saved_end_frame, now) for job in due[:MAX_TASK_COUNT]]
 

@@ -8,6 +8,7 @@ from collections import Counter
 
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.coordinator.congestion import CongestionControl
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.job import Exchange, Job
 from spectrum_watch.coordinator.routing import Routing
@@ -70,6 +71,7 @@ class Solver:
         self._tasks: dict[int, tuple[Job, Exchange, dict[NodeId, int]]] = {}
         """Each open task, with the assignments under which it was sent."""
         self._histories = _History(), _History()
+        self.congestion = CongestionControl(self._tick_period_s)
         self.evaluation_count = 0
         self.updated_jobs: set[Job] = set()
         """The jobs with replies that the scheduler has not acted on."""
@@ -122,6 +124,8 @@ class Solver:
             self.updated_jobs.add(job)
             if exchange.quorum_at is None and job.is_quorum(replies.contributors):
                 exchange.quorum_at = now
+                if exchange is not job.exchanges[0]:  # The first also waits for the radios.
+                    self.congestion.add_quorum_delay(now - exchange.asked_at)
         for task_id, outcome, bitmap in message.outcomes:
             if task_id in self._tasks:
                 job, exchange, _ = self._tasks[task_id]
@@ -200,7 +204,9 @@ class Solver:
         )
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
-        is_distant = self._routing.deadlines.iteration_s > 2 * self._tick_period_s
+        congestion = self.congestion
+        # Wider queries save round trips, but cost the CPU that a congested fleet lacks.
+        is_distant = congestion.path_delay_s > congestion.batch_tick_count * self._tick_period_s
         return Policy(expected.bit_count(), is_distant and not job.is_recovery)
 
 
