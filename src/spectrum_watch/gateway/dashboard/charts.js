@@ -50,7 +50,12 @@ export function createBarChart({ width, low, high, ticks, layers, formatValue })
 export function createLocationChart(receivers, position = null) {
   const [width, height, margin] = [720, 560, 52];
   const [[south, north], [west, east]] = ["latitude", "longitude"].map((axis) => {
-    const values = receivers.concat(position ?? []).map((item) => item[axis]);
+    const values = receivers.map((receiver) => receiver[axis]);
+    if (position) {
+      const scale = axis === "latitude" ? 1 : Math.cos((position.latitude / 180) * Math.PI);
+      const radius = position.semi_major_km / KM_PER_DEGREE / scale;
+      values.push(position[axis] - radius, position[axis] + radius);
+    }
     return [Math.min(...values) - 0.01, Math.max(...values) + 0.01];
   });
   const aspect = Math.cos(((south + north) / 360) * Math.PI);
