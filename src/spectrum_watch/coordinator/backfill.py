@@ -51,21 +51,25 @@ class Backfill:
     def add_map(self, record: MapRecord) -> None:
         self._maps.append(record)
 
-    def close_range(self, frame: int, end_frame: int) -> None:
-        self._unrecovered = tuple(
+    def close_range(self, frame: int, end_frame: int) -> bool:
+        """Return False if the list has no room for a split. A later pass then tries again."""
+        ranges = tuple(
             (first, end)
             for start, stop in self._unrecovered
             for first, end in ((start, min(stop, frame)), (max(start, end_frame), stop))
             if first < end
         )
+        if len(ranges) > MAX_UNRECOVERED_RANGE_COUNT:
+            return False
+        self._unrecovered = ranges
+        return True
 
     def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
         maps = sorted(self._maps[:MAX_RECOVERED_COUNT], key=lambda item: item.frame)
         del self._maps[:MAX_RECOVERED_COUNT]
-        for item in maps:
-            self._counters["recovered_maps"] += 1
-            self.close_range(item.frame, item.end_frame)
+        if maps := [item for item in maps if self.close_range(item.frame, item.end_frame)]:
+            self._counters["recovered_maps"] += len(maps)
         if is_recoverable:
             self._add_range(record.frame, record.end_frame)
         if maps or self._unrecovered:

@@ -67,6 +67,7 @@ class Scheduler:
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Open one tick's share of the frames before `end_frame`."""
+        self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
@@ -136,6 +137,13 @@ class Scheduler:
     def _list_unfinished_jobs(self) -> list[Job]:
         live = [job for job in self._jobs if job.record is None][:MAX_UNFINISHED_COUNT]
         return live + [job for job in self._recovery_jobs if job.record is None]
+
+    def _drop_future_jobs(self, limit_frame: int) -> None:
+        """After the cluster's clock has stepped back, later frames open again when they end."""
+        while self._jobs and self._jobs[-1].end_frame > limit_frame:
+            job = self._jobs.pop()
+            self.solver.abandon_attempt(job)
+            self.next_frame = job.frame
 
     def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
         unfinished = [job for job in self._jobs if job.record is None]
