@@ -35,6 +35,8 @@ def cluster(tmp_path):
         ("latitude = 0.0", "lattitude = 9", "unknown field `lattitude`"),
         pytest.param("tls = false", f"tls = {'[' * 10_000}", "", id="deep nesting"),
         pytest.param("port = 20001", f"port = {'1' * 10_000}", "", id="huge integer"),
+        ("tick_period_ms = 10", "tick_period_ms = 250", "at least 500: .* tick_period_ms"),
+        ("link_timeout_ms = 60000", "link_timeout_ms = 2", "link_timeout_ms is 2"),
         ("cluster_id", "# cluster_id", "missing required field `cluster_id`"),
     ],
 )
@@ -49,6 +51,14 @@ def test_malformed_configuration_names_the_file_and_cause(cluster, old, new, cau
 def test_file_saved_on_windows_gives_the_same_configuration(cluster):
     path = cluster.directory / "cluster.toml"
     path.write_text(f"# Edited.\n{path.read_text()}", encoding="utf-8-sig", newline="\r\n")
+    assert Cluster.load(cluster.directory) == cluster
+
+
+def test_straggler_timeout_of_an_earlier_release_is_replaced(cluster):
+    path = cluster.directory / "cluster.toml"
+    text = path.read_text().replace("latency_budget_ms = 200", "straggler_timeout_ms = 80")
+    assert "straggler" in text
+    path.write_text(text)
     assert Cluster.load(cluster.directory) == cluster
 
 

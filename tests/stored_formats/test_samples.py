@@ -105,10 +105,12 @@ def test_receiver_matrix_and_measurement_log(cluster, expected):
     receiver = Receiver(cluster.configuration, 0, files, float)
     assert receiver.ingest.describe_setup().matrix_digest.hex() == expected["matrix_sha256"]
     frame = expected["to_frame"] - 1
-    receiver.handle_message(AGGREGATOR, create_request([frame], query=Query((5, 6))), 0)
+    receiver.handle_message(
+        AGGREGATOR, create_request([frame], clock_frame=frame + 1, query=Query((5, 6))), 0
+    )
     receiver.advance(0)
     (answer,) = (message for _, message in receiver.outbox if type(message) is Answer)
-    active_code, idle_code = answer.payload
+    active_code, idle_code = answer.payloads[frame]
     assert active_code > 150 > idle_code
 
 

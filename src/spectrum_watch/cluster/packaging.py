@@ -33,7 +33,7 @@ def _list_paths(cluster: Cluster, nodes: Sequence[NodeId]) -> list[Path]:
         paths += [cluster.get_certificate_path(node) for node in (*nodes, *radios)]
     if any(node.role is Role.GATEWAY for node in nodes):
         tokens = [cluster.get_token_path("read"), cluster.get_token_path("admin")]
-        paths += [tokens[0].parent, *tokens]
+        paths += [tokens[0].parent, *tokens, *tokens[0].parent.glob("webhook")]
     return paths
 
 
