@@ -115,3 +115,7 @@ The ranges overlap, so one frame needs 0.45, and the running sum pools what exce
 receivers some `co-sited` frames are flagged. There the true unlisted share is 0.48 at the median
 and up to 0.83, and the maps list 8 of 30 channels, so that is not a false alarm. 1,000 graded
 channels look like noise to 32 receivers (0.04); only the pooled variance can see them.
+
+A fixed level of one idle channel was wrong for small shapes: at 16 × 128 with 9 contributors, five
+idle channels reach 0.45, and 4 of 1,300 maps were falsely `saturated`. The level now rises until
+the Poisson probability of that is under 1e-8.

@@ -2,7 +2,13 @@ import numpy as np
 import pytest
 
 from benchmarks.fusion import Fleet
-from spectrum_watch.recovery.crowding import CrowdingMonitor, Spread, compute_evidence
+from spectrum_watch.recovery.crowding import (
+    MAX_UNEXPLAINED_SHARE,
+    CrowdingMonitor,
+    Spread,
+    compute_evidence,
+    estimate_unexplained_share,
+)
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
@@ -41,3 +47,20 @@ def test_large_roster_is_not_affected_by_earlier_frames():
     for spread, is_saturated in [(Spread(300, 80), True)] + [(Spread(6, 6), False)] * 100:
         frame = Occupancy(is_saturated, (), (), (), 0, compute_evidence(shape, 800, spread))
         assert monitor.classify_frame(frame) == frame
+
+
+@pytest.mark.parametrize(
+    ("shape", "contributor_count", "fitted_count"), [(Shape(16, 128), 9, 2), (Shape(8, 24), 5, 5)]
+)
+def test_idle_channels_of_a_small_shape_never_reach_the_share_limit(
+    shape, contributor_count, fitted_count
+):
+    size, generator = shape.projection_count, np.random.default_rng(0)
+    terms = size * generator.beta(
+        0.5, (size - 1) / 2, (5000, shape.channel_count, contributor_count)
+    )
+    shares = [
+        estimate_unexplained_share(shape, contributor_count, fitted_count, row)
+        for row in terms.mean(axis=2)
+    ]
+    assert max(shares) < MAX_UNEXPLAINED_SHARE

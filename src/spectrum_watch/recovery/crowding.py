@@ -14,7 +14,7 @@ from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from scipy.special import gammainccinv
+from scipy.special import gammainc, gammainccinv
 
 from spectrum_watch.recovery.kernels.spread import compute_spread
 from spectrum_watch.recovery.statistics import Shape
@@ -22,6 +22,7 @@ from spectrum_watch.recovery.statistics import Shape
 MAX_UNEXPLAINED_SHARE = 0.45
 _SHARE_ALLOWANCE = 0.36  # The mean estimate when unlisted emitters just outweigh the noise.
 _SHARE_PER_EVIDENCE = 0.03
+_FALSE_SHARE_PROBABILITY = 1e-8
 _MIN_SENSITIVITY = 0.85
 
 # In standard errors of one frame's statistics.
@@ -99,17 +100,27 @@ def estimate_unexplained_share(
     with share s has an expected mean term of 1 + s (M - `fitted_count`). Weaker emitters are not
     counted, so a residual without any noise gives about 0.6.
     """
-    floor = _compute_idle_maximum(shape, contributor_count)
+    dimension = shape.projection_count - fitted_count
+    floor, idle_count = _choose_floor(shape, contributor_count, dimension)
     terms = np.asarray(mean_terms)
-    excess = float((terms[terms > floor] - 1).sum()) - (floor - 1)
-    return excess / (shape.projection_count - fitted_count)
+    return (float((terms[terms > floor] - 1).sum()) - idle_count * (floor - 1)) / dimension
 
 
 @lru_cache(maxsize=8192)
-def _compute_idle_maximum(shape: Shape, contributor_count: int) -> float:
-    """Return the mean term that one channel of an idle band exceeds on average."""
-    gamma_shape = contributor_count / shape.term_variance
-    return float(gammainccinv(gamma_shape, 1 / shape.channel_count)) / gamma_shape
+def _choose_floor(shape: Shape, contributor_count: int, dimension: int) -> tuple[float, float]:
+    """Return the lowest mean term to count, and how many idle channels exceed it on average.
+
+    That is one, unless so few would reach MAX_UNEXPLAINED_SHARE that chance could supply them.
+    """
+    gamma_shape, idle_count = contributor_count / shape.term_variance, 1.0
+    while True:
+        tail = idle_count / shape.channel_count
+        # Beyond `floor` the tail is nearly exponential, so its mean is the quantile at 1 / e.
+        floor, mean = gammainccinv(gamma_shape, [tail, tail / math.e]) / gamma_shape
+        required_count = MAX_UNEXPLAINED_SHARE * dimension / (mean - 1)
+        if gammainc(required_count + 1, idle_count) <= _FALSE_SHARE_PROBABILITY:  # Poisson tail.
+            return float(floor), idle_count
+        idle_count /= 2
 
 
 def compute_evidence(shape: Shape, contributor_count: int, spread: Spread) -> float:
