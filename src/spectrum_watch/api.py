@@ -305,7 +305,7 @@ class OccupancyReport(Struct):
 
 
 class ReceiverLevel(Struct, gc=False):
-    """Mean power per channel, in dB of the measurement's unit plus the receiver's calibration."""
+    """The mean of x² per channel in y = A x, in dB, plus the receiver's calibration."""
 
     id: int
     level_db: float

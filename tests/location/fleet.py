@@ -23,8 +23,7 @@ class LevelFleet:
 
     def __init__(self, calibrations_db=(0,) * RECEIVER_COUNT, matrix_mean=0):
         self.generator = np.random.default_rng(0)
-        matrices = self.generator.normal(matrix_mean, 1, (RECEIVER_COUNT, 32, 256))
-        self.matrices = matrices / np.linalg.norm(matrices, axis=1, keepdims=True)
+        self.matrices = self.generator.normal(matrix_mean, 1, (RECEIVER_COUNT, 32, 256)) / 32**0.5
         self.prepared = list(map(prepare_matrix, self.matrices))
         self.meters = [LevelMeter(BAND, value) for value in calibrations_db]
         self.mergers = [LevelMerger(self.create_sender(number)) for number in range(2)]

@@ -24,7 +24,7 @@ CODES_PER_DB = 2
 RUN_FORMAT = "<HBB"
 """A run is a channel and a half-open range of indices into a request's frames."""
 
-LevelCode = Annotated[int, Meta(ge=-4096, le=4096)]
+LevelCode = Annotated[int, Meta(ge=-(2**15), lt=2**15)]
 Strongest = Annotated[list[tuple[LevelCode, ReceiverId]], Meta(max_length=STRONGEST_COUNT)]
 """(level code, receiver id), in descending order."""
 _Bitmap = Annotated[bytes, Meta(max_length=MAX_RECEIVER_COUNT // 8)]

@@ -11,7 +11,7 @@ from spectrum_watch.location.powers import estimate_powers
 from spectrum_watch.protocol.levels import CODES_PER_DB, LevelAnswer, LevelRequest, get_window_size
 from spectrum_watch.recovery.matrix import PreparedMatrix
 
-RETAINED_WINDOW_COUNT = 5
+RETAINED_WINDOW_COUNT = 15
 
 
 class LevelMeter:
@@ -33,12 +33,10 @@ class LevelMeter:
         if 2 * rows.count(self._missing) >= len(rows):
             return LevelAnswer(request.first_frame, [])
         measurements = np.frombuffer(b"".join(rows), "<f4").astype(float).reshape(len(rows), -1)
-        gains = 1.0
         if whitening is not None:
             measurements = measurements @ whitening
-            # A whitened column has unit norm, but a level is power in the original measurement.
-            gains = (np.linalg.solve(whitening, columns[segments[:, 0]].T) ** 2).sum(axis=0)
-        powers = gains * estimate_powers(columns, measurements, supports, segments)
+        powers = estimate_powers(columns, measurements, supports, segments)
+        powers /= matrix.column_norms[segments[:, 0]] ** 2
         codes = [
             round(CODES_PER_DB * (10 * math.log10(power) + self._calibration_db)) if power else None
             for power in powers.tolist()

@@ -26,6 +26,8 @@ class PreparedMatrix:
     """Shape [N, M]: each channel's column is contiguous."""
     whitening: NDArray[np.float64] | None
     """The symmetric [M, M] transform to apply to each measurement, if the rows were correlated."""
+    column_norms: NDArray[np.float64]
+    """Each column's norm before normalisation, including the gain of the whitening."""
 
 
 def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
@@ -50,18 +52,20 @@ def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
         raise InputError(f"a projection matrix must have 2 dimensions, not shape {matrix.shape}")
     shape = Shape(*matrix.shape)
     columns = _normalize_columns(np.array(matrix.T, np.float64, order="C"))
+    norms = np.sqrt(np.einsum("mn,mn->n", matrix, matrix, dtype=np.float64))
     covariance = columns.T @ columns
     eigenvalues = np.linalg.eigvalsh(covariance)
     if eigenvalues[0] <= _MIN_EIGENVALUE_RATIO * eigenvalues[-1]:
         raise InputError("the projection matrix has linearly dependent rows")
     spread = shape.projection_count * (eigenvalues**2).sum() / eigenvalues.sum() ** 2
     if spread <= 1 + 1.5 * shape.projection_count / shape.channel_count:
-        return PreparedMatrix(shape, columns.astype(np.float32), None)
+        return PreparedMatrix(shape, columns.astype(np.float32), None, norms)
     eigenvalues, eigenvectors = np.linalg.eigh(covariance)
     # Scores ignore scale. The mean eigenvalue keeps residual levels in the measurement's unit.
     whitening = (eigenvectors * np.sqrt(eigenvalues.mean() / eigenvalues)) @ eigenvectors.T
-    columns = _normalize_columns(columns @ whitening)
-    return PreparedMatrix(shape, columns.astype(np.float32), whitening)
+    columns = columns @ whitening
+    norms *= np.linalg.norm(columns, axis=1)
+    return PreparedMatrix(shape, _normalize_columns(columns).astype(np.float32), whitening, norms)
 
 
 def _normalize_columns(columns: NDArray[np.float64]) -> NDArray[np.float64]:
