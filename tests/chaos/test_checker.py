@@ -113,7 +113,7 @@ QUORUM = {"contributors": ((0, 5),), "excluded": {"offline": ((6, 9),)}}
 @pytest.mark.parametrize("receiver_ids", [ROSTER, ROSTER[7:]])
 def test_map_contents(changes, promise, receiver_ids):
     history = create_history(receiver_ids)
-    history.radios.flags[:] = SENT | VALID  # Without acknowledgements, no recovered map is due.
+    history.radios.flags[:, :-1] = SENT | VALID  # One acknowledgement makes no recovered map due.
     history.add_map(replace(create_map(FRAME), **changes))
     assert list_violations(history) == ({(promise, FRAME)} if promise else set())
 
