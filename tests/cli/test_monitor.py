@@ -1,7 +1,7 @@
 """`watch` across an outage of every gateway."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock, call
+from unittest.mock import Mock
 
 from spectrum_watch.cli.monitor import watch
 from spectrum_watch.client.subscriber import GatewayUnavailableError
@@ -19,7 +19,9 @@ def test_watch_reports_an_outage_and_resumes_without_a_gap(capsys):
     streams = stream_until_outage(), stream_until_outage(10, 11), stream_until_outage(12)
     subscriber.stream_maps.side_effect = streams
     watch.__wrapped__(subscriber, count=3)
-    assert subscriber.stream_maps.call_args_list == [call(10), call(10), call(12)]
+    calls = subscriber.stream_maps.call_args_list
+    assert [item.args for item in calls] == [(10,), (10,), (12,)]
+    assert calls[-1].kwargs["after"].frame == 11
     output, errors = capsys.readouterr()
     assert [line.split()[0] for line in output.splitlines()] == ["10", "11", "12"]
     assert errors == "retrying: no gateway is available\n" * 2

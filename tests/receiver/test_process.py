@@ -10,9 +10,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
-from spectrum_watch.protocol.fusion import Answer, Health, Outcome
+from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Answer, Health
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
 from spectrum_watch.recovery.query import (
     REPORT_SCAN,
@@ -20,11 +19,9 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from spectrum_watch.recovery.sums import sum_answers
 from tests.peers import AGGREGATOR, RADIO, create_tiny_cluster, generate_matrix
 from tests.receiver.driver import (
     QUERY,
-    SHAPE,
     Driver,
     create_constant,
     create_measurement,
@@ -64,20 +61,16 @@ def generate_ticks(random, first_frame):
 
 
 def collect_results(request, receive_answer):
-    """Return each span's terms or outcome, however the receiver divides them among answers."""
+    """Return each task's terms or outcome, however the receiver divides them among answers."""
     results = {}
-    while len(results) < len(request.work.frames):
+    while len(results) < len(request.tasks):
         answer = receive_answer()
         assert answer.sequence == request.sequence
-        sums, rejected = sum_answers(
-            SHAPE, request.work.queries, [(0, answer.answered, answer.payload)]
-        )
-        assert not rejected
-        assert results.keys().isdisjoint(sums)
-        results |= {index: item.encode() for index, item in sums.items()}
-        for outcome, spans in (answer.outcomes or {}).items():
-            if outcome not in (Outcome.WAITING, Outcome.DELAYED):
-                results |= dict.fromkeys(iterate_bits(spans), outcome)
+        assert results.keys().isdisjoint(answer.payloads)
+        results |= answer.payloads
+        for task_id, outcome in (answer.outcomes or {}).items():
+            if outcome not in PROVISIONAL_OUTCOMES:
+                results[task_id] = outcome
     return results
 
 
@@ -116,12 +109,12 @@ def test_process_equals_the_state_machine(tmp_path, tls):
             replies.append(radio.receive(Acknowledgement | Refusal))
         assert flatten_replies(replies) == expected
 
-    work = request.work
+    clock_frame = first_frame + 10 * TICK_COUNT
     driver.restart()
     with connect_receiver(cluster, generate_matrix()) as (radio, aggregator):
-        unsaved = range(work.saved_end_frame, work.frames[-1] + 1)
-        check_answers(aggregator, create_request(unsaved[-1:], clock_frame=work.clock_frame))
+        unsaved = range(request.progress.saved_end_frame, request.tasks[-1].id + 1)
+        check_answers(aggregator, create_request(unsaved[-1:], clock_frame=clock_frame))
         measurement = create_measurement(unsaved.stop)
         radio.send(measurement)
         driver.deliver(RADIO, measurement)
-        check_answers(aggregator, create_request(unsaved, clock_frame=work.clock_frame))
+        check_answers(aggregator, create_request(unsaved, clock_frame=clock_frame))
