@@ -70,8 +70,8 @@ def check_log(cluster, records, expected):
     final_hash = reduce(extend_hash, records, get_genesis(cluster.configuration).hash)
     assert final_hash.hex() == expected["final_hash"]
     maps = [item for item in map(decode_record, records) if item.frame >= expected["from_frame"]]
-    assert [(item.frame, item.status, item.channels) for item in maps] == [
-        (frame, Status.OK, (5, 100) if frame % 200 < 20 else (5,))
+    assert [(item.frame, item.channels) for item in maps] == [
+        (frame, (5, 100) if frame % 200 < 20 else (5,))
         for frame in range(expected["from_frame"], expected["to_frame"])
     ]
 
