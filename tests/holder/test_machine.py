@@ -210,3 +210,19 @@ def test_read_errors_keep_the_database(tmp_path, monkeypatch, failed_read_count)
     assert bool(replies[0].records) == (failed_read_count <= 2)
     assert replies[1].records == records[:512]
     assert not list(tmp_path.glob("corrupt-*"))
+
+
+def test_continuous_writes_starve_neither_reads_nor_compaction(tmp_path):
+    log = LogWindow(GENESIS, map(encode_record, generate_records(610)))
+    driver = Driver(tmp_path)
+    driver.synchronize(log.records[:600])
+    holder = driver.holder
+    holder.handle_message(GATEWAY, Read(1, GENESIS.frame), driver.now)
+    for index in range(600, 610):
+        driver.now += 0.01
+        position = log.positions[index]
+        for message in Commit(position), Append(EPOCH, position, [log.records[index]]):
+            holder.handle_message(LEADER, message, driver.now)
+        holder.advance(driver.now)
+    assert (GATEWAY, Segment(1, GENESIS.hash, log.records[:512])) in holder.outbox
+    assert driver.store.load()[0].start == log.positions[512]

@@ -181,6 +181,17 @@ def test_lateness_from_own_work_is_no_stall(cpu_share, is_slow):
     assert is_much_slower(monitor.fraction, 0) == is_slow
 
 
+def test_leadership_settles_when_every_leader_often_loses_the_receivers():
+    cluster, epochs = LogCluster(), set()
+    for step in range(200):
+        leaders = cluster.list_leaders()
+        for process in cluster.coordinators:
+            process.machine.proposer.eligible = process not in leaders or step % 5 == 0
+        epochs.update(process.machine.proposer.epoch for process in leaders)
+        cluster.world.run_for(0.1)
+    assert len(epochs) < 20
+
+
 def test_new_leader_knows_the_last_record_of_a_fully_saved_log():
     cluster = LogCluster(append_interval_s=1e9)
     leader = cluster.get_leader()

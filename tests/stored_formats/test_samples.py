@@ -28,7 +28,7 @@ from spectrum_watch.holder.blocks import decode_block
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import Status, decode_record, extend_hash
+from spectrum_watch.protocol.records import decode_record, extend_hash
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import Query
 from tests.live_cluster import run_command

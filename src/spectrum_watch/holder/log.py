@@ -32,6 +32,10 @@ class HolderLog:
         self._unwritten_frame = state.end.frame
         self._unwritten_blocks: list[Block] = []
 
+    @property
+    def has_unwritten_block(self) -> bool:
+        return bool(self._unwritten_blocks)
+
     def raise_promise(self, epoch: Epoch) -> None:
         if epoch > self.promise:
             self.promise, self.is_dirty = epoch, True

@@ -41,6 +41,9 @@ STATUS_INTERVAL_S = 0.25
 WRITE_RETRY_INTERVAL_S = 0.1
 MAX_QUEUED_READ_COUNT = 256
 """A further `Read` gets an empty segment."""
+MAX_BACKGROUND_DELAY_S = 0.02
+"""With a slow fsync a write is always due, and must not starve reads, compaction and scrubbing."""
+OVERDUE_STEP_COUNT = 4
 SCRUB_BLOCK_INTERVAL_S = 0.02
 SCRUB_PASS_INTERVAL_S = 86_400
 
@@ -73,7 +76,7 @@ class Holder(StateMachine):
         self._reads: deque[tuple[NodeId, Read]] = deque()
         self._lease = Lease(configuration.timing.election_timeout_ms / 1000)
         self._wrong_holder_counts: dict[NodeId, int] = {}
-        self._status_time = self._retry_time = -math.inf
+        self._status_time = self._retry_time = self._background_deadline = -math.inf
         self._has_deferred_write = False
         try:
             self._load()
@@ -158,7 +161,7 @@ class Holder(StateMachine):
                 pass  # Before the write, so that fetched records are written only once.
 
     def advance(self, now: float) -> float:
-        """Do at most one slow step, because the outbox is released only after this call."""
+        """Do few slow steps, because the outbox is released only after this call."""
         self._lease.discount_stall(now)
         if now >= self._status_time:
             self._status_time = now + STATUS_INTERVAL_S
@@ -168,6 +171,7 @@ class Holder(StateMachine):
             if self.log.is_dirty and now >= self._retry_time:
                 self._has_deferred_write = has_published and not self._has_deferred_write
                 if not self._has_deferred_write:
+                    self._do_overdue_steps(now)
                     self._write(now)
             elif not (has_published or self._replies):
                 self._do_background_step(now)
@@ -196,7 +200,13 @@ class Holder(StateMachine):
                 logger.info("writing again")
             self._write_error = None
 
+    def _do_overdue_steps(self, now: float) -> None:
+        for _ in range(OVERDUE_STEP_COUNT if now >= self._background_deadline else 0):
+            if not self.log.has_unwritten_block:  # It is readable only after the write.
+                self._do_background_step(now)
+
     def _do_background_step(self, now: float) -> None:
+        self._background_deadline = now + MAX_BACKGROUND_DELAY_S
         if self._write_error is None and self.log.compact(self._retained_count):
             return
         if self._reads:

@@ -213,7 +213,7 @@ class Proposer(StateMachine):
                 round=term.round,
                 confirmed_round=term.confirmed_round,
                 lease_s=self._get_lease_s(),
-                yields=now - self._eligible_at > self._base_timeout_s,
+                yields=now - self._eligible_at > self._backoff * self._base_timeout_s,
                 holder_count=len(self._holders),
                 stall_fraction=self._stalls.fraction,
             )
@@ -237,7 +237,15 @@ class Proposer(StateMachine):
 
     def _resign(self, term: Term, reason: str, now: float) -> None:
         if self._log is not None:
-            logger.warning("%s resigns epoch %s: %s", self._node, term.epoch, reason)
+            logger.warning(
+                "%s resigns epoch %s: %s (stall fraction %.2f, lease %.2f s, eligible %s)",
+                self._node,
+                term.epoch,
+                reason,
+                self._stalls.fraction,
+                self._get_lease_s(),
+                self.eligible,
+            )
         if now - term.started_at < STABLE_TIMEOUTS * self._base_timeout_s:
             self._backoff, self._backoff_changed_at = min(2 * self._backoff, MAX_BACKOFF), now
         self._term = self._log = None

@@ -1,0 +1,42 @@
+"""An incident's bundle, through a real gateway process."""
+
+import json
+from datetime import UTC, datetime
+
+from spectrum_watch.api import Licence
+from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, create_record
+from tests.gateway.test_http import create_client, get_when_available
+from tests.live_cluster import run_command
+
+
+def test_bundle_has_recovered_maps_and_the_licences_then_in_force(tmp_path):
+    def get_time(offset):
+        return datetime.fromtimestamp(BAND.get_start_time(FIRST_FRAME + offset), UTC)
+
+    licences = [
+        Licence("expired", "A", 109e6, 110e6, valid_until=get_time(-100)),
+        Licence("brief", "B", 109e6, 110e6, get_time(7), get_time(9)),
+        Licence("adjacent", "C", 110e6, 111e6),
+    ]
+    path = tmp_path / "incident.evidence.jsonl"
+    with MockCluster(tmp_path) as mock:
+        mock.log.append(attachments=(encode_attachment(licences=licences),))
+        mock.log.append([9])
+        mock.log.append(status=Status.INSUFFICIENT, frame_count=10)
+        mock.log.append([9])
+        for _ in range(500):
+            mock.log.append()
+        mock.log.append(recovered=(create_record(FIRST_FRAME + 4, [9]),))
+        mock.start_gateways(0)
+        with create_client(mock.urls[0]) as client:
+            (incident,) = get_when_available(client, "/v1/incidents")["incidents"]
+            assert client.get("/v1/incidents/1-1/evidence").is_client_error
+        run_command("export", path, "--incident", incident["id"], "--url", mock.urls[0])
+    manifest, summary, *_ = verify_bundle(path)
+    assert [item["id"] for item in manifest.licences] == ["brief"]
+    assert (len(manifest.sections), summary.record_count) == (2, 4)
+    (recovered,) = json.loads(path.read_bytes().splitlines()[-2])["recovered"]
+    assert (recovered["frame"], recovered["channels"]) == (FIRST_FRAME + 4, [9])
