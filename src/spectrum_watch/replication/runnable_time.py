@@ -1,0 +1,11 @@
+"""The clock by which a `StallMonitor` tells a busy process from a suspended one."""
+
+from pathlib import Path
+
+_SCHEDULER_STATISTICS = Path("/proc/self/schedstat")
+
+
+def read_runnable_time() -> float:
+    """Return the seconds for which this process has run or waited in the kernel's run queue."""
+    running_ns, waiting_ns, _ = _SCHEDULER_STATISTICS.read_bytes().split()
+    return (int(running_ns) + int(waiting_ns)) / 1e9
