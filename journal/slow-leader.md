@@ -17,4 +17,10 @@ holder throttled, the healthy standby saved its first map 292 ms after the onset
 leader's last. Throttling all three coordinators moved nothing. A throttled holder alone left the
 p99 of a commit at 2.0 ms, so holders needed no change.
 
-**Cost.** A coordinator that was slow as leader preempts nobody for about half a minute.
+**What failed.** With 800 receivers on 32 busy cores, the leadership changed 60 times in 130 s. Waiting
+for a CPU counted as a stall, and only a busy leader waits. Terms of about 2 s were also just too long
+to double the election timeout. Run-queue time no longer counts, and the lease follows the peak
+lateness. The two changes were not measured separately.
+
+**Cost.** A coordinator that was slow as leader preempts nobody for about three minutes, and a leader
+that is slow only because other processes take its CPU does not yield.

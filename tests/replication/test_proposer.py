@@ -4,6 +4,7 @@ import pytest
 
 from spectrum_watch.configuration import Role
 from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.proposer import MAX_UNSAVED_COUNT
 from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
 from tests.simulator.checkers.saved_maps import SavedMapChecker
@@ -190,6 +191,22 @@ def test_leadership_settles_when_every_leader_often_loses_the_receivers():
         epochs.update(process.machine.proposer.epoch for process in leaders)
         cluster.world.run_for(0.1)
     assert len(epochs) < 20
+
+
+def test_recurring_long_steps_of_every_leader_cause_few_elections():
+    cluster, epochs = LogCluster(), set()
+    for _ in range(8):
+        cluster.get_leader().pause(0.25)
+        cluster.world.run_for(2)
+        epochs.add(cluster.get_epoch())
+    assert len(epochs) <= len(cluster.coordinators)
+
+
+def test_one_sample_with_a_stale_arrival_time_does_not_move_the_clock():
+    clock = ClusterClock(1)
+    for now, (offset_s, expected) in enumerate([(0, 0), (0.1, 0), (0, 0), (9, 0), (9, 0), (9, 9)]):
+        clock.add_sample(0, now, now + offset_s, now)
+        assert clock.get_time(now) == now + expected
 
 
 def test_new_leader_knows_the_last_record_of_a_fully_saved_log():

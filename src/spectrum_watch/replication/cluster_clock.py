@@ -10,7 +10,9 @@ MAX_DRIFT = 5e-4
 """Seconds per second. It is the fastest rate at which NTP slews a clock."""
 MAX_SILENCE_S = 2.0
 STEP_TOLERANCE_S = 0.002
-MIN_LOGGED_STEP_S = 0.1
+MIN_LOGGED_STEP_S = 1.0
+STEP_SAMPLE_COUNT = 3
+"""One sample can be wrong: `now` precedes its arrival if the process is paused within a step."""
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class ClusterClock:
     def __init__(self, holder_count: int) -> None:
         self._majority = compute_majority(holder_count)
         self._samples: dict[int, _Sample] = {}
+        self._outlier_counts: dict[int, int] = {}
         self._reply_times: dict[int, float] = {}
 
     def add_sample(self, holder: int, sent_at: float, unix_time: float, now: float) -> None:
@@ -39,11 +42,14 @@ class ClusterClock:
         best = self._samples.get(holder, sample)
         best_error_s = best.error_s + MAX_DRIFT * (now - best.received_at)
         difference_s = abs(sample.offset_s - best.offset_s)
-        has_stepped = difference_s > sample.error_s + best_error_s + STEP_TOLERANCE_S
+        is_outlier = difference_s > sample.error_s + best_error_s + STEP_TOLERANCE_S
+        count = self._outlier_counts.get(holder, 0) + 1 if is_outlier else 0
+        has_stepped = count == STEP_SAMPLE_COUNT
+        self._outlier_counts[holder] = count % STEP_SAMPLE_COUNT
         if has_stepped and difference_s > MIN_LOGGED_STEP_S:
             step_s = sample.offset_s - best.offset_s
             logger.warning("the clock of holder-%d has stepped by %+.3f s", holder, step_s)
-        if has_stepped or sample.error_s <= best_error_s:
+        if has_stepped or (not is_outlier and sample.error_s <= best_error_s):
             self._samples[holder] = sample
         self._reply_times[holder] = now
 

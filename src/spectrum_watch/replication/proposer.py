@@ -47,6 +47,8 @@ PREEMPTION_TIMEOUTS = 3
 STABLE_TIMEOUTS = 12
 """A term shorter than this doubles the election timeout; as long without one halves it."""
 MAX_BACKOFF = 16
+LEASE_PER_LATENESS = 3
+"""Under overload the lease grows before it expires: an election discards the frames in flight."""
 RETAINED_COUNT = 512
 """Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
 MAX_UNSAVED_COUNT = 2048
@@ -192,7 +194,10 @@ class Proposer(StateMachine):
 
     def _get_lease_s(self) -> float:
         """Return the election timeout. A candidate adds the round trips of its election."""
-        return self._backoff * self._base_timeout_s + (0 if self._log else 3 * self._round_trip_s)
+        timeout_s = max(
+            self._backoff * self._base_timeout_s, LEASE_PER_LATENESS * self._stalls.peak_lateness_s
+        )
+        return timeout_s + (0 if self._log else 3 * self._round_trip_s)
 
     def _update_timers(self, now: float) -> None:
         if self.eligible:

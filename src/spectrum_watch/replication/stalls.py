@@ -1,18 +1,22 @@
 """Measures how much of its time a coordinator loses to its host, and compares coordinators.
 
-A stall is the part of a timer's lateness in which the process used no CPU time. Lateness from the
-coordinator's own work does not count, because a successor would have the same work.
+A stall is the part of a timer's lateness in which the process was not runnable. Lateness from its
+own work, or from waiting for a CPU to do it, does not count: a successor would have the same work.
 """
 
 import math
 from collections.abc import Callable
 
+MIN_SAMPLE_INTERVAL_S = 0.008
 TIMER_TOLERANCE_S = 0.005
 MAX_STALL_S = 0.05
 """One stall counts for at most this long, so that a single pause never reaches `SLOW_FRACTION`."""
 AVERAGE_DECAY_S = 0.3
 PEAK_DECAY_S = 2.0
-LEADER_PEAK_DECAY_S = 60.0
+LEADER_PEAK_DECAY_S = 120.0
+LATENESS_DECAY_S = 10.0
+MAX_LATENESS_S = 0.9
+"""A longer pause is a failure, and says nothing about the load."""
 SLOW_FRACTION = 0.25
 MIN_STALL_RATIO = 2
 
@@ -25,6 +29,8 @@ class StallMonitor:
     def __init__(self, read_cpu_time: Callable[[], float]) -> None:
         self.fraction = 0.0
         """The exponential moving average of the stalled fraction of the time."""
+        self.peak_lateness_s = 0.0
+        """Of any cause. The lease must outlast it."""
         self._peak = self._leader_peak = 0.0
         self._read_cpu_time = read_cpu_time
         self._cpu_time = read_cpu_time()
@@ -34,12 +40,14 @@ class StallMonitor:
     def peak_fraction(self) -> float:
         """The `fraction` to expect if this coordinator took over.
 
-        An idle standby can look healthy on an overloaded host, so the peak of its own last term
-        decays slowly. That stops the leadership from circulating.
+        An idle standby can look healthy on an overloaded host, so having been slow as leader
+        counts for minutes. That stops the leadership from circulating.
         """
         return max(self._peak, self._leader_peak)
 
     def add_sample(self, deadline: float, now: float, *, is_leader: bool) -> None:
+        if now < deadline and 0 <= now - self._updated_at < MIN_SAMPLE_INTERVAL_S:
+            return
         elapsed_s, cpu_time = max(now - self._updated_at, 0), self._read_cpu_time()
         idle_s = elapsed_s - (cpu_time - self._cpu_time)
         self._updated_at, self._cpu_time = now, cpu_time
@@ -49,4 +57,7 @@ class StallMonitor:
         self._peak = max(self.fraction, self._peak * math.exp(-elapsed_s / PEAK_DECAY_S))
         self._leader_peak *= math.exp(-elapsed_s / LEADER_PEAK_DECAY_S)
         if is_leader and self.fraction > SLOW_FRACTION:
-            self._leader_peak = max(self._leader_peak, self.fraction)
+            self._leader_peak = 1.0
+        self.peak_lateness_s *= math.exp(-elapsed_s / LATENESS_DECAY_S)
+        if now - deadline < MAX_LATENESS_S:
+            self.peak_lateness_s = max(self.peak_lateness_s, now - deadline)
