@@ -32,7 +32,10 @@ def estimate_powers(
             if start <= sample < end:
                 channels[count] = channel
                 count += 1
-        if count >= len(measurement) or not measurement.any():
+        is_zero = True
+        for value in measurement:  # Loading a kernel that calls `any()` imports scipy.linalg.
+            is_zero &= value == 0
+        if count >= len(measurement) or is_zero:
             continue
         swept = _sweep_gram_matrix(columns, channels[:count], measurement)
         noise_variance = max(swept[count, count], 0) / (len(measurement) - count)
