@@ -1,5 +1,7 @@
 # Fusion rule
 
+This entry, and the experiments that it names, are of 0.1.0. `path-rule.md` has the later rule.
+
 **Problem.** Reproduce centralized SOMP, which takes one global step per channel, in a few round
 trips. Each iteration costs a tick, so the p99 iteration count sets the latency.
 

@@ -1,5 +1,7 @@
 # Hints
 
+This entry, and the experiments that it names, are of 0.1.0. `path-rule.md` has the later rule.
+
 **Problem.** Most channels persist from frame to frame. Fitting them in iteration 1 might save an
 iteration, but a wrong hint must cost only time.
 

@@ -1,5 +1,7 @@
 # Emitters that few receivers hear
 
+This entry, and the experiments that it names, are of 0.1.0. `path-rule.md` has the later rule.
+
 **Problem.** The stopping rule (`stopping-rule.md`) treated receivers as interchangeable, and so did every
 scenario and fault test. An emitter that only a small group hears breaks that. `ok` maps then listed
 the group as contributors, and omitted channels that SOMP over those contributors finds. It came to

@@ -1,5 +1,7 @@
 # Stopping rule and saturation
 
+This entry, and the experiments that it names, are of 0.1.0. `path-rule.md` has the later rule.
+
 **Problem.** Exact scores cover only the channels that a query lists. The frame must end without
 missing one of the other 4,000, and noise always nominates something.
 

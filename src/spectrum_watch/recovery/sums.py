@@ -74,7 +74,7 @@ def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> Sc
     if contributors <= 0:
         raise ProtocolError("a sum has no contributors")
     contributor_count = contributors.bit_count()
-    limits = _compute_limits(query.layout, contributor_count)
+    limits = _compute_limits(query.layout)
     vote_count = query.layout.scan_count * shape.channel_count
     if len(data) < limits.nbytes or (len(data) > limits.nbytes) != (vote_count > 0):
         raise ProtocolError(
@@ -83,8 +83,9 @@ def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> Sc
         )
     moments = np.frombuffer(data, _MOMENT_TYPE, len(limits))
     votes = _decode_votes(data, limits.nbytes, vote_count) if vote_count else _NO_VOTES
-    if np.count_nonzero(moments > limits) or (
-        vote_count and int(votes[votes.argmax()]) > MAX_WEIGHT * contributor_count
+    has_wide_votes = vote_count and data[limits.nbytes] > 1  # One byte cannot exceed MAX_WEIGHT.
+    if np.count_nonzero(moments > limits * contributor_count) or (
+        has_wide_votes and int(votes[votes.argmax()]) > MAX_WEIGHT * contributor_count
     ):
         raise ProtocolError(f"a sum exceeds the maximum for {contributor_count} contributors")
     return ScoreSum(contributors, moments, votes)
@@ -140,8 +141,7 @@ def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
 
 
 @lru_cache(maxsize=512)
-def _compute_limits(layout: Layout, contributor_count: int) -> NDArray[np.uint64]:
-    """Return the largest possible value of each moment."""
+def _compute_limits(layout: Layout) -> NDArray[np.uint64]:
+    """Return the largest possible value of each moment, for one contributor."""
     maxima = [MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_PRECISE_CODE, MAX_PRECISE_CODE**2]
-    limits = np.array([maximum * contributor_count for maximum in maxima], np.uint64)
-    return limits.repeat([layout.coarse_count, *layout[:3]])
+    return np.array(maxima, np.uint64).repeat([layout.coarse_count, *layout[:3]])

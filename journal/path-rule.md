@@ -1,0 +1,77 @@
+# Verifying SOMP's path
+
+**Problem.** The rule of 0.1.0 (`fusion-rule.md`, `stopping-rule.md`, `local-emitters.md`) checked only
+SOMP's last state. On a dataset with a 12-channel carrier and three narrow emitters, each near the
+threshold at its own few receivers, it matched in about a fifth of the frames. SOMP keeps a local emitter that
+later falls under the threshold, and can stop before a carrier whose channels mask one another.
+Sending each receiver's QR factor would let the coordinator evaluate any state, but factors cannot be
+summed and reveal column inner products, so only summable answers were built.
+
+Unless stated, figures are offline, 400 to 1,600 frames of seed 1, on a shared machine. While tuning, the
+reference was SOMP restricted to the occupied channels; `docs/algorithm.md` uses the full one. Several
+changes were measured only together.
+
+## The verifier
+
+Match; mean iterations; share of frames that reached the limit of 8 or another limit unverified:
+
+| Moves | `co-sited`, 800 | `overlapping`, 100 | `surge`, 100 | `weak-hopping`, 100 |
+|---|---|---|---|---|
+| Steps and skips, 3.5σ | 100%; 4.09; 5% | | 82%; 4.07; 42% | 96.4%; 8; 100% |
+| And reordering, with carriers in the planner's model | 100%; 2.88; 0% | 99.6%; 4.65; 19% | 78%; 4.11; 46% | 95.0%; 8; 100% |
+| And distant margins that fall with the iteration | | 99.75%; 3.77; 4% | 100%; 3.20; 3% | 96.8%; 7.72; 67% |
+| And near margins that fall from iteration 4 (kept) | | | | 96.8%; 5.45; 4% |
+
+The last row gains only time: its late "verified" frames are wrong as often as the unverified ones were.
+`surge`'s mismatches came from a wrong guess: the crowding test, applied to an unfinished state, ended
+resolvable frames early. A frame now ends early only if exact terms show over `3M/4` channels.
+
+Two bounds were wrong at first, and tests found both. Subtracting twice the mean share from the masking
+(to discount fading) let a skip jump over a narrow emitter that won mid-carrier; the discount now vanishes as
+the local share nears 1. And a floor that scaled the whole term by the masking cleared a channel whose
+term was 0.90 from other receivers' noise; that noise is now in the variance.
+
+## Bands near the threshold
+
+With 30 channels at 6 to 8 dB and 100 receivers, every step is a close contest.
+
+| Option (plans from 85% of the answers) | Match | Iterations | Coordinator ms | `co-sited` match |
+|---|---|---|---|---|
+| Follow the path (kept while maps are on time) | 97.3% | 5.96 | 15 | |
+| Trust the predicted order but for six steps; at most 4 iterations | 88.6% | 3.84 | 11 | 96.5% |
+| End at iteration 3 with channels confirmed earlier | 8% | 3 | 5.5 | |
+| End at iteration 3, which may confirm channels itself (kept for overdue maps) | 33.5% | 3 | 5.5 | |
+
+The second looked free and was not: its trigger, 20 steps near the threshold, also fires on two marginal
+carriers. Following the path on a running, loaded cluster gave a median latency of 5.6 s after 10 s. So the cut
+depends on the backlog, although that makes a map depend on load. 61% of the cut maps are `saturated`.
+
+## The planner
+
+- Modelling adjacent channels as one carrier, with a first query that also measures the last map's base, took
+  the 12-channel dataset from 4.33 iterations and 2,821 B to 2.42 and 2,148 B (together with reordering).
+- With two iterations of history, plans for six nested emitters oscillated until the limit. Five cost 80 ms a
+  frame on `weak-hopping`. Three are kept.
+- Prior odds of 0.01 for recently seen channels, and pessimistic idle rivals, emptied the base: `mixed` took 22
+  states and 1,303 B where 6 and 832 B did better.
+- One price for states and scans (600 B) made scans too narrow: 28% of `mixed` frames took a third iteration at
+  370 B. With five times the price for scans, 12% do at 379 B.
+- Moving state selection, floors and the spread from NumPy to Numba, and halving the samples, took a warm
+  `mixed` frame from 2.0 to 1.0 ms. With cold caches it is several times that.
+
+## Iterations against bytes
+
+`mixed`, 800 receivers, 800 frames of seed 7. The first row waits for every answer; the others plan from 85%.
+
+| Price of an iteration, B | First scan | Mean iterations | Bytes |
+|---|---|---|---|
+| 400 (kept for cheap round trips) | N/128 | 2.131 | 372 |
+| 4,000 (kept for costly ones) | N/11 | 2.062 | 848 |
+| 1,500 | N/45 | 2.098 | 527 |
+| 10,000 | N/22 | 2.047 | 741 |
+| 30,000 | N/6 | 2.045 | 1,116 |
+
+The aim for costly round trips was two iterations in 99.7% of frames at 800 B, and it was missed. While the
+strong new channels are unfitted, a weak new one stands only 3 to 5σ above idle, among the best idle
+channels. Each guess at it needs a state of its own, because a map's scores are leave-one-out at its exact support.
+`experiments/fusion_variants.py` varies the price and the first scan.
