@@ -130,9 +130,8 @@ class TaskTable:
             total, malformed = sum_payloads(self._shape, task.query, entry.payloads)
             if total is not None:
                 message.sums.append((task.id, encode_bitmap(total.contributors), total.encode()))
-            for receiver_id in malformed:
-                self._counters["malformed_answers"] += 1
-                outcomes[Outcome.INVALID] = outcomes.get(Outcome.INVALID, 0) | 1 << receiver_id
+            if malformed:  # Their measurements may be valid, so they count as late.
+                self._counters["malformed_answers"] += len(malformed)
         for outcome, receivers in outcomes.items():
             message.outcomes.append((task.id, outcome, encode_bitmap(receivers)))
         entry.payloads, entry.outcomes = {}, {}

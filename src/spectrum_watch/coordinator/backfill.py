@@ -72,6 +72,9 @@ class Backfill:
             self._counters["recovered_maps"] += len(maps)
         if is_recoverable:
             self._add_range(record.frame, record.end_frame)
+        for frame, end_frame in self._unrecovered[:-MAX_UNRECOVERED_RANGE_COUNT]:
+            self._counters["abandoned_frames"] += end_frame - frame
+            self.close_range(frame, end_frame)
         if maps or self._unrecovered:
             record = replace(record, unrecovered=self._unrecovered, recovered=tuple(maps))
         self._unsaved.append(record)
@@ -89,7 +92,4 @@ class Backfill:
         ranges = self._unrecovered
         if ranges and ranges[-1][1] == frame:
             ranges, frame = ranges[:-1], ranges[-1][0]
-        elif len(ranges) == MAX_UNRECOVERED_RANGE_COUNT:
-            self._counters["abandoned_frames"] += ranges[0][1] - ranges[0][0]
-            ranges = ranges[1:]
         self._unrecovered = (*ranges, (frame, end_frame))

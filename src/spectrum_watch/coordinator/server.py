@@ -1,17 +1,17 @@
 """The coordinator process. It connects to holders and aggregators; gateways connect to it."""
 
 import random
-import time
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
+from spectrum_watch.replication.runnable_time import read_runnable_time
 from spectrum_watch.transport.server import Server
 
 
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     compile_fusion_kernels()  # After a fork, this takes the page faults of the first frame.
     configuration = cluster.configuration
-    machine = Coordinator(configuration, node, random.SystemRandom(), time.process_time)
+    machine = Coordinator(configuration, node, random.SystemRandom(), read_runnable_time)
     peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     Server(cluster, node, machine, dial=peers, listen=True).run()
