@@ -225,18 +225,3 @@ def test_change_probability_is_calibrated(band):
     assert is_changed.mean() == pytest.approx(probabilities.mean(), rel=0.35)
     assert is_changed[probabilities < 0.02].mean() < 0.04
     assert partial[0].estimate_change_probability(0) == 0
-
-
-def test_only_marginal_frames_are_cut_short_by_a_backlog():
-    band = Band(100, 64, 1024)
-
-    def solve_frame(frame, is_behind):
-        measurements, policy = encode_measurements(frame), Policy(100, False, is_behind)
-        return run_iterations(band.shape, policy, lambda q, _: band.fleet.collect(q, measurements))
-
-    for seed in range(5):
-        frame, truth = band.create_frame(seed, 30, (6, 8))
-        occupancy, iterations = solve_frame(frame, is_behind=True)
-        assert len(iterations) == 3 < len(solve_frame(frame, is_behind=False)[1])
-        assert set(occupancy.channels) <= set(truth)
-        assert solve_frame(band.create_frame(seed, 20, (0, 25))[0], is_behind=True)[0].is_verified

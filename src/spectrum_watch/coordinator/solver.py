@@ -207,8 +207,7 @@ class Solver:
         congestion = self.congestion
         # Wider queries save round trips, but cost the CPU that a congested fleet lacks.
         is_distant = congestion.path_delay_s > congestion.batch_tick_count * self._tick_period_s
-        is_behind = job.end_time is None and not job.is_recovery
-        return Policy(expected.bit_count(), is_distant and not job.is_recovery, is_behind)
+        return Policy(expected.bit_count(), is_distant and not job.is_recovery)
 
 
 def _is_cheap(occupancy: Occupancy, missing_count: int, contributor_count: int) -> bool:

@@ -35,8 +35,6 @@ from spectrum_watch.recovery.verifier import (
 from spectrum_watch.recovery.votes import list_widths
 
 MAX_ITERATION_COUNT = 8
-_MIN_MARGINAL_COUNT = 16
-"""A path with this many steps near the threshold takes about six iterations to verify."""
 _SAMPLING_WORK = 150_000
 """The model entries that sampling may read. It costs about 1 ns each."""
 _MIN_CONTESTED_COUNT = 8
@@ -72,8 +70,6 @@ class Policy:
     expected_count: int
     """The number of receivers that will probably answer the query."""
     is_round_trip_costly: bool
-    is_behind: bool = False
-    """Maps are overdue, so a marginal frame ends unverified rather than add to the backlog."""
 
     @property
     def budget(self) -> Budget:
@@ -123,11 +119,9 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         shape, max(policy.expected_count, history[-1].contributor_count), len(iterations) + 1
     )
     is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
-    if policy.is_behind and len(iterations) > 1:
-        fractions = (history[-1].table.prefix_terms - 1) / (criterion.threshold - 1)
-        is_last |= int(np.count_nonzero(abs(fractions - 1.1) < 0.5)) >= _MIN_MARGINAL_COUNT
-    work = _SAMPLING_WORK // (4 if policy.is_behind else 1)
-    forecast = forecast_paths(shape, criterion, history, budget.turnover, budget.base_sigma, work)
+    forecast = forecast_paths(
+        shape, criterion, history, budget.turnover, budget.base_sigma, _SAMPLING_WORK
+    )
     price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
     # A query cannot verify without its whole trunk. It rarely can anyway if only votes predicted
     # the trunk, or if the band is crowded.
