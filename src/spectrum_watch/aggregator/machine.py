@@ -48,6 +48,16 @@ class _Unreported:
     round_trips_ms: dict[int, int] = field(default_factory=dict)
 
 
+@dataclass(slots=True)
+class _Batch:
+    """The ticks accepted since the last `advance`. They share one request."""
+
+    first_task_id: int
+    progress: Progress
+    assigned: set[int]
+    partly_asked: set[int] = field(default_factory=set)
+
+
 @lru_cache(maxsize=32)
 def _decode_ids(bitmap: bytes) -> set[int]:
     """The caller must not modify the result."""
@@ -67,6 +77,7 @@ class Aggregator(StateMachine):
         self._coordinator: NodeId | None = None
         self._epoch = NO_EPOCH
         self._sequence = 0
+        self._batch: _Batch | None = None
         self._report_time = math.inf
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -109,6 +120,9 @@ class Aggregator(StateMachine):
             self._record_change(peer.number, message)
 
     def advance(self, now: float) -> float:
+        if batch := self._batch:
+            self._batch = None
+            self._forward_tasks(batch, now)
         if now >= self._report_time:
             self._report_time = now + self._tick_period_s if self._table.tasks else math.inf
             self._table.expire_deadlines(now + (1 - REPORT_PHASE) * self._tick_period_s)
@@ -128,22 +142,29 @@ class Aggregator(StateMachine):
         self._coordinator, self._epoch = coordinator, tick.epoch
         self._table.close_saved_tasks(tick.progress.saved_end_frame)
         self._report_time = min(self._report_time, now + REPORT_PHASE * self._tick_period_s)
-        self._forward_tasks(tick, now)
+        self._open_tasks(tick, now)
 
-    def _forward_tasks(self, tick: Tick, now: float) -> None:
-        """Send each assigned receiver one request. One with no task still learns the progress."""
-        progress, first_id = tick.progress, self._table.next_id
+    def _open_tasks(self, tick: Tick, now: float) -> None:
+        progress = tick.progress
         assigned = _decode_ids(tick.assigned) & self._links.keys()
         lagging = _decode_ids(tick.lagging)
-        partly_asked: set[int] = set()
-        tasks = []
+        self._batch = batch = self._batch or _Batch(self._table.next_id, progress, assigned)
+        batch.partly_asked |= batch.assigned ^ assigned
+        batch.progress, batch.assigned = progress, batch.assigned | assigned
         for task, bitmap in tick.tasks:
             frame, excluded = progress.saved_end_frame + task.frame_offset, _decode_ids(bitmap)
             lead_s = self._band.get_start_time(frame + 1) - progress.clock_time_ms / 1000
             deadline = now + max(lead_s, 0) + tick.deadline_s
-            entry = self._table.open_task(task, frame, assigned - excluded, lagging, deadline)
-            tasks.append(entry.forward(progress.saved_end_frame))
-            partly_asked |= excluded
+            self._table.open_task(task, frame, assigned - excluded, lagging, deadline)
+            batch.partly_asked |= excluded
+
+    def _forward_tasks(self, batch: _Batch, now: float) -> None:
+        """Send each assigned receiver one request. One with no task still learns the progress."""
+        progress, first_id = batch.progress, batch.first_task_id
+        assigned = batch.assigned & self._links.keys()
+        entries = map(self._table.tasks.get, range(first_id, self._table.next_id))
+        tasks = [entry.forward(progress.saved_end_frame) for entry in entries if entry]
+        partly_asked = assigned if len(tasks) > MAX_TASK_COUNT else batch.partly_asked
         self._sequence += 1
         request, sent = Request(self._sequence, progress, tasks), (self._sequence, now)
         end_id = self._table.next_id
