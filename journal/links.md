@@ -44,3 +44,14 @@ The coordinator moves receivers only from an aggregator that is silent for 150 m
 slow keeps them and delays every map, as a machine that lost a quarter of its time did in
 `separate-machines.md`. Moving them on straggler timeouts was not built: under general overload it
 would move every receiver back and forth.
+
+## One event path for TLS and plain links
+
+An `SSLSocket` returns one record per read, and may need a read in order to write, so it had its own event
+handling. TLS now runs on memory buffers: both kinds of link make one `recv` per event. The two ways were
+not timed against each other. In a profile of 100 receivers on four cores, OpenSSL took 6% of a receiver's
+time, the kernel 9%, libc 9%, the numerics 30% and the interpreter 41%. So TLS itself is not the cost.
+
+An aggregator keeps 5 µs per peer between its steps, to read answers in batches. At 800 receivers on
+`field` links, aggregators used 46, 56 and 60 CPU seconds per 1,000 frames with it, and 44 and 67 without
+(a third run timed out). Every run was overloaded, which batches by itself, so this shows no gain.

@@ -45,3 +45,17 @@ The last full pass with TLS, on a host that took up to 1.2 cores, gave 206 ms fo
 is thin. After its power loss, 36 maps listed 17 receivers as `offline`. The suspected cause is the new
 settling rule, which could move receivers just after the backlog opened; the run had no trace. Gathering
 now waits for it. Five power losses then used every measurement, but so had two before the change.
+
+## Cheaper handshakes instead of the wait
+
+CPU per handshake in ms, in a loop of 100, with OpenSSL 3.0 on a host that lists P-384 first:
+
+| Group | Dialer, listener | With resumption |
+|---|---|---|
+| P-384 | 5.7, 5.6 | 4.6, 5.4 |
+| P-256 (kept) | 1.6, 1.5 | 0.6, 1.4 |
+| X25519 | 1.5, 1.5 | 0.5, 1.3 |
+
+A dialer now offers only P-256, the curve of the certificates. This overrides the host's order of groups,
+which was rejected above, but not from OpenSSL 3.5 on, whose default is post-quantum. Resumption saves the
+listener almost nothing. The wait of 0 to 2 s is deleted; the 25% pause at 800 receivers was not timed again.

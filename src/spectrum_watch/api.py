@@ -142,6 +142,7 @@ class ClusterStatus(Struct, kw_only=True):
     `serving` is false. `contributor_count` is that of the latest map, and `quorum_margin` is how
     far it exceeds `quorum`. History queries cover the frames up to `last_indexed_frame`.
     `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
+    `versions` has the ids of the connected nodes, by package version and role.
     """
 
     cluster_id: str
@@ -167,6 +168,7 @@ class ClusterStatus(Struct, kw_only=True):
     latency: LatencyReport | None
     coordinators: list[CoordinatorReport]
     holders: list[HolderReport]
+    versions: dict[str, dict[str, Ranges]]
     problems: list[str]
 
 

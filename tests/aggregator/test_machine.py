@@ -162,3 +162,12 @@ def test_membership_reports_only_changes_and_a_disconnection_at_once():
     driver.machine.handle_disconnect(RECEIVERS[2], driver.now)
     ((_, membership),) = driver.advance(0)
     assert membership.changes == {2: None}
+
+
+def test_ticks_of_one_step_share_a_request_and_keep_their_assignments():
+    driver = Driver()
+    for task, assigned in zip(REQUEST.tasks, (0b011, 0b110), strict=True):
+        tick = Tick((5, 0), REQUEST.progress, [(task, b"")], encode_bitmap(assigned), b"", 1)
+        driver.machine.handle_message(COORDINATOR, tick, driver.now)
+    requests = [(node.number, [task.id for task in item.tasks]) for node, item in driver.advance(0)]
+    assert sorted(requests) == [(0, [0]), (1, [0, 1]), (2, [1])]

@@ -29,6 +29,8 @@ def test_status_describes_the_cluster(live_cluster):
     assert len(re.findall(r"^Coordinator \d +(active|standby)", text, re.MULTILINE)) == 3
     report = json.loads(run_command("status", "--url", live_cluster.urls[1], "--json").stdout)
     assert report["gateway"] == 1
+    nodes = "coordinator 0-2; gateway 0-1; holder 0-4; receiver 0-39"
+    assert re.search(rf"Version \S+ aggregator \S+; {nodes}", " ".join(text.split()))
     assert report["first_frame"] <= report["last_saved_frame"]
 
 

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
 from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.aggregator.tasks import TaskTable
@@ -115,6 +117,7 @@ class Aggregator(StateMachine):
         elif type(message) is LevelQuery:
             self._levels.handle_query(peer, message, now)
         elif type(message) is Health:
+            message = replace(message, package_version=self.peer_versions.get(peer, ""))
             link = _ReceiverLink(peer, message, self._table.next_id)
             self._links.setdefault(peer.number, link).health = message
             self._record_change(peer.number, message)

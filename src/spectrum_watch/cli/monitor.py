@@ -10,7 +10,9 @@ from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import follow_stream, inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
+from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 
 
 @inject_subscriber()
@@ -65,6 +67,11 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
     if latency := report.latency:
         rows["Latency at gateway"] = f"p50 {latency.p50_ms:.1f} ms, p99 {latency.p99_ms:.1f} ms"
     rows |= {f"Holder {holder.id}": _describe_holder(holder) for holder in report.holders}
+    for version, roles in sorted(report.versions.items()):
+        rows[f"Version {version}"] = "; ".join(
+            f"{role} {format_ids(iterate_bits(convert_to_bitmap(ids)))}"
+            for role, ids in sorted(roles.items())
+        )
     rows["Problems"] = "\n".join(report.problems) or "none"
     return rows
 

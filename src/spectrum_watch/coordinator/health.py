@@ -4,7 +4,7 @@ from collections import Counter, deque
 
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.radio_faults import find_radio_faults
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.coordinator.similarity import SimilarityIndex
@@ -12,6 +12,7 @@ from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.versions import group_versions
 
 STABILITY_PERIOD_S = 1.0
 """Longer than the longest delay between a running node's attempts to connect."""
@@ -105,8 +106,12 @@ class FleetHealth:
             problems[receiver_id] = "another receiver has the same matrix, or nearly the same"
             kinds[receiver_id] = "duplicate_matrix"
         offsets_ms = {key: item.clock_offset_ms for key, item in receivers.items()}
+        versions = {
+            NodeId(Role.RECEIVER, key): item.package_version for key, item in receivers.items()
+        }
         return replace(
             status,
+            versions=group_versions(versions, status.versions),
             problems=problems,
             counters=dict(counters),
             late_shares=self._late_shares,

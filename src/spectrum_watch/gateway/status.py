@@ -19,6 +19,8 @@ from spectrum_watch.gateway.log_problems import list_log_problems
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
+from spectrum_watch.protocol.session import PACKAGE_VERSION
+from spectrum_watch.protocol.versions import group_versions
 
 SECONDS_PER_DAY = 86_400
 LOW_DISK_DAYS = 7
@@ -71,6 +73,9 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
             for number in range(len(configuration.coordinators))
         ],
         holders=[_describe_holder(*item, now) for item in enumerate(follower.holders)],
+        versions=group_versions(
+            follower.peer_versions | {gateway.node: PACKAGE_VERSION}, active.versions
+        ),
         problems=[],
     )
     status.problems = _list_problems(configuration, status, record, active)

@@ -8,6 +8,7 @@ from msgspec import Meta, field
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.versions import VersionGroups
 
 MAX_ATTACHMENT_BYTES = 1 << 20
 
@@ -67,6 +68,8 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """The kind of each faulty radio's fault, by receiver id."""
     clock_offsets_ms: dict[int, int] = field(default_factory=dict)
     """Each radio's clock minus the cluster's."""
+    versions: VersionGroups = field(default_factory=dict)
+    """Of the connected receivers and of this coordinator's peers."""
 
 
 GatewayToCoordinator = Change

@@ -120,6 +120,8 @@ class Health(Message, frozen=True, tag=24):
     is_radio_sending: bool = False
     clock_offset_ms: Annotated[int, Meta(gt=-(2**62), lt=2**62)] | None = None
     radio_condition: Annotated[str, Meta(max_length=32)] | None = None
+    package_version: Annotated[str, Meta(max_length=64)] = ""
+    """Set by the aggregator, from the receiver's `Hello`."""
 
 
 class Poll(Message, frozen=True, tag=25):
