@@ -1,18 +1,85 @@
 from collections import Counter
+from random import Random
 
-from spectrum_watch.coordinator.backfill import Backfill
-from spectrum_watch.protocol.records import MAX_UNRECOVERED_RANGE_COUNT, MapRecord, Status
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.backfill import MAX_LISTED_RANGE_COUNT, Backfill
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import (
+    MAX_UNRECOVERED_RANGE_COUNT,
+    MapRecord,
+    Status,
+    decode_record,
+    encode_record,
+)
+
+HOLDERS = [NodeId(Role.HOLDER, number) for number in range(3)]
+SEGMENT_RECORD_COUNT = 50
 
 
-def test_map_that_would_split_a_full_list_is_left_for_a_later_pass():
-    ranges = tuple((10 * index, 10 * index + 3) for index in range(MAX_UNRECOVERED_RANGE_COUNT))
-    backfill = Backfill(MapRecord(9000, 1, Status.OK, (), (), unrecovered=ranges), Counter())
+class BackfillDriver:
+    """One record per frame from frame 0. Holder 0 declines every read."""
 
-    def recover_frames(live_frame, *frames):
-        for frame in frames:
-            backfill.add_map(MapRecord(frame, 1, Status.OK, (), ()))
-        record = backfill.annotate_record(MapRecord(live_frame, 1, Status.OK, (), ()), False)
-        return [item.frame for item in record.recovered], record.unrecovered
+    def __init__(self, records=()):
+        self.log = [encode_record(record) for record in records]
+        self.replace_coordinator()
 
-    assert recover_frames(9001, 1) == ([], ranges)
-    assert recover_frames(9002, 1, 0, 2) == ([0, 1, 2], ranges[1:])
+    def replace_coordinator(self):
+        last_record = decode_record(self.log[-1]) if self.log else None
+        self.backfill = Backfill(last_record, HOLDERS, Counter())
+
+    def run_frame(self, has_quorum, is_solvable):
+        backfill, now = self.backfill, float(len(self.log))
+        if request := backfill.create_read(HOLDERS, now):
+            holder, read = request
+            start = read.frame - read.frame % SEGMENT_RECORD_COUNT
+            records = self.log[start : start + SEGMENT_RECORD_COUNT] if holder.number else []
+            for _ in range(2):
+                backfill.handle_segment(holder, Segment(0, b"", records), now)
+        backfill.start_pass(len(self.log), now)
+        while frames := backfill.take_range():
+            for frame in filter(is_solvable, range(*frames)):
+                backfill.add_map(MapRecord(frame, 1, Status.OK, (), ()))
+        status = Status.OK if has_quorum else Status.INSUFFICIENT
+        record = MapRecord(len(self.log), 1, status, (), ())
+        record = backfill.annotate_record(record, not has_quorum)
+        self.log.append(encode_record(record))
+        return record
+
+    def list_mapped_frames(self):
+        records = map(decode_record, self.log)
+        maps = [item for record in records for item in (record, *record.recovered)]
+        return sorted(item.frame for item in maps if item.status is Status.OK)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_frame_of_600_outages_gets_one_map_across_failovers(seed):
+    random, driver, pending = Random(seed), BackfillDriver(), set()
+    for frame in range(3000):
+        if random.random() < 0.01:
+            driver.replace_coordinator()
+        # The first outages stay undecided, and must not block the recovery of later ones.
+        record = driver.run_frame(frame % 5 > 2, lambda key: key > 1500 and key % 5 == 1)
+        pending -= {item.frame for item in record.recovered}
+        pending |= {frame} if record.status is Status.INSUFFICIENT else set()
+        assert len(record.unrecovered) <= MAX_LISTED_RANGE_COUNT
+        assert record.count_unrecovered_frames() == len(pending)
+        assert (record.unrecovered[0][0], record.unrecovered[-1][1]) == (0, max(pending) + 1)
+    assert 1501 not in pending
+    driver.replace_coordinator()
+    for _ in range(200):
+        record = driver.run_frame(True, lambda _: True)
+    assert record.unrecovered == ()
+    assert driver.list_mapped_frames() == list(range(len(driver.log)))
+
+
+def test_longest_list_of_the_format_is_recovered():
+    ranges = tuple((2 * index, 2 * index + 1) for index in range(MAX_UNRECOVERED_RANGE_COUNT))
+    statuses = [Status.INSUFFICIENT, Status.OK] * len(ranges)
+    records = [MapRecord(frame, 1, status, (), ()) for frame, status in enumerate(statuses)]
+    records.append(MapRecord(len(records), 1, Status.OK, (), (), unrecovered=ranges))
+    driver = BackfillDriver(records)
+    for _ in range(20):
+        driver.run_frame(True, lambda _: True)
+    assert driver.list_mapped_frames() == list(range(len(driver.log)))

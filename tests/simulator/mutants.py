@@ -76,6 +76,11 @@ def keep_recovered_frames_open(backfill, original, frame, end_frame):
     backfill.queue_range(frame, end_frame)
 
 
+def adopt_merged_range(backfill, original, *arguments):
+    original(backfill, *arguments)
+    backfill._unread = range(0)
+
+
 def skip_some_fsyncs(holder, original, now):
     deadline = original(holder, now)
     store, image = holder._store, holder._store.unsynced_image
@@ -126,6 +131,7 @@ FULL_MUTANTS = {
 OUTAGE_MUTANTS = {
     "no-recovery": (Backfill, "annotate_record", omit_unrecovered_frames),
     "repeated-recovery": (Backfill, "close_range", keep_recovered_frames_open),
+    "unread-log": (Backfill, "__init__", adopt_merged_range),
 }
 MUTANTS = LOG_MUTANTS | FULL_MUTANTS | OUTAGE_MUTANTS
 

@@ -88,6 +88,18 @@ def cut_off_receivers_with_clocks_ahead(cluster):
         holder.clock_step_s = 0
 
 
+def cut_off_receivers_repeatedly(cluster):
+    """Each outage has another coordinator, and begins before the last one is recovered."""
+    for _ in range(3):
+        stopped = _choose_receivers(cluster)
+        _stop_processes(cluster, stopped)
+        _wait(cluster, 2.5)
+        coordinators = cluster.list_processes(Role.COORDINATOR)
+        _stop_processes(cluster, coordinators)
+        _start_processes(cluster, stopped + coordinators, 0.1)
+        _wait(cluster, 0.7)
+
+
 OUTAGES = [
     (cut_off_receivers, {}),
     (stop_receivers, {}),
@@ -95,5 +107,6 @@ OUTAGES = [
     (start_receivers_late, {}),
     (fill_measurement_logs, {"measurement_log_frames": 100}),
     (cut_off_receivers_with_clocks_ahead, {}),
+    (cut_off_receivers_repeatedly, {}),
 ]
-"""Each script, and the settings that it needs. A seed runs number `seed % 6`."""
+"""Each script, and the settings that it needs. A seed runs number `seed % len(OUTAGES)`."""

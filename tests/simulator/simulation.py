@@ -6,6 +6,7 @@ from functools import partial
 from random import Random
 from unittest.mock import patch
 
+from spectrum_watch.coordinator import backfill
 from spectrum_watch.holder import machine as holder
 from spectrum_watch.replication import proposer
 from tests.simulator.checkers import liveness
@@ -57,6 +58,7 @@ def draw_constants(random, settings):
         (proposer, "HEARTBEATS_PER_TIMEOUT", random.choice((2, 3, 3, 6))),
         (proposer, "RESIGNATION_TIMEOUTS", random.choice((4, 12))),
         (proposer, "STABLE_TIMEOUTS", random.choice((1, 12))),
+        (backfill, "MAX_LISTED_RANGE_COUNT", random.choice((1, 2, 32))),
     ]
 
 

@@ -27,6 +27,7 @@ CATCHING_SEEDS = {
     "leaked-measurement": ("promise 6", range(10)),
     "no-recovery": ("promise 7", range(6)),
     "repeated-recovery": ("promise 7", range(6)),
+    "unread-log": ("promise 7", range(6, 100, len(OUTAGES))),
 }
 
 

@@ -21,6 +21,7 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Membership, Poll, Progress, Sums, Task, Tick
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.replication import Epoch
 from spectrum_watch.protocol.versions import group_versions
 from spectrum_watch.replication.proposer import Proposer
@@ -82,6 +83,9 @@ class Coordinator(StateMachine):
             self._health.apply_membership(peer, message)
         elif type(message) is LevelSummary:
             self._levels.handle_summary(peer, message)
+        elif type(message) is Segment:
+            if self._scheduler:
+                self._scheduler.backfill.handle_segment(peer, message, now)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -137,6 +141,8 @@ class Coordinator(StateMachine):
         has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
         if is_tick:
             self._send_tick(scheduler, now)
+            if read := scheduler.backfill.create_read(self._proposer.followers, now):
+                self.send(*read)
         if self._proposer.has_capacity and (records := scheduler.take_records()):
             self._health.count_late_receivers(records)
             self._proposer.append([self._levels.process_record(item, now) for item in records])

@@ -8,7 +8,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import Configuration
+from spectrum_watch.configuration import Configuration, Role
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
@@ -24,7 +24,7 @@ MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
 BACKLOG_SPEED = 6
-RECOVERY_SPEED = 2.5
+RECOVERY_SPEED = 3
 """How fast old frames open, in multiples of real time."""
 
 MAX_EVALUATION_COUNT = 6
@@ -56,7 +56,7 @@ class Scheduler:
         self._follows_insufficient = self._is_tick_pending = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
         self.solver = Solver(configuration, routing, health, counters)
-        self.backfill = Backfill(last_record, counters)
+        self.backfill = Backfill(last_record, configuration.list_nodes(Role.HOLDER), counters)
         outage_timer.reset()
 
     @property

@@ -41,7 +41,6 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
     active_number, active = _get_active(follower, now)
     reachable = follower.get_coordinators(now)
-    unrecovered = record.unrecovered if record else ()
     regions = Regions([site.region for site in gateway.load_configuration().receivers])
     uncovered = regions.get_coverage(record).uncovered_regions if record else ()
     status = api.ClusterStatus(
@@ -54,8 +53,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
         last_map_status=api.STATUS_NAMES[record.status] if record else None,
         last_indexed_frame=_get_last_frame(configuration, gateway.index.end_frame),
-        awaiting_recovery=unrecovered,
-        awaiting_recovery_count=sum(stop - start for start, stop in unrecovered),
+        awaiting_recovery=record.unrecovered if record else (),
+        awaiting_recovery_count=record.count_unrecovered_frames() if record else 0,
         uncovered_regions=sorted(regions.names[index] for index in uncovered),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),

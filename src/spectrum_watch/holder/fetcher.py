@@ -10,17 +10,13 @@ from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import Position
-
-READ_TIMEOUT_S = 0.25
-RETRY_DELAY_S = 0.02
+from spectrum_watch.replication.reader import RotatingReader
 
 logger = logging.getLogger(__name__)
 
 
 class Fetcher:
-    """Keeps one `Read` in flight, and turns to the next peer when it brings nothing.
-
-    A segment is used only if it continues a chain hash that this holder has, so a late or
+    """A segment is used only if it continues a chain hash that this holder has, so a late or
     repeated one is harmless. Catching up takes priority over a repair.
     """
 
@@ -29,9 +25,7 @@ class Fetcher:
         """Every earlier frame is saved in the cluster."""
         self.damaged_block: Block | None = None
         self._log = log
-        self._peers = peers
-        self._peer_index = 0
-        self._request_time = -math.inf
+        self._reader = RotatingReader(peers)
         self._repair = LogWindow(log.window.start)
 
     def start_repair(self, block: Block) -> None:
@@ -39,19 +33,11 @@ class Fetcher:
             self.damaged_block, self._repair = block, LogWindow(block.start)
 
     def get_deadline(self) -> float:
-        return math.inf if self._get_missing_frame() is None else self._request_time
+        return math.inf if self._get_missing_frame() is None else self._reader.request_time
 
     def create_request(self, connected: list[NodeId], now: float) -> tuple[NodeId, Read] | None:
         frame = self._get_missing_frame()
-        if frame is None or now < self._request_time:
-            return None
-        for _ in self._peers:
-            self._peer_index = (self._peer_index + 1) % len(self._peers)
-            if (peer := self._peers[self._peer_index]) in connected:
-                self._request_time = now + READ_TIMEOUT_S
-                return peer, Read(0, frame)
-        self._request_time = now + RETRY_DELAY_S
-        return None
+        return None if frame is None else self._reader.create_request(frame, connected, now)
 
     def handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
         is_useful = False
@@ -59,10 +45,7 @@ class Fetcher:
             start = Position(decode_record(segment.records[0]).frame, segment.previous_hash)
             source = LogWindow(start, segment.records)
             is_useful = self._log.add_saved(source) or self._continue_repair(source)
-        if is_useful:
-            self._peer_index, self._request_time = self._peers.index(peer) - 1, now
-        elif peer == self._peers[self._peer_index]:
-            self._request_time = min(self._request_time, now + RETRY_DELAY_S)
+        self._reader.note_reply(peer, now, is_useful=is_useful)
 
     def _get_missing_frame(self) -> int | None:
         if self._log.window.saved.frame < self.target_frame:

@@ -1,4 +1,4 @@
-"""Messages by which a gateway reads saved records from a holder.
+"""Messages by which a node reads saved records from a holder.
 
 A holder serves only records below its commit index, and none while it is recovering.
 """

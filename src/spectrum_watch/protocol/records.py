@@ -69,7 +69,8 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     attachments: Annotated[tuple[bytes, ...], Meta(max_length=MAX_ATTACHMENT_COUNT)] = ()
     """Administrative changes that take effect at `frame`. Only gateways interpret them."""
     unrecovered: Annotated[FrameRanges, Meta(max_length=MAX_UNRECOVERED_RANGE_COUNT)] = ()
-    """The `insufficient` frames, up to this record's end, that may still get a recovered map."""
+    """The `insufficient` frames, up to this record's end, that may still get a recovered map.
+    If `unrecovered_count` is set, the last range also has other frames between those."""
     recovered: Annotated[tuple["MapRecord", ...], Meta(max_length=MAX_RECOVERED_COUNT)] = ()
     """Maps of earlier `insufficient` frames. Each frame has at most one in the whole log."""
     receiver_runs: Annotated[tuple[int, ...], Meta(max_length=MAX_RECEIVER_COUNT)] = ()
@@ -79,10 +80,15 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """An encoded `LevelReport` about earlier frames. Only gateways interpret it."""
     checkpoint: Annotated[bytes, Meta(max_length=65_536)] = b""
     """An encoded `Checkpoint` of earlier records."""
+    unrecovered_count: Frame = 0
+    """How many frames may still get a recovered map, or 0 if `unrecovered` has only those."""
 
     @property
     def end_frame(self) -> int:
         return self.frame + self.frame_count
+
+    def count_unrecovered_frames(self) -> int:
+        return self.unrecovered_count or sum(stop - start for start, stop in self.unrecovered)
 
     def get_excluded(self, reason: Exclusion) -> int:
         return convert_to_bitmap(dict(self.excluded).get(reason, ()))
@@ -111,6 +117,8 @@ def decode_record(data: bytes) -> MapRecord:
         raise ProtocolError(f"malformed record: {error}") from None
     if record.end_frame >= FRAME_LIMIT:  # Its `Position` could be stored but never decoded.
         raise ProtocolError(f"a record ends at frame {record.end_frame}, limit {FRAME_LIMIT - 1}")
+    if record.unrecovered_count and not record.unrecovered:
+        raise ProtocolError("malformed record: `unrecovered_count` without `unrecovered`")
     return _unpack_receivers(record)
 
 

@@ -123,6 +123,6 @@ class SignedPosition(Message, frozen=True, tag=39):
     signature: HolderSignature
 
 
-CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit
-HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition
+CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit | Read
+HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition | Segment
 HolderToHolder = Read | Segment

@@ -7,7 +7,7 @@ start an election. docs/map-log.md gives the rules and the reason for each.
 
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -119,6 +119,10 @@ class Proposer(StateMachine):
     def epoch(self) -> Epoch | None:
         """The epoch in which this coordinator leads."""
         return self._term.epoch if self._term and self._log else None
+
+    @property
+    def followers(self) -> Container[NodeId]:
+        return self._term.followers if self._term else ()
 
     @property
     def has_capacity(self) -> bool:

@@ -27,17 +27,19 @@ def describe_observation(
     region_counts = vector[counts.get_vector_size(reader.configuration.band) :].tolist()
     position = read_position(database)
     assert position is not None
+    insufficient_count = len(frames) - covered - partial - saturated
+    listed_count = sum(
+        len(range(max(start, frames.start), min(stop, frames.stop)))
+        for start, stop in position.unrecovered
+    )
     return api.Observation(
         frame_counts={
             "ok": covered + partial,
             "saturated": saturated,
-            "insufficient": len(frames) - covered - partial - saturated,
+            "insufficient": insufficient_count,
         },
         recovered_count=recovered,
-        awaiting_recovery_count=sum(
-            len(range(max(start, frames.start), min(stop, frames.stop)))
-            for start, stop in position.unrecovered
-        ),
+        awaiting_recovery_count=min(listed_count, insufficient_count),
         partial_count=partial,
         uncovered_regions={
             name: count
