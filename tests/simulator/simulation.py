@@ -51,7 +51,13 @@ def draw_settings(random, is_full):
 def draw_constants(random, settings):
     """Return smaller buffers and other timers, which make rare paths common."""
     # A holder catches up by one block per round trip, which must outpace the appends.
-    round_trip_count = int(2 * (settings.delay_s + settings.jitter_s) / settings.append_interval_s)
+    round_trip_s, interval_s = (
+        2 * (settings.delay_s + settings.jitter_s),
+        settings.append_interval_s,
+    )
+    if settings.is_full:  # Records come with every frame, so both holders are always in fsync.
+        round_trip_s, interval_s = round_trip_s + settings.sync_s, settings.frame_period_ms / 1000
+    round_trip_count = int(round_trip_s / interval_s)
     return [
         (holder, "BLOCK_RECORD_COUNT", random.choice((3, 8, 512)) + 3 * round_trip_count),
         (proposer, "RETAINED_COUNT", random.choice((24, 512))),
