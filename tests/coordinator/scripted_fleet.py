@@ -62,6 +62,7 @@ class AggregatorWithReceivers(Aggregator):
 
     def advance(self, now):
         self._follow_script(now)
+        super().advance(now)
         for peer, message in self.outbox:
             if type(message) is Request and peer.number in self._healths:
                 self._requests[peer.number].append((now, message))

@@ -66,14 +66,16 @@ def test_outage_shorter_than_the_timeout_loses_no_frame(cluster):
 def test_recovery_waits_until_the_fleet_has_stopped_growing(cluster):
     cluster.set_connected([])
     cluster.run_for(3)
-    frame = cluster.current_frame
     for count in range(2, 41, 2):
         cluster.set_connected(range(count))
         cluster.run_for(0.2)
+        if count == 24:
+            quorum_frame = cluster.current_frame
     cluster.run_for(5)
     check_history(cluster, None)
     recovered = [item for record in cluster.observer.records for item in record.recovered]
-    check_maps([item for item in recovered if item.frame < frame], ((0, 39),))
+    check_maps(recovered, ((0, 39),))
+    assert max(item.frame for item in recovered) < quorum_frame
 
 
 @pytest.mark.parametrize("interval_s", [0.53, 1.27])
@@ -223,7 +225,7 @@ def test_radios_that_are_catching_up_after_an_outage_lose_no_frame(cluster):
     cluster.get_outcome = lambda *_: Outcome.DELAYED
     cluster.run_for(1.5)
     cluster.get_outcome = lambda *_: Outcome.STORED
-    cluster.run_for(4)
+    check_maps(cluster.run_for(4), ((0, 39),))
     check_history(cluster)
 
 
@@ -277,11 +279,48 @@ def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
 
 
 def test_slow_fleet_with_an_old_backlog_loses_no_frame(cluster):
+    """A fleet that turns slow counts as silent until its round trip has been measured."""
     cluster.delays_s = dict.fromkeys(range(40), 1.5)
+    measured_frame = cluster.current_frame + BAND.get_frame(1.5 + 2)
     cluster.run_for(15)
     cluster.delays_s = {}
-    cluster.run_for(10)
-    check_history(cluster, None)
+    assert cluster.get_latency_s(cluster.run_for(4)[-1]) < 0.2
+    check_maps([r for r in cluster.observer.records if r.end_frame > measured_frame], ((0, 39),))
+    check_history(cluster)
+
+
+@pytest.mark.parametrize("fault", ["reconnecting", "resending", "slow"])
+def test_fault_within_a_long_timeout_leaves_only_live_maps(fault):
+    cluster = ScriptedCluster(timing=replace(TIMING, insufficient_timeout_ms=5000))
+    if fault == "reconnecting":
+        for count in [0] * 20 + [*range(2, 41, 2)]:
+            cluster.set_connected(range(count))
+            cluster.run_for(0.1)
+    elif fault == "resending":
+        cluster.get_outcome = lambda *_: Outcome.DELAYED
+        cluster.run_for(1.5)
+    else:
+        cluster.delays_s = dict.fromkeys(range(40), 1.5)
+        cluster.run_for(15)
+    cluster.delays_s, cluster.get_outcome = {}, lambda *_: Outcome.STORED
+    assert cluster.get_latency_s(cluster.run_for(4)[-1]) < 0.2
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
+def test_second_iteration_does_not_wait_for_the_first_ones_stragglers(cluster):
+    task_times = {}
+
+    def record_tasks(sender, recipient, tick):
+        for task, _ in tick.tasks:
+            frame = tick.progress.saved_end_frame + task.frame_offset
+            task_times.setdefault(frame, {})[task.id] = UNIX_OFFSET_S + cluster.world.now
+
+    cluster.world.send_observers[Tick].append(record_tasks)
+    cluster.delays_s = dict.fromkeys(range(30, 40), math.inf)
+    frame = cluster.current_frame + 1  # The stragglers are not yet known to be lagging.
+    cluster.run_for(2 * BUDGET_S)
+    second_time = sorted(task_times[frame].values())[1]
+    assert second_time - BAND.get_start_time(frame + 1) < 0.3 * BUDGET_S
 
 
 def test_fleet_that_is_connected_but_silent_is_insufficient_with_bounded_delay(cluster):
