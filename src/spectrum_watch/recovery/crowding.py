@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.special import gammainc, gammainccinv
 
-from spectrum_watch.recovery.kernels.spread import compute_spread
+from spectrum_watch.recovery.kernels.spread import compute_spread, sum_excesses
 from spectrum_watch.recovery.statistics import Shape
 
 MAX_UNEXPLAINED_SHARE = 0.45
@@ -102,8 +102,8 @@ def estimate_unexplained_share(
     """
     dimension = shape.projection_count - fitted_count
     floor, idle_count = _choose_floor(shape, contributor_count, dimension)
-    terms = np.asarray(mean_terms)
-    return (float((terms[terms > floor] - 1).sum()) - idle_count * (floor - 1)) / dimension
+    excess: float = sum_excesses(np.ascontiguousarray(mean_terms, np.float64), floor)
+    return (excess - idle_count * (floor - 1)) / dimension
 
 
 @lru_cache(maxsize=8192)

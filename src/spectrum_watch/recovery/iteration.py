@@ -2,47 +2,46 @@
 
 from dataclasses import dataclass, field
 from functools import lru_cache
+from typing import NamedTuple
 
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
-from spectrum_watch.recovery.query import REPORT_SCAN, Query
+from spectrum_watch.recovery.kernels.votes import summarize_scans
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
-from spectrum_watch.recovery.votes import Scan, build_width
+from spectrum_watch.recovery.votes import build_width
 
 SHORTCUT_SIGMAS = ((3.5, 2.5), (3.5, 2.5), (3.5, 1.5), (1.5, 0.3), (0.6, 0.0), (0.0, 0.0))
 """The near and distant margins by iteration. A band whose whole path is close to the threshold can
 never meet the first, and following it exactly would take an iteration for every few channels."""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Evidence:
+class Evidence(NamedTuple):
     """A decoded iteration."""
 
     contributor_count: int
     table: TermTable
-    scans: list[Scan]
+    scans: bytes
+    """Records of `kernels.votes.SCAN_TYPE`."""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(slots=True, eq=False)
 class Iteration:
     query: Query
     total: ScoreSum
-    _cache: dict[Shape, Evidence] = field(default_factory=dict, init=False, repr=False)
+    _evidence: Evidence | None = field(default=None, init=False, repr=False)
 
     def decode_evidence(self, shape: Shape) -> Evidence:
-        if evidence := self._cache.get(shape):
-            return evidence
-        query, total = self.query, self.total
-        count = total.contributors.bit_count()
-        table = decode_terms(query.encoded, total.moments, count, shape.projection_count)
-        width = build_width(shape.projection_count, query.proposal_threshold)
-        rows = [row for row, state in enumerate(query.states) if state.reports & REPORT_SCAN]
-        scans = [
-            Scan(width, table.channels[table.members[row]], count, votes)
-            for row, votes in zip(rows, total.votes.reshape(-1, shape.channel_count), strict=True)
-        ]
-        return self._cache.setdefault(shape, Evidence(count, table, scans))
+        if self._evidence is None:
+            query, total, scans = self.query, self.total, b""
+            count = total.contributors.bit_count()
+            table = decode_terms(query.encoded, total.moments, count, shape.projection_count)
+            if len(total.votes):
+                law = build_width(shape.projection_count, query.proposal_threshold).law
+                scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
+            self._evidence = Evidence(count, table, scans)
+        return self._evidence
 
 
 @lru_cache(maxsize=8192)

@@ -2,12 +2,13 @@
 
 import math
 from dataclasses import dataclass
+from itertools import compress
 from typing import NamedTuple
 
-import numpy as np
-
+from spectrum_watch.recovery.crowding import Crowding
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
+from spectrum_watch.recovery.kernels.results import describe_members, list_margins
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.statistics import Shape
 
@@ -54,45 +55,27 @@ class Occupancy:
 
 
 def build_occupancy(
-    shape: Shape, criterion: Criterion, table: TermTable, rows: Integers, is_verified: bool
+    shape: Shape,
+    criterion: Criterion,
+    table: TermTable,
+    rows: Integers,
+    crowding: Crowding,
+    is_verified: bool,
 ) -> Occupancy:
-    """Return the frame whose path visits `rows` of `table`. It does not test for crowding."""
-    count, last = criterion.contributor_count, rows[-1]
-    columns = table.members[last].nonzero()[0]
-    columns = columns[table.channels[columns].argsort()]
-    excesses = table.terms[last, columns] - 1
-    # (sum of (t - 1))^2 / (sum of (t - 1)^2 - L v), clipped to 1..L.
-    squares = excesses * excesses + 1e-30
-    spreads = table.mean_squares[last, columns] - 2 * excesses - (1 + shape.term_variance)
-    supporter_counts = np.maximum(count * squares / np.maximum(spreads, squares) + 0.5, 1)
-    has_more = not is_verified and any(
-        table.terms[last, ~table.members[last]] >= criterion.threshold
+    """Return the frame whose path visits `rows` of `table`."""
+    details, scores, level_db, has_more = describe_members(
+        criterion, table, rows, shape.term_variance
     )
+    channels, supporter_counts, is_base = details.tolist()
+    is_full = len(channels) == shape.max_support_size or (has_more and not is_verified)
     return Occupancy(
-        saturated=has_more or len(columns) == shape.max_support_size,
-        channels=tuple(table.channels[columns].tolist()),
-        scores=tuple((excesses * math.sqrt(count / shape.term_variance)).tolist()),
-        supporter_counts=tuple(supporter_counts.astype(int).tolist()),
-        residual_level_db=float(table.levels_db[last]),
+        saturated=is_full or crowding.is_saturated,
+        channels=tuple(channels),
+        scores=tuple(scores.tolist()),
+        supporter_counts=tuple(supporter_counts),
+        residual_level_db=level_db,
+        crowding_evidence=crowding.evidence,
         is_verified=is_verified,
-        base_channels=tuple(table.channels[table.members[rows[0]]].tolist()),
-        margins=_list_margins(criterion, table, rows),
-    )
-
-
-def _list_margins(criterion: Criterion, table: TermTable, rows: Integers) -> tuple[Margin, ...]:
-    """Return a margin for each channel whose best term on the path is near the threshold."""
-    threshold, members, terms = criterion.threshold, table.members[rows], table.terms[rows]
-    peaks = np.fmax.reduce(np.where(members == members[0], terms, np.nan))
-    dimension = criterion.projection_count - np.count_nonzero(members[0])
-    return tuple(
-        Margin(
-            excess=criterion.contributor_count * abs(term - threshold) * (1 if is_member else -1),
-            mean=term - (1 + threshold) / 2,
-            variance=2 * term * term + masking * dimension * (term - 1) / 2,
-        )
-        for term, is_member, masking in zip(
-            peaks.tolist(), members[-1].tolist(), table.maskings.tolist(), strict=True
-        )
-        if abs(term - threshold) < (threshold - 1) / 2
+        base_channels=tuple(compress(channels, is_base)),
+        margins=tuple(map(Margin._make, list_margins(criterion, table, rows).tolist())),
     )

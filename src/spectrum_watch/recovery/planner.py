@@ -8,14 +8,16 @@ that can affect a map is to mark a query as the last; the map may then be flagge
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
 
-from spectrum_watch.recovery.forecast import forecast_paths
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
-from spectrum_watch.recovery.kernels.algebra import Integers
-from spectrum_watch.recovery.kernels.path import REPORT_ORDERED
-from spectrum_watch.recovery.kernels.selection import Selection, select_states
+from spectrum_watch.recovery.kernels.algebra import Flags, Integers
+from spectrum_watch.recovery.kernels.forecast import forecast_paths
+from spectrum_watch.recovery.kernels.observations import HISTORY_LENGTH, build_model
+from spectrum_watch.recovery.kernels.path import REPORT_ORDERED, verify_path
+from spectrum_watch.recovery.kernels.queries import assemble_query
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
@@ -24,28 +26,26 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from spectrum_watch.recovery.search import Search, choose_width, plan_search
+from spectrum_watch.recovery.search import choose_width, find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
     is_overfull,
+    join_usable_scans,
     list_confirmed_channels,
-    list_usable_scans,
-    verify_path,
 )
-from spectrum_watch.recovery.votes import list_widths
+from spectrum_watch.recovery.votes import ProposalWidth
 
 MAX_ITERATION_COUNT = 8
-_SAMPLING_WORK = 150_000
-"""The model entries that sampling may read. It costs about 1 ns each."""
 _MIN_CONTESTED_COUNT = 8
 """With this many recent channels outside the base, terms at the full fit do not predict a path."""
-_HISTORY_LENGTH = 3
 _FALLBACK_STATE = State(0, REPORT_MEMBERS)
 """Lets a last iteration end the frame even if late answers undo a channel's confirmation."""
 _MIN_FIRST_PROPOSALS_PER_CHANNEL = 6
 _MAX_EARLY_PLAN_COUNT = 2
 """Later plans must predict close contests, which a partial sum cannot."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
+# Common random numbers make a plan a pure function of the iterations.
+_NORMALS = np.random.default_rng(0).standard_normal(2039)
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,10 +59,12 @@ class Budget:
     """The prediction error that the first skip must tolerate."""
     turnover: float
     """The fraction of the contributors that is assumed to change between iterations."""
+    sample_count: int
+    """The number of paths to sample."""
 
 
-CHEAP_ROUND_TRIP_BUDGET = Budget(400, 600, 1 / 128, 2.5, 0.005)
-COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 1000, 1 / 11, 3.0, 0.01)
+CHEAP_ROUND_TRIP_BUDGET = Budget(400, 600, 1 / 128, 2.5, 0.005, 32)
+COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 1000, 1 / 11, 3.0, 0.01, 128)
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,14 +86,12 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
         scores.update(zip(occupancy.channels, occupancy.scores, strict=True))
     hint = [channel for channel, count in counts.items() if count >= min(len(recent), 2)]
     hint = sorted(hint, key=scores.__getitem__, reverse=True)[: shape.max_support_size]
-    widths = list_widths(shape.projection_count)
     min_fraction = min(_MIN_FIRST_PROPOSALS_PER_CHANNEL / max(policy.expected_count, 1), 1 / 16)
     fraction = max(policy.budget.first_fraction, min_fraction, 0 if hint else 1 / 45)
-    width = min(widths, key=lambda width: abs(width.fraction - fraction))
+    width = find_width(shape.projection_count, fraction)
     if len(recent) > 1 and all(count == len(recent) for count in counts.values()):
         # A band that does not change can be verified by this query alone.
-        criterion = create_criterion(shape, max(policy.expected_count, 1))
-        width = choose_width(shape, criterion, policy.budget.iteration_price)
+        width = choose_width(shape, max(policy.expected_count, 1), policy.budget.iteration_price)
     states = [State((1 << len(hint)) - 1, REPORT_ORDERED | REPORT_SCAN)]
     base = set(hint).intersection(recent[-1].base_channels if recent else ())
     if (
@@ -110,38 +110,37 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
     """Return the query that follows `iterations`, which did not verify."""
     if is_overfull(shape, iterations):
-        support = list_confirmed_channels(shape, iterations)[: shape.max_support_size].tolist()
+        support = list_confirmed_channels(shape, iterations)[: shape.max_support_size]
         state = State((1 << len(support)) - 1, REPORT_ORDERED)
         return Query(tuple(support), (), (state, _FALLBACK_STATE), is_last=True)
-    budget = policy.budget
-    history = [iteration.decode_evidence(shape) for iteration in iterations[-_HISTORY_LENGTH:]]
-    criterion = create_criterion(
-        shape, max(policy.expected_count, history[-1].contributor_count), len(iterations) + 1
-    )
-    is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
-    forecast = forecast_paths(
-        shape, criterion, history, budget.turnover, budget.base_sigma, _SAMPLING_WORK
-    )
-    price = budget.iteration_price * 3 ** min(len(iterations) - 1, 3)
-    # A query cannot verify without its whole trunk. It rarely can anyway if only votes predicted
-    # the trunk, or if the band is crowded.
-    is_crowded = forecast.presences.sum() > shape.max_support_size + 1
-    trunk_weight = 1.0 if is_crowded or is_last or len(iterations) == 1 else 0.25
-    selection = select_states(
-        criterion, forecast.paths, forecast.presences, forecast.peak_terms, float(price),
-        budget.max_state_byte_count, trunk_weight,
+    budget, channel_count = policy.budget, shape.channel_count
+    history = [iteration.decode_evidence(shape) for iteration in iterations[-HISTORY_LENGTH:]]
+    count, length = max(policy.expected_count, history[-1].contributor_count), len(history)
+    criterion = create_criterion(shape, count, len(iterations) + 1)
+    history += history[-1:] * (HISTORY_LENGTH - length)  # A kernel has one signature.
+    columns = zip(*history, strict=True)
+    model = build_model(criterion, *columns, length, channel_count, budget.turnover)
+    # If the first skip fails, the query measures nothing of the path, so it keeps full margins.
+    candidates, paths = forecast_paths(
+        criterion, create_criterion(shape, count), model, _NORMALS, budget.base_sigma,
+        budget.sample_count,
     )  # fmt: skip
-    scans = list_usable_scans(shape, iterations)
-    search = plan_search(shape, criterion, forecast, selection, scans, price)
-    query = _build_query(forecast.channels, selection, search)
+    is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
+    price = float(budget.iteration_price * 3 ** min(len(iterations) - 1, 3))
+    widths, width_table = get_widths(shape, count)
+    channels, states, reports, width_index = assemble_query(
+        criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
+        channel_count, price, budget.max_state_byte_count, len(iterations) > 1 and not is_last,
+    )  # fmt: skip
+    query = _build_query(channels.tolist(), states, reports, widths[width_index])
     if not is_last:
         return query
     # The predicted result may hold a channel that no term confirms, which makes it ineligible.
-    predicted = forecast.channels[selection.states[0]]
-    safe = set(np.intersect1d(predicted, list_confirmed_channels(shape, iterations)).tolist())
+    predicted = compress(query.ordered_candidates, states[0].tolist())
+    safe = set(predicted).intersection(list_confirmed_channels(shape, iterations))
     members = sum((channel in safe) << i for i, channel in enumerate(query.ordered_candidates))
-    states = (*query.states, State(members, REPORT_ORDERED), _FALLBACK_STATE)
-    return replace(query, states=states, is_last=True)
+    last_states = (*query.states, State(members, REPORT_ORDERED), _FALLBACK_STATE)
+    return replace(query, states=last_states, is_last=True)
 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
@@ -152,25 +151,18 @@ def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: 
     criterion = create_criterion(
         shape, max(policy.expected_count, evidence.contributor_count), len(iterations)
     )
-    scans = [
-        s.extrapolate(criterion.contributor_count) for s in list_usable_scans(shape, iterations)
-    ]
-    return verify_path(criterion, evidence.table, scans) is not None
+    scans = join_usable_scans(shape, iterations)
+    return len(verify_path(criterion, evidence.table, scans, shape.channel_count)) > 0
 
 
-def _build_query(channels: Integers, selection: Selection, search: Search) -> Query:
-    members = np.concatenate([selection.states, search.scan_states])[:, selection.is_ordered]
-    flags = selection.reports.tolist() + [REPORT_SCAN] * len(search.scan_states)
-    digits, width = members.tobytes().translate(_BINARY_DIGITS), members.shape[1]
+def _build_query(
+    channels: list[int], members: Flags, flags: Integers, width: ProposalWidth
+) -> Query:
+    digits, count = members.tobytes().translate(_BINARY_DIGITS), members.shape[1]
     reports: defaultdict[bytes, int] = defaultdict(int)
-    for row, flag in enumerate(flags):
-        reports[digits[row * width : (row + 1) * width]] |= flag
+    for row, flag in enumerate(flags.tolist()):
+        reports[digits[row * count : (row + 1) * count]] |= flag
     # In this order, a state shares its longest prefix with the previous one.
     states = [State(int(b"0" + key[::-1], 2), reports[key]) for key in sorted(reports)[::-1]]
-    return Query(
-        tuple(channels[selection.is_ordered].tolist()),
-        tuple(search.unordered_candidates.tolist()),
-        tuple(states),
-        search.width.threshold_code,
-        search.width.rice_bits,
-    )
+    ordered, unordered = tuple(channels[:count]), tuple(channels[count:])
+    return Query(ordered, unordered, tuple(states), width.threshold_code, width.rice_bits)

@@ -9,16 +9,8 @@ noise.
 import math
 from typing import NamedTuple
 
-import numpy as np
-
-from spectrum_watch.recovery.kernels.algebra import (
-    Flags,
-    Floats,
-    Integers,
-    compile_entry_point,
-    compile_leaf,
-    compile_subroutine,
-)
+from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers, compile_leaf
+from spectrum_watch.recovery.kernels.arrays import count_flags
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
 VOTE_SIGMA = 3.0
@@ -63,7 +55,7 @@ def compute_margin(criterion: Criterion, term: float, dimension: int, missing_co
     return sigma * math.sqrt(variance * (2 * missing_count - 1) / missing_count)
 
 
-@compile_subroutine
+@compile_leaf
 def find_reordering_end(
     criterion: Criterion, members: Flags, terms: Floats, errors: Floats, chain: Integers
 ) -> int:
@@ -75,7 +67,7 @@ def find_reordering_end(
     """
     for end in range(len(chain) - 1, 1, -1):
         target, is_clear = chain[end], True
-        dimension = criterion.projection_count - members[target].sum()
+        dimension = criterion.projection_count - count_flags(members[target])
         for step in range(end, -1, -1):
             row, rival, lowest = chain[step], criterion.threshold, math.inf
             # At the end state, any of the added channels may have been the last.
@@ -94,7 +86,7 @@ def find_reordering_end(
     return 0
 
 
-@compile_subroutine
+@compile_leaf
 def compute_skip_ceiling(
     criterion: Criterion,
     start: Flags,
@@ -147,71 +139,43 @@ def compute_skip_ceiling(
     return ceiling
 
 
-@compile_subroutine
-def compute_floors(
+@compile_leaf
+def measure_offset(
     criterion: Criterion,
-    states: Flags,
-    ceilings: Floats,
+    state: Flags,
+    ceiling: float,
     maskings: Floats,
     fitted: Flags,
     fitted_count: int,
-    noise_variances: Floats,
-    sigma: float,
-) -> Floats:
-    """Return floors[state, noise variance]: a channel that reaches a state's ceiling shows at least
-    the floor, with a margin of `sigma`, where `fitted` is fitted instead and noise is added.
+) -> tuple[float, float]:
+    """Return the least expected term, where `fitted` is fitted instead of `state`, of a channel
+    that reaches `ceiling` at `state`, and that term's variance.
 
-    `fitted_count` includes the fitted channels that are not columns of `states`.
+    `fitted_count` includes the fitted channels that are not columns of `state`.
     """
-    floors = np.empty((len(states), len(noise_variances)))
-    fitted_dimension = criterion.projection_count - fitted_count - 1
-    for row, ceiling in enumerate(ceilings):
-        dimension, distance, gain = criterion.projection_count - 1, fitted_count, 1.0
-        for column in range(len(fitted)):
-            if states[row, column]:
-                dimension -= 1
-                distance += -1 if fitted[column] else 1
-                gain *= 1 if fitted[column] else 1 - maskings[column]
-        term = 1 + (ceiling - 1) * gain * fitted_dimension / dimension
-        drift_variance = distance * compute_drift_variance(criterion, term, dimension)
-        # Masking scales only the signal. The other receivers' noise stays in the term.
-        drift_variance += 2 * (1 - gain) ** 2 / criterion.contributor_count
-        for index, noise_variance in enumerate(noise_variances):
-            floors[row, index] = term - sigma * math.sqrt(drift_variance + noise_variance)
-    return floors
+    dimension, distance, gain = criterion.projection_count - 1, fitted_count, 1.0
+    for column in range(len(state)):
+        if state[column]:
+            dimension -= 1
+            distance += -1 if fitted[column] else 1
+            gain *= 1 if fitted[column] else 1 - maskings[column]
+    term = 1 + (ceiling - 1) * gain * (criterion.projection_count - fitted_count - 1) / dimension
+    variance = distance * compute_drift_variance(criterion, term, dimension)
+    # Masking scales only the signal. The other receivers' noise stays in the term.
+    return term, variance + 2 * (1 - gain) ** 2 / criterion.contributor_count
 
 
-@compile_subroutine
-def compute_term_floors(
-    criterion: Criterion, fitted: Flags, states: Flags, ceilings: Floats, maskings: Floats
-) -> Floats:
-    """Return, per state, the least 8-bit term at `fitted` of a channel that reaches its ceiling."""
+@compile_leaf
+def compute_floor(offset: tuple[float, float], noise_variance: float, sigma: float) -> float:
+    """Return the least term that a noisy measurement shows, given `measure_offset`'s result."""
+    return offset[0] - sigma * math.sqrt(offset[1] + noise_variance)
+
+
+@compile_leaf
+def compute_term_floor(
+    criterion: Criterion, state: Flags, ceiling: float, maskings: Floats, fitted: Flags
+) -> float:
+    """Return the least 8-bit term at `fitted` of a channel that reaches `ceiling` at `state`."""
     variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
-    rounding = np.full(1, variance / criterion.contributor_count)
-    floors: Floats = compute_floors(
-        criterion, states, ceilings, maskings, fitted, fitted.sum(), rounding, TERM_SIGMA
-    )
-    return floors[:, 0]
-
-
-@compile_entry_point
-def compute_scan_floors(
-    criterion: Criterion,
-    channels: Integers,
-    states: Flags,
-    ceilings: Floats,
-    maskings: Floats,
-    fitted: Integers,
-    noise_variance: float,
-    sigma: float,
-) -> Floats:
-    """Return the same for the term that a scan's vote implies. `fitted` lists channels."""
-    is_fitted = np.zeros(len(channels), np.bool_)
-    for channel in fitted:
-        for column in range(len(channels)):
-            is_fitted[column] |= channels[column] == channel
-    noise = np.full(1, noise_variance)
-    floors: Floats = compute_floors(
-        criterion, states, ceilings, maskings, is_fitted, len(fitted), noise, sigma
-    )
-    return floors[:, 0]
+    offset = measure_offset(criterion, state, ceiling, maskings, fitted, count_flags(fitted))
+    return float(compute_floor(offset, variance / criterion.contributor_count, TERM_SIGMA))

@@ -1,9 +1,4 @@
-"""Predicts the terms at any state from the nearest measured ones, and samples SOMP's paths.
-
-Only the planner uses it, so an error here costs bytes or iterations, never a channel. The model
-gives each channel a power in units of the noise. Its share of the residual is its power over the
-sum of the noise and all unfitted powers.
-"""
+"""Samples SOMP's paths from the planner's model, and lists the states that would verify them."""
 
 import math
 from typing import NamedTuple
@@ -24,38 +19,20 @@ from spectrum_watch.recovery.kernels.bounds import (
     compute_skip_ceiling,
     find_reordering_end,
 )
+from spectrum_watch.recovery.kernels.model import (
+    Model,
+    create_workspace,
+    predict_terms,
+    reorder_model,
+)
 
-Singles = NDArray[np.float32]
-
-MAX_SAMPLE_COUNT = 128
+_MAX_PREDICTED_ENTRY_COUNT = 400_000  # The model entries that sampling may read.
 _MAX_SAMPLED_STATE_COUNT = 96
 _MAX_SAMPLED_STEP_COUNT = 500
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
 _REORDERING_SIGMA = 0.7
 _GOLDEN_RATIO = 0.6180339887498949
-
-
-class Model(NamedTuple):
-    """What was measured. A row is a state and a column is a channel."""
-
-    members: Singles
-    """1 for a fitted channel, else 0."""
-    row_powers: Singles
-    """The power that each term implies."""
-    uncertainties: Singles
-    """Each term's variance, in units of 4 * term / L. Infinite if it was not measured."""
-    powers: Floats
-    coverages: Floats
-    """Roughly, the fraction of the receivers that hear the channel."""
-    carriers: Integers
-    """Equal for adjacent channels, which probably reach the same receivers."""
-    local_powers: Floats
-    """What the channel adds to the interference of the others in its carrier."""
-    distances: Singles
-    """The uncertainty that fitting the channel adds to the other terms."""
-    presences: Floats
-    """The probability that the channel is occupied."""
 
 
 class Trunk(NamedTuple):
@@ -83,83 +60,64 @@ class Paths(NamedTuple):
     stop_probabilities: Floats
     """That the state ends a skip or the path, so that it must report its members."""
     ceilings: Floats
-    maskings: Floats
     last_row: int
     """The end of the path without noise."""
 
 
-@compile_subroutine
-def compute_interference(model: Model, members: Singles) -> Floats:
-    """Return the power of the noise and the other unfitted channels at each channel's receivers."""
-    powers, carrier_powers = np.empty(len(members)), np.zeros(len(members))
-    total = wide_area = 0.0
-    for column, member in enumerate(members):
-        total += (1 - member) * model.powers[column]
-        wide_area += (1 - member) * model.powers[column] * model.coverages[column]
-        carrier_powers[model.carriers[column]] += (1 - member) * model.local_powers[column]
-    for column, member in enumerate(members):
-        coverage, own = model.coverages[column], (1 - member) * model.powers[column]
-        shared = coverage * (total - own) + (1 - coverage) * (wide_area - coverage * own)
-        local = carrier_powers[model.carriers[column]] - (1 - member) * model.local_powers[column]
-        powers[column] = (1 + shared) * (1 + local)
-    return powers
-
-
-@compile_subroutine
-def _predict_terms(
-    criterion: Criterion, model: Model, state: Flags, terms: Floats, deviations: Floats
-) -> None:
-    """Write each channel's term at `state`, leave-one-out for a member, and its deviation."""
-    members = state.astype(np.float32)
-    sums = np.zeros((3, len(state)), np.float32)
-    for row in range(len(model.members)):
-        distance = np.float32(1e-4)
-        for column in range(len(state)):
-            distance += abs(model.members[row, column] - members[column]) * model.distances[column]
-        for column in range(len(state)):
-            own = abs(model.members[row, column] - members[column]) * model.distances[column]
-            precision = np.float32(1) / (model.uncertainties[row, column] + (distance - own))
-            cube = precision * precision * precision
-            sums[0, column] += cube
-            sums[1, column] += cube * precision
-            sums[2, column] += cube * precision * model.row_powers[row, column]
-    dimension = criterion.projection_count - 1 - state.sum()
-    for column, other_power in enumerate(compute_interference(model, members)):
-        uncertainty = sums[0, column] / (sums[1, column] + 1e-30)
-        power = sums[2, column] / (sums[1, column] + 1e-30)
-        excess = power / (power + other_power) * (dimension + members[column])
-        variance = 4 * (1 + excess) * min(uncertainty, 1.5) / criterion.contributor_count
-        terms[column] = 1 + excess
-        deviations[column] = math.sqrt(variance + (excess * min(0.1 * uncertainty, 0.2)) ** 2)
-
-
 @compile_entry_point
-def predict_order(criterion: Criterion, model: Model) -> tuple[Integers, int, Floats, Floats]:
-    """Return the columns in the order of their selection, how many SOMP selects, and the terms and
-    deviations [prefix length, column] along that order."""
-    column_count = len(model.powers)
-    length = min(column_count, criterion.max_support_size)
-    terms, deviations = np.empty((length + 1, column_count)), np.empty((length + 1, column_count))
-    state = np.zeros(column_count, np.bool_)
-    order = np.empty(column_count, np.int64)
-    selected_count = length
+def forecast_paths(
+    criterion: Criterion,
+    base_criterion: Criterion,
+    model: Model,
+    normals: Floats,
+    base_sigma: float,
+    max_sample_count: int,
+) -> tuple[NDArray[np.void], Paths]:
+    """Return the model's candidates in the predicted order of selection, and the sampled paths,
+    which have them as columns."""
+    order, terms, deviations = _predict_order(criterion, model)
+    model = reorder_model(model, order)
+    presences, maskings = np.empty(len(order)), np.empty(len(order))
+    for column, candidate in enumerate(model.candidates):
+        presences[column], maskings[column] = candidate["presence"], candidate["masking"]
+    trunk = _plan_trunk(
+        criterion, base_criterion, terms, deviations, presences, maskings, base_sigma
+    )
+    paths = _sample_paths(criterion, model, trunk, presences, maskings, normals, max_sample_count)
+    return model.candidates, paths
+
+
+@compile_subroutine
+def _predict_order(criterion: Criterion, model: Model) -> tuple[Integers, Floats, Floats]:
+    """Return the columns in the order of their selection, and the terms and deviations
+    [prefix length, index in that order] until SOMP stops."""
+    column_count = len(model.candidates)
+    terms = np.empty((2, min(column_count, criterion.max_support_size) + 1, column_count))
+    state, workspace = np.zeros(column_count, np.bool_), create_workspace(model)
+    order, length, has_stopped = np.empty(column_count, np.int64), 0, False
     for size in range(column_count + 1):
-        if size <= length:
-            _predict_terms(criterion, model, state, terms[size], deviations[size])
+        if not has_stopped:
+            predict_terms(criterion, model, workspace, state, terms[0, size], terms[1, size])
+            length += 1
         best, best_term = -1, -math.inf
-        for column, presence in enumerate(model.presences):
-            term = terms[min(size, length), column] if presence > 0.5 else presence
+        for column, candidate in enumerate(model.candidates):
+            presence = candidate["presence"]
+            term = terms[0, length - 1, column] if presence > 0.5 else presence
             if not state[column] and term > best_term:
                 best, best_term = column, term
-        if best_term < criterion.threshold:
-            selected_count = min(selected_count, size)
+        has_stopped |= best_term < criterion.threshold or size == criterion.max_support_size
         if best >= 0:
             order[size], state[best] = best, True
-    return order, selected_count, terms, deviations
+    ordered = np.empty((2, length, column_count))
+    for size in range(length):
+        for index in range(column_count):
+            ordered[0, size, index] = terms[0, size, order[index]]
+            ordered[1, size, index] = terms[1, size, order[index]]
+    return order, ordered[0], ordered[1]
 
 
-@compile_entry_point
-def plan_trunk(
+@compile_subroutine
+def _plan_trunk(
     criterion: Criterion,
     base_criterion: Criterion,
     terms: Floats,
@@ -176,7 +134,8 @@ def plan_trunk(
     length, column_count = terms.shape
     members, likely_terms = np.zeros(terms.shape, np.bool_), np.zeros(terms.shape)
     errors = np.zeros(terms.shape)
-    no_terms, prefix_terms, target_terms = np.zeros((3, column_count))
+    no_terms, prefix_terms = np.zeros(column_count), np.zeros(column_count)
+    target_terms = np.zeros(column_count)
     base_size, base_ceiling, is_certain = 0, math.inf, True
     for size in range(length):
         for column, presence in enumerate(presences):
@@ -204,7 +163,9 @@ def plan_trunk(
             )
             if ceiling and is_certain:
                 base_size, base_ceiling = size, ceiling
-    ends = np.arange(length)
+    ends = np.empty(length, np.int64)
+    for size in range(length):
+        ends[size] = size
     size = base_size
     while size < length:
         ends[size] += find_reordering_end(criterion, members, likely_terms, errors, ends[size:])
@@ -212,18 +173,19 @@ def plan_trunk(
     return Trunk(base_size, base_ceiling, ends, prefix_terms, terms, deviations)
 
 
-@compile_entry_point
-def sample_paths(
+@compile_subroutine
+def _sample_paths(
     criterion: Criterion,
     model: Model,
     trunk: Trunk,
+    presences: Floats,
     maskings: Floats,
     normals: Floats,
-    work: int,
+    max_sample_count: int,
 ) -> Paths:
     """Run SOMP from the base on predictions with noise, which is taken from `normals`."""
-    column_count, max_length = len(model.powers), criterion.max_support_size - trunk.base_size + 1
-    affordable_count = work // (model.members.size + 1) + 1  # A prediction reads every entry.
+    column_count, max_length = len(presences), criterion.max_support_size - trunk.base_size + 1
+    affordable_count = _MAX_PREDICTED_ENTRY_COUNT // (model.members.size + 1) + 1
     max_row_count = (
         len(trunk.terms) + min(affordable_count, _MAX_SAMPLED_STATE_COUNT) - trunk.base_size
     )
@@ -234,15 +196,16 @@ def sample_paths(
     rows, noisy_terms = np.empty(max_length, np.int64), np.empty((max_length, column_count))
     noise, is_present = np.empty(column_count), np.empty(column_count, np.bool_)
     state, column_keys = np.empty(column_count, np.bool_), normals.view(np.int64)
+    workspace = create_workspace(model)
     row_count = step_count = sample_count = last_row = 0
     while (
-        sample_count < MAX_SAMPLE_COUNT
+        sample_count < max_sample_count
         and row_count < max_row_count
         and step_count < _MAX_SAMPLED_STEP_COUNT
     ):
         for column in range(column_count):
             uniform = sample_count * _GOLDEN_RATIO + normals[column] if sample_count else 0.5
-            is_present[column] = model.presences[column] > uniform - math.floor(uniform)
+            is_present[column] = presences[column] > uniform - math.floor(uniform)
             state[column], noise[column] = column < trunk.base_size, 0
         key = length = best = reordering_end = 0
         while best >= 0 and length < max_length:
@@ -252,7 +215,7 @@ def sample_paths(
                 for column in range(column_count):
                     members[row, column] = state[column]
                 if sample_count or size >= len(trunk.terms):
-                    _predict_terms(criterion, model, state, terms[row], deviations[row])
+                    predict_terms(criterion, model, workspace, state, terms[row], deviations[row])
                 else:
                     for column in range(column_count):
                         terms[row, column] = trunk.terms[size, column]
@@ -281,10 +244,13 @@ def sample_paths(
         _count_visits(criterion, members, rows[:length], noisy_terms, trunk, maskings, counts)
         last_row = last_row if sample_count else rows[length - 1]
         sample_count += 1
-    visits, stops, ceilings = counts[0, :row_count], counts[1, :row_count], counts[2, :row_count]
+    for row in range(row_count):
+        counts[2, row] /= max(counts[0, row], 1)
+        counts[0, row] /= sample_count
+        counts[1, row] /= sample_count
     return Paths(
-        members[:row_count], terms[:row_count], deviations[:row_count], visits / sample_count,
-        stops / sample_count, ceilings / np.maximum(visits, 1), maskings, last_row,
+        members[:row_count], terms[:row_count], deviations[:row_count], counts[0][:row_count],
+        counts[1][:row_count], counts[2][:row_count], last_row,
     )  # fmt: skip
 
 
@@ -304,7 +270,7 @@ def _find_key(keys: Integers, key: int) -> int:
     return found
 
 
-@compile_subroutine
+@compile_leaf
 def _count_visits(
     criterion: Criterion,
     members: Flags,

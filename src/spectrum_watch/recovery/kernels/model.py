@@ -1,175 +1,144 @@
-"""Builds the planner's model of a frame (`forecast.Model`) from exact terms and votes."""
+"""The planner's model: it predicts the terms at any state from the nearest measured ones.
+
+An error here costs bytes or iterations, never a channel. The model gives each channel a power in
+units of the noise. Its share of the residual is its power over the sum of the noise and all
+unfitted powers. `observations.py` builds it.
+"""
 
 import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
+    Flags,
     Floats,
     Integers,
-    compile_entry_point,
     compile_leaf,
+    compile_subroutine,
 )
+from spectrum_watch.recovery.kernels.arrays import count_flags, take_items, take_rows
 from spectrum_watch.recovery.kernels.bounds import Criterion
-from spectrum_watch.recovery.kernels.forecast import Model, Singles, compute_interference
-from spectrum_watch.recovery.kernels.terms import TermTable
 
-_MAX_SHARE = 0.9
+Singles = NDArray[np.float32]
+
+CHANNEL_TYPE = np.dtype(
+    [
+        ("channel", np.int64),
+        ("carrier", np.int64),  # Equal for adjacent channels, which probably share receivers.
+        ("presence", np.float64),  # The probability that the channel is occupied.
+        ("power", np.float64),
+        ("coverage", np.float64),  # Roughly, the fraction of the receivers that hear it.
+        ("local_power", np.float64),  # What it adds to the interference within its carrier.
+        ("distance", np.float64),  # The uncertainty that fitting it adds to the other terms.
+        ("masking", np.float64),
+        ("peak_term", np.float64),  # The largest that was measured, or estimated from votes.
+        ("sigma", np.float64),  # How far it stood out from an idle channel.
+        ("prior_odds", np.float64),
+        # From the latest observation with most fitted, in units of its residual. One is 0.
+        ("fitted_power", np.float64),
+        ("unfitted_power", np.float64),
+    ]
+)
 
 
-class Observations(NamedTuple):
-    """A row is a state and a column is one of the ascending `channels`."""
+class Model(NamedTuple):
+    """The matrices are indexed [column, row]: by candidate channel, then by measured state."""
 
-    channels: Integers
+    candidates: NDArray[np.void]
+    """Records of CHANNEL_TYPE."""
     members: Singles
-    shares: Floats
+    """1 for a fitted channel, else 0."""
+    row_powers: Singles
+    """The power that each term implies."""
     uncertainties: Singles
-    fitted_powers: Floats
-    """From the latest observation with most fitted, in units of its residual, for its members."""
-    unfitted_powers: Floats
-    """The same for the other channels."""
-    sigmas: Floats
-    """How far the channel stood out from an idle one."""
-    peak_terms: Floats
-    maskings: Floats
+    """Each term's variance, in units of 4 * term / L. Infinite if it was not measured."""
 
 
-@compile_entry_point
-def add_votes(
-    criterion: Criterion,
-    observations: Observations,
-    row: int,
-    fitted: Integers,
-    channels: Integers,
-    terms: Floats,
-    sigmas: Floats,
-    variance: float,
-    changed_fraction: float,
-) -> int:
-    """Write a scan's estimated `terms` of `channels` to `row`. Return the next row."""
-    for column in np.searchsorted(observations.channels, fitted):
-        observations.members[row, column] = 1
-    dimension = criterion.projection_count - len(fitted) - 1
-    uncertainty = variance * criterion.contributor_count / (4 * criterion.threshold)
-    for index, column in enumerate(np.searchsorted(observations.channels, channels)):
-        share = _add_term(observations, row, column, terms[index], dimension, changed_fraction)
-        observations.uncertainties[row, column] += uncertainty
-        observations.sigmas[column] = max(observations.sigmas[column], sigmas[index])
-        _set_power(observations, column, share, False)
-    return row + 1
+class Workspace(NamedTuple):
+    """What `predict_terms` keeps from one state to the next."""
+
+    state: Flags
+    distances: Singles
+    """From `state` to each row of the model."""
+    interferences: Floats
+    carrier_powers: Floats
 
 
-@compile_entry_point
-def add_table(
-    criterion: Criterion,
-    observations: Observations,
-    row: int,
-    table: TermTable,
-    contributor_count: int,
-    changed_fraction: float,
-) -> int:
-    """Write one iteration's exact terms from `row` on. Return the next row."""
-    columns = np.searchsorted(observations.channels, table.channels)
-    for index, column in enumerate(columns):
-        channels = observations.channels
-        if column == len(channels) or channels[column] != table.channels[index]:
-            columns[index] = -1
-            continue
-        excess = table.peak_terms[index] - 1
-        # The cube root makes the gamma law of an idle score normal.
-        sigma = (max(1 + excess, 0.0) ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count)
-        # Local steps can show a channel in the votes that is masked in every measured state.
-        observations.sigmas[column] = max(sigma, observations.sigmas[column] - 1)
-        observations.maskings[column] = max(table.maskings[index], 1e-9)
-    for index, term in enumerate(table.prefix_terms):
-        for column in columns[:index]:
-            observations.members[row, column] = 1
-        dimension = criterion.projection_count - index - 1
-        _add_term(observations, row, columns[index], term, dimension, changed_fraction)
-        row += 1
-    power_sizes = np.full(len(columns), -1)
-    for state in range(len(table.reports)):
-        size = table.members[state].sum()
-        for index, column in enumerate(columns):
-            is_member, term = table.members[state, index], table.terms[state, index]
-            if column >= 0:
-                observations.members[row, column] = is_member
-            if column >= 0 and not math.isnan(term):
-                dimension = criterion.projection_count - size - 1 + is_member
-                share = _add_term(observations, row, column, term, dimension, changed_fraction)
-                if size > power_sizes[index]:
-                    power_sizes[index] = size
-                    _set_power(observations, column, share, is_member)
-        row += 1
-    return row
-
-
-@compile_leaf
-def _add_term(
-    observations: Observations,
-    row: int,
-    column: int,
-    term: float,
-    dimension: int,
-    changed_fraction: float,
-) -> float:
-    """Record one term, and return its share of the residual."""
-    share = observations.shares[row, column] = min(max(term - 1, 0) / dimension, _MAX_SHARE)
-    spread = 2 * term + observations.maskings[column] * dimension * max(term - 1, 0) / (
-        2 * term + 1
-    )
-    observations.uncertainties[row, column] = changed_fraction * spread / 4
-    observations.peak_terms[column] = max(observations.peak_terms[column], term)
-    return float(share)
-
-
-@compile_leaf
-def _set_power(observations: Observations, column: int, share: float, is_member: bool) -> None:
-    observations.fitted_powers[column] = share / (1 - share) if is_member else 0
-    observations.unfitted_powers[column] = 0 if is_member else share
-
-
-@compile_entry_point
-def fit_model(criterion: Criterion, observations: Observations, prior_odds: Floats) -> Model:
-    row_count, column_count = observations.members.shape
-    presences, powers = np.empty(column_count), np.empty(column_count)
-    distances = np.empty(column_count, np.float32)
-    noise_share = 1.0
-    for column, sigma in enumerate(observations.sigmas):
-        presences[column] = 1 / (1 + math.exp(-(max(sigma, 0) ** 2) / 2) / prior_odds[column])
-        noise_share -= presences[column] * observations.unfitted_powers[column]
-    dimension = criterion.projection_count - min(presences.sum(), criterion.max_support_size)
+@compile_subroutine
+def create_workspace(model: Model) -> Workspace:
+    column_count, row_count = model.members.shape
+    distances = np.full(row_count, 1e-4, np.float32)
     for column in range(column_count):
-        power = observations.fitted_powers[column] + observations.unfitted_powers[column]
-        power = powers[column] = presences[column] * power / max(noise_share, 1 - _MAX_SHARE)
-        distances[column] = 1 / dimension + power / (1 + power)
-    members, shares = observations.members, observations.shares
-    model = Model(
-        members, np.empty(members.shape, np.float32), observations.uncertainties, powers,
-        np.empty(column_count), np.empty(column_count, np.int64), np.empty(column_count),
-        distances, presences,
-    )  # fmt: skip
-    _estimate_sites(observations, model)
-    for row in range(row_count):
-        for column, power in enumerate(compute_interference(model, members[row])):
-            model.row_powers[row, column] = power * shares[row, column] / (1 - shares[row, column])
-    return model
+        distance = np.float32(model.candidates[column]["distance"])
+        for row in range(row_count):
+            distances[row] += model.members[column, row] * distance
+    state = np.zeros(column_count, np.bool_)
+    return Workspace(state, distances, np.empty(column_count), np.empty(column_count))
+
+
+@compile_subroutine
+def reorder_model(model: Model, order: Integers) -> Model:
+    return Model(
+        take_items(model.candidates, order),
+        take_rows(model.members, order),
+        take_rows(model.row_powers, order),
+        take_rows(model.uncertainties, order),
+    )
 
 
 @compile_leaf
-def _estimate_sites(observations: Observations, model: Model) -> None:
-    """Fill in how local each channel is. One that has only votes is as local as the others."""
-    channels, maskings = observations.channels, observations.maskings
-    masking_sum, share_sum = 0.06, 0.05
-    for column, power in enumerate(model.powers):
-        if maskings[column] and model.presences[column] > 0.5:
-            masking_sum, share_sum = masking_sum + maskings[column], share_sum + power / (1 + power)
-    for column, power in enumerate(model.powers):
-        share = power / (1 + power)
-        if not maskings[column]:
-            maskings[column] = min(share * (masking_sum / share_sum) ** 1.5 + 0.01, 1.0)
-        model.coverages[column] = min((2 * share + 0.1) / maskings[column], 1.0)
-        is_adjacent = column > 0 and channels[column] == channels[column - 1] + 1
-        model.carriers[column] = model.carriers[column - 1] if is_adjacent else column
-        model.local_powers[column] = model.presences[column] * max(maskings[column] - share, 0)
+def compute_interference(model: Model, workspace: Workspace) -> None:
+    """Write the power of the noise and the other unfitted channels at each channel's receivers."""
+    state, carrier_powers = workspace.state, workspace.carrier_powers
+    total = wide_area = 0.0
+    for column in range(len(state)):
+        carrier_powers[column] = 0
+    for column, candidate in enumerate(model.candidates):
+        if not state[column]:
+            total += candidate["power"]
+            wide_area += candidate["power"] * candidate["coverage"]
+            carrier_powers[candidate["carrier"]] += candidate["local_power"]
+    for column, candidate in enumerate(model.candidates):
+        coverage, own = candidate["coverage"], (not state[column]) * candidate["power"]
+        shared = coverage * (total - own) + (1 - coverage) * (wide_area - coverage * own)
+        own = (not state[column]) * candidate["local_power"]
+        local = carrier_powers[candidate["carrier"]] - own
+        workspace.interferences[column] = (1 + shared) * (1 + local)
+
+
+@compile_leaf
+def predict_terms(
+    criterion: Criterion,
+    model: Model,
+    workspace: Workspace,
+    state: Flags,
+    terms: Floats,
+    deviations: Floats,
+) -> None:
+    """Write each channel's term at `state`, leave-one-out for a member, and its deviation."""
+    distances, one = workspace.distances, np.float32(1)
+    for column, is_member in enumerate(state):
+        if is_member != workspace.state[column]:
+            workspace.state[column] = is_member
+            step = np.float32(model.candidates[column]["distance"] * (1 if is_member else -1))
+            for row in range(len(distances)):
+                distances[row] += step - (step + step) * model.members[column, row]
+    compute_interference(model, workspace)
+    dimension = criterion.projection_count - 1 - count_flags(state)
+    for column, is_member in enumerate(state):
+        member, distance = np.float32(is_member), np.float32(model.candidates[column]["distance"])
+        cubes = weights = powers = np.float32(1e-30)
+        for row in range(len(distances)):
+            own = abs(model.members[column, row] - member) * distance
+            precision = one / (model.uncertainties[column, row] + abs(distances[row] - own))
+            cube = precision * precision * precision
+            cubes += cube
+            weights += cube * precision
+            powers += cube * precision * model.row_powers[column, row]
+        uncertainty, power = cubes / weights, powers / weights if weights > 1e-29 else 0.0
+        excess = power / (power + workspace.interferences[column]) * (dimension + is_member)
+        variance = 4 * (1 + excess) * min(uncertainty, 1.5) / criterion.contributor_count
+        terms[column] = 1 + excess
+        deviations[column] = math.sqrt(variance + (excess * min(0.1 * uncertainty, 0.2)) ** 2)

@@ -1,7 +1,6 @@
 """Follows SOMP through the states that one iteration measured."""
 
 import math
-from typing import NamedTuple
 
 import numpy as np
 
@@ -13,53 +12,60 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
+from spectrum_watch.recovery.kernels.arrays import count_flags, count_members, is_equal, take_rows
 from spectrum_watch.recovery.kernels.bounds import (
+    VOTE_SIGMA,
     Criterion,
     compute_skip_ceiling,
-    compute_term_floors,
+    compute_term_floor,
     find_reordering_end,
 )
 from spectrum_watch.recovery.kernels.terms import TermTable
+from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, compute_vote_floors, flag_suspects
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS, REPORT_UNORDERED
 
 REPORT_ORDERED = REPORT_MEMBERS | REPORT_NON_MEMBERS
 """What the target of a skip, and SOMP's last state, must report."""
 
 
-class Path(NamedTuple):
-    """SOMP's path if no channel but the cleared ones reaches the ceiling of a visited state."""
-
-    rows: Integers
-    states: Flags
-    ceilings: Floats
-    has_stopped: bool
-    cleared_channels: Integers
-    """The ordered candidates, and the unordered ones whose terms stay under every ceiling."""
-
-
 @compile_entry_point
-def trace_path(criterion: Criterion, table: TermTable) -> Path:
+def verify_path(
+    criterion: Criterion, table: TermTable, scan_records: bytes, channel_count: int
+) -> Integers:
+    """Return the rows of `table` that SOMP visits, or none if its path is not certain.
+
+    The path holds if no channel but the ordered candidates reaches the ceiling of a visited state.
+    """
+    rows: Integers
     rows, ceilings, has_stopped = _follow_states(criterion, table)
-    states = table.members[rows]
+    scans = np.frombuffer(scan_records, SCAN_TYPE)
+    if not (has_stopped and len(scans)):
+        return rows[:0]
+    states = take_rows(table.members, rows)
+    floors = compute_vote_floors(
+        criterion, scans, table.channels, states, ceilings, table.maskings, VOTE_SIGMA
+    )
+    is_suspect = np.zeros(channel_count, np.bool_)
+    if not flag_suspects(scans, floors, criterion.contributor_count, is_suspect):
+        return rows[:0]
     is_open = np.ones(states.shape, np.bool_)
     for row, reports in enumerate(table.reports):
-        if has_stopped and reports & REPORT_UNORDERED:
-            fitted = table.members[row]
-            floors = compute_term_floors(criterion, fitted, states, ceilings, table.maskings)
-            for index, floor in enumerate(floors):
-                for column, term in enumerate(table.terms[row]):
-                    is_open[index, column] &= not term < floor
-    cleared, count = table.channels.copy(), 0
+        for index in range(len(rows) if reports & REPORT_UNORDERED else 0):
+            floor = compute_term_floor(
+                criterion, states[index], ceilings[index], table.maskings, table.members[row]
+            )
+            for column in range(len(table.channels)):
+                is_open[index, column] &= not table.terms[row, column] < floor
     for column, channel in enumerate(table.channels):
-        if column < len(table.prefix_terms) or not is_open[:, column].any():
-            cleared[count], count = channel, count + 1
-    return Path(rows, states, ceilings, has_stopped, cleared[:count])
+        if column < len(table.prefix_terms) or not count_flags(is_open[:, column]):
+            is_suspect[channel] = False
+    return rows[:0] if count_flags(is_suspect) else rows
 
 
 @compile_subroutine
 def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats, bool]:
     """Return the rows that SOMP visits, a ceiling for each, and whether it stops at the last."""
-    sizes = table.members.sum(axis=1)
+    sizes = count_members(table.members)
     rows = np.empty(criterion.max_support_size + 1, np.int64)
     ceilings = np.empty(len(rows))
     state = np.zeros(len(table.channels), np.bool_)
@@ -98,12 +104,12 @@ def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Fl
                 state = table.members[chain[end]].copy()
 
 
-@compile_subroutine
+@compile_leaf
 def _find_skip(
     criterion: Criterion, table: TermTable, sizes: Integers, state: Flags, terms: Floats, best: int
 ) -> tuple[int, float]:
     """Return the row of the largest state that a skip from `state` reaches, and its ceiling."""
-    target, target_size, ceiling = -1, state.sum() + (best >= 0), math.inf
+    target, target_size, ceiling = -1, count_flags(state) + (best >= 0), math.inf
     for row, size in enumerate(sizes):
         is_eligible = table.reports[row] & REPORT_ORDERED == REPORT_ORDERED
         is_eligible &= best < 0 or table.members[row, best]
@@ -143,10 +149,7 @@ def _follow_measured_steps(
 def _find_row(table: TermTable, state: Flags) -> int:
     """Return the row that reports the non-members of `state`, or -1."""
     for row, reports in enumerate(table.reports):
-        is_match = bool(reports & REPORT_NON_MEMBERS)
-        for column in range(len(state)):
-            is_match &= table.members[row, column] == state[column]
-        if is_match:
+        if reports & REPORT_NON_MEMBERS and is_equal(table.members[row], state):
             return row
     return -1
 

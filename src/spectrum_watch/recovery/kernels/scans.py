@@ -1,7 +1,6 @@
 """Chooses the states and the width of a query's scans, for the planner."""
 
 import math
-from typing import NamedTuple
 
 import numpy as np
 
@@ -10,23 +9,45 @@ from spectrum_watch.recovery.kernels.algebra import (
     Floats,
     Integers,
     compile_entry_point,
+    compile_leaf,
     compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.bounds import VOTE_SIGMA, Criterion, compute_floors
+from spectrum_watch.recovery.kernels.arrays import (
+    count_flags,
+    count_members,
+    find_maximum,
+    interpolate,
+    is_equal,
+    list_flagged,
+    take_rows,
+)
+from spectrum_watch.recovery.kernels.bounds import (
+    VOTE_SIGMA,
+    Criterion,
+    compute_floor,
+    measure_offset,
+)
+from spectrum_watch.recovery.kernels.votes import LAW_TYPE, compute_noise_variance, remove_skew
 
+SCAN_PRICE_FACTOR = 5.0
+"""A scan also serves later iterations, and its stakes leave out the states that were not chosen."""
 _CANDIDATE_COUNT = 5
 _SCAN_OVERHEAD = 40.0  # A scan's CPU time, as bytes.
 
 
-class WidthTable(NamedTuple):
-    """One entry per width. An idle vote passes a floor as often as a normal variable exceeds
-    `intercepts + slopes * floor`."""
+@compile_entry_point
+def describe_width(criterion: Criterion, law_record: bytes) -> tuple[float, float, float]:
+    """Return the noise variance of a term that is estimated from votes, an intercept and a slope.
 
-    channel_count: int
-    byte_counts: Floats
-    noise_variances: Floats
-    intercepts: Floats
-    slopes: Floats
+    An idle vote passes a floor as often as a normal variable exceeds intercept + slope * floor.
+    """
+    law, count = np.frombuffer(law_record, LAW_TYPE)[0], criterion.contributor_count
+    step, low, high = 0.2 * (criterion.threshold - 1), 0.0, 0.0
+    for term in (1 + 2.5 * step, 1 + 3.5 * step):
+        excess = interpolate(term, law.terms, law.means) - law.means[0]
+        low, high = high, remove_skew(excess * math.sqrt(count / law.idle_variance), law, count)
+    slope = (high - low) / step
+    return compute_noise_variance(law, criterion, count), low - slope * (1 + 2.5 * step), slope
 
 
 @compile_entry_point
@@ -36,70 +57,89 @@ def choose_scans(
     ceilings: Floats,
     stakes: Floats,
     maskings: Floats,
-    widths: WidthTable,
+    widths: Floats,
+    channel_count: int,
 ) -> tuple[Flags, int]:
     """Return up to two states to scan and the index of their width, at the least expected cost.
+
+    A row of `widths` holds a scan's size in bytes and the result of `describe_width`.
 
     A state loses its stake, in bytes, if an idle channel passes the floor of its best scan. States
     of one size exclude one another, and those along one path tend to fail together.
     """
-    sizes = states.sum(axis=1)
-    candidates = _list_candidates(states, sizes, stakes)
-    width_count = len(widths.byte_counts)
+    if not len(states):
+        return states, 0
+    sizes = count_members(states)
+    min_size = max_size = sizes[0]
+    for size in sizes:
+        min_size, max_size = min(min_size, size), max(max_size, size)
+    candidates = _list_candidates(states, sizes, stakes, min_size, max_size)
     # The last row is for no scan.
-    losses = np.empty((len(candidates) + 1, len(states), width_count))
-    for index in range(len(candidates) + 1):
-        floors = np.zeros(losses.shape[1:])
-        if index < len(candidates):
-            fitted = candidates[index]
-            floors = compute_floors(
-                criterion, states, ceilings, maskings, fitted, fitted.sum(),
-                widths.noise_variances, VOTE_SIGMA,
-            )  # fmt: skip
+    losses = np.empty((len(candidates) + 1, len(states), len(widths) + 7 & ~7), np.float32)
+    for index in range(len(losses)):
         for row, stake in enumerate(stakes):
-            for width in range(width_count):
-                sigma = widths.intercepts[width] + widths.slopes[width] * floors[row, width]
-                tail = math.erfc(sigma / math.sqrt(2)) / 2 if 1 < sigma < 7 else 1.0 * (sigma < 7)
-                losses[index, row, width] = stake * min(widths.channel_count * tail, 1.0)
+            for width in range(losses.shape[2]):
+                losses[index, row, width] = stake
+            if index < len(candidates):
+                fitted = candidates[index]
+                offset = measure_offset(
+                    criterion, states[row], ceilings[row], maskings, fitted, count_flags(fitted)
+                )
+                for width in range(len(widths)):
+                    floor = compute_floor(offset, widths[width, 1], VOTE_SIGMA)
+                    sigma = widths[width, 2] + widths[width, 3] * floor
+                    losses[index, row, width] *= _estimate_failure(sigma, channel_count)
 
     best_cost, best = math.inf, (0, 0, 0)
-    totals = np.empty((criterion.max_support_size + 1, width_count))
-    peaks = np.empty(width_count)
+    totals = np.empty((max_size - min_size + 2, losses.shape[2]), np.float32)
     for first in range(len(losses)):
-        for second in range(first, len(losses)):
-            totals.fill(0)
-            peaks.fill(0)
-            for row, size in enumerate(sizes):
-                for width in range(width_count):
-                    totals[size, width] += min(
-                        losses[first, row, width], losses[second, row, width]
-                    )
-                    peaks[width] = max(peaks[width], totals[size, width])
+        for second in range(min(first + 1, len(candidates)), len(losses)):
             scan_count = (first < len(candidates)) + (second < len(candidates))
-            for width, loss in enumerate(peaks):
+            for size in range(len(totals)):
+                for width in range(totals.shape[1]):
+                    totals[size, width] = 0
+            for row, size in enumerate(sizes):
+                total, peaks = totals[size - min_size], totals[-1]
+                for width in range(len(total)):
+                    total[width] += min(losses[first, row, width], losses[second, row, width])
+                    peaks[width] = max(peaks[width], total[width])
+            for width in range(len(widths)):
                 # A query that cannot be verified must still find the channels that it lacks.
-                loss += min(losses[first, 0, width], losses[second, 0, width]) if len(sizes) else 0
-                cost = loss / 2 + scan_count * (widths.byte_counts[width] + _SCAN_OVERHEAD)
+                loss = totals[-1, width] + min(losses[first, 0, width], losses[second, 0, width])
+                cost = loss / 2 + scan_count * (widths[width, 0] + _SCAN_OVERHEAD)
                 if cost < best_cost:
                     best_cost, best = cost, (first, second, width)
-    chosen = np.array([index for index in best[:2] if index < len(candidates)], np.int64)
-    return candidates[chosen], best[2]
+    chosen = np.zeros(len(losses), np.bool_)
+    chosen[best[0]] = chosen[best[1]] = True
+    return take_rows(candidates, list_flagged(chosen[:-1])), best[2]
+
+
+@compile_leaf
+def _estimate_failure(sigma: float, channel_count: int) -> float:
+    """Return about the probability that one of the channels' normal variables exceeds `sigma`."""
+    if not 2 < sigma < 7:
+        return 1.0 * (sigma < 7)
+    return min(channel_count * 0.38 * math.exp(-sigma * sigma / 2) / sigma, 1.0)
 
 
 @compile_subroutine
-def _list_candidates(states: Flags, sizes: Integers, stakes: Floats) -> Flags:
+def _list_candidates(
+    states: Flags, sizes: Integers, stakes: Floats, min_size: int, max_size: int
+) -> Flags:
     """Return the first states, and the likely members of the states up to several sizes."""
-    count = min(len(states), _CANDIDATE_COUNT)
-    candidates = np.empty((2 * count, states.shape[1]), np.bool_)
-    weights = np.empty(states.shape[1])
-    for index in range(count):
-        max_size = sizes.min() + (sizes.max() - sizes.min()) * (index + 1) // count
-        weights.fill(0)
-        for row, stake in enumerate(stakes):
-            for column in range(len(weights)):
-                weights[column] += stake * states[row, column] * (sizes[row] <= max_size)
-        limit = 0.05 * stakes.max()
-        for column, weight in enumerate(weights):
-            candidates[index, column] = states[index, column]
-            candidates[count + index, column] = weight > limit
-    return candidates
+    count, column_count = min(len(states), _CANDIDATE_COUNT), states.shape[1]
+    candidates, distinct_count = np.empty((2 * count, column_count), np.bool_), 0
+    min_weight = 0.05 * stakes[find_maximum(stakes)]
+    for index in range(2 * count):
+        size_limit = min_size + (max_size - min_size) * (index - count + 1) // count
+        for column in range(column_count):
+            weight = 0.0
+            for row in range(len(stakes) if index >= count else 0):
+                weight += stakes[row] * (states[row, column] & (sizes[row] <= size_limit))
+            is_member = states[index, column] if index < count else weight > min_weight
+            candidates[distinct_count, column] = is_member
+        is_distinct = True
+        for other in range(distinct_count):
+            is_distinct &= not is_equal(candidates[other], candidates[distinct_count])
+        distinct_count += is_distinct
+    return candidates[:distinct_count]

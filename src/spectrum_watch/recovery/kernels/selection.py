@@ -3,15 +3,22 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
     Flags,
     Floats,
     Integers,
-    compile_entry_point,
     compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.bounds import Criterion, compute_term_floors
+from spectrum_watch.recovery.kernels.arrays import (
+    count_flags,
+    count_members,
+    find_maximum,
+    take_items,
+    take_rows,
+)
+from spectrum_watch.recovery.kernels.bounds import Criterion, compute_term_floor
 from spectrum_watch.recovery.kernels.forecast import Paths
 from spectrum_watch.recovery.query import (
     MAX_TERM_BYTE_COUNT,
@@ -34,12 +41,12 @@ class Selection(NamedTuple):
     """By column of `states`."""
 
 
-@compile_entry_point
+@compile_subroutine
 def select_states(
     criterion: Criterion,
     paths: Paths,
-    presences: Floats,
-    peak_terms: Floats,
+    candidates: NDArray[np.void],
+    maskings: Floats,
     price: float,
     max_byte_count: int,
     trunk_weight: float,
@@ -49,16 +56,18 @@ def select_states(
     A state on the path without noise counts against `max_byte_count` with `trunk_weight`.
     """
     max_ordered_count = min(criterion.projection_count * 7 // 8, criterion.projection_count - 2)
-    sizes, member_count = paths.members.sum(axis=1), (paths.members.sum(axis=0) > 0).sum()
+    sizes, is_ordered = count_members(paths.members), np.zeros(len(candidates), np.bool_)
+    member_count = 0
+    for column in range(len(candidates)):
+        member_count += count_flags(paths.members[:, column]) > 0
     priorities = paths.visit_probabilities.copy()
     for row in range(paths.last_row):
         priorities[row] += priorities[row] > 0.3
     priorities[paths.last_row] = 3  # The next plan needs its terms in any case.
     rows, reports = np.empty(len(sizes), np.int64), np.empty(len(sizes), np.int64)
-    is_ordered = np.zeros(len(presences), np.bool_)
     count, weighted_size, total_size = 0, 0.0, 0
     for _ in range(len(sizes)):
-        row = int(priorities.argmax())
+        row = find_maximum(priorities)
         priority, priorities[row] = priorities[row], -1
         is_stop = not count or paths.stop_probabilities[row] * price >= sizes[row] + 2
         size = 2 * (member_count - sizes[row] + 1) + is_stop * sizes[row]
@@ -66,34 +75,40 @@ def select_states(
             continue
         weighted_size += size * (trunk_weight if priority > 1 else 1.0)
         total_size += size
-        extended = is_ordered | paths.members[row]
+        ordered_count = 0
+        for column in range(len(candidates)):
+            ordered_count += is_ordered[column] | paths.members[row, column]
         is_too_large = weighted_size > max_byte_count or total_size > MAX_TERM_BYTE_COUNT // 4
-        if count and (is_too_large or extended.sum() > max_ordered_count):
+        if count and (is_too_large or ordered_count > max_ordered_count):
             break
         rows[count], reports[count] = row, REPORT_NON_MEMBERS | is_stop * REPORT_MEMBERS
-        is_ordered, count = extended, count + 1
+        for column in range(len(candidates)):
+            is_ordered[column] |= paths.members[row, column]
+        count += 1
 
     rows = rows[:count]
     selection = Selection(
-        paths.members[rows], reports[:count], paths.ceilings[rows],
-        paths.visit_probabilities[rows], is_ordered,
+        take_rows(paths.members, rows), reports[:count], take_items(paths.ceilings, rows),
+        take_items(paths.visit_probabilities, rows), is_ordered,
     )  # fmt: skip
     # Each one adds a 16-bit term to every state.
-    rival_count = min(max_ordered_count - is_ordered.sum(), MAX_TERM_BYTE_COUNT // 16 // count)
-    for column, presence in enumerate(presences):
-        is_close = peak_terms[column] >= criterion.threshold
+    rival_count = min(
+        max_ordered_count - count_flags(is_ordered), MAX_TERM_BYTE_COUNT // 16 // count
+    )
+    for column, candidate in enumerate(candidates):
+        is_close = candidate["peak_term"] >= criterion.threshold
         for chosen in rows:
             upper_term = paths.terms[chosen, column] + 3 * paths.deviations[chosen, column]
             is_close |= upper_term + (criterion.threshold - 1) / 6 >= paths.ceilings[chosen]
-        if is_close and presence > 0.5 and rival_count > 0 and not is_ordered[column]:
+        if is_close and candidate["presence"] > 0.5 and rival_count > 0 and not is_ordered[column]:
             is_ordered[column], rival_count = True, rival_count - 1
-    _request_unordered_terms(criterion, paths, rows, selection)
+    _request_unordered_terms(criterion, paths, maskings, rows, selection)
     return selection
 
 
 @compile_subroutine
 def _request_unordered_terms(
-    criterion: Criterion, paths: Paths, rows: Integers, selection: Selection
+    criterion: Criterion, paths: Paths, maskings: Floats, rows: Integers, selection: Selection
 ) -> None:
     """Flag few states whose terms bound the unordered candidates in all the others."""
     states, is_bounded, count = selection.states, np.zeros(len(rows), np.bool_), 0
@@ -106,8 +121,7 @@ def _request_unordered_terms(
         for column, is_ordered in enumerate(selection.is_ordered):
             if not is_ordered:
                 peak = max(peak, paths.terms[row, column] + paths.deviations[row, column])
-        floors = compute_term_floors(
-            criterion, states[index], states, selection.ceilings, paths.maskings
-        )
-        for other, floor in enumerate(floors):
-            is_bounded[other] |= floor > peak
+        for other, ceiling in enumerate(selection.ceilings):
+            is_bounded[other] = is_bounded[other] or peak < compute_term_floor(
+                criterion, states[other], ceiling, maskings, states[index]
+            )

@@ -1,0 +1,256 @@
+"""Builds the planner's `Model` of a frame from its latest exact terms and votes."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.recovery.kernels.algebra import (
+    Flags,
+    Integers,
+    compile_entry_point,
+    compile_leaf,
+)
+from spectrum_watch.recovery.kernels.arrays import count_flags, list_flagged
+from spectrum_watch.recovery.kernels.bounds import Criterion
+from spectrum_watch.recovery.kernels.model import (
+    CHANNEL_TYPE,
+    Model,
+    Workspace,
+    compute_interference,
+)
+from spectrum_watch.recovery.kernels.terms import TermTable
+from spectrum_watch.recovery.kernels.votes import (
+    SCAN_TYPE,
+    Scan,
+    compute_deviation,
+    compute_noise_variance,
+    compute_vote,
+    estimate_term,
+    remove_skew,
+)
+
+HISTORY_LENGTH = 3
+
+_MAX_SHARE = 0.9
+_MIN_VOTE_SIGMA = 3.1
+_MIN_TERM_FRACTION = 0.42  # Of the threshold's excess over 1.
+_NEW_CHANNEL_ODDS = 0.5
+"""Times exp(sigma^2 / 2) / N, the odds that a channel that stands out by sigma is occupied."""
+_RECENT_CHANNEL_ODDS = 0.001
+"""The same, without the division by N, for a channel of recent frames."""
+
+
+@compile_entry_point
+def build_model(
+    criterion: Criterion,
+    counts: tuple[int, ...],
+    tables: tuple[TermTable, ...],
+    scan_records: tuple[bytes, ...],
+    length: int,
+    channel_count: int,
+    turnover: float,
+) -> Model:
+    """Model the first `length` of HISTORY_LENGTH iterations, each with `counts` contributors.
+
+    A fraction `turnover` of the contributors is assumed to change.
+    """
+    is_candidate, row_count = np.zeros(channel_count, np.bool_), 0
+    for index in range(length):
+        table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
+        _flag_candidates(criterion, table, scans, is_candidate)
+        row_count += len(table.reports) + len(table.prefix_terms) + len(scans)
+    channels = list_flagged(is_candidate)
+    size = len(channels), row_count + 15 & ~15  # Whole vectors.
+    model = Model(
+        np.zeros(len(channels), CHANNEL_TYPE),
+        np.zeros(size, np.float32),
+        np.zeros(size, np.float32),  # Shares, until `_fit_model`.
+        np.full(size, np.inf, np.float32),
+    )
+    for column, candidate in enumerate(model.candidates):
+        candidate["channel"] = channels[column]
+        candidate["prior_odds"] = _NEW_CHANNEL_ODDS / channel_count
+    for channel in tables[0].channels[: len(tables[0].prefix_terms) if length == 1 else 0]:
+        model.candidates[_find_column(channels, channel)]["prior_odds"] = _RECENT_CHANNEL_ODDS
+    row = 0
+    for index in range(length):
+        table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
+        changed = turnover + abs(1 - counts[index] / criterion.contributor_count)
+        # Later observations replace the powers, and the scan that fitted most comes first.
+        for scan_index in range(len(scans) - 1, -1, -1):
+            _add_votes(criterion, model, channels, row, scans[scan_index], changed)
+            row += 1
+        columns = np.empty((2, len(table.channels)), np.int64)
+        for column, channel in enumerate(table.channels):
+            columns[0, column], columns[1, column] = _find_column(channels, channel), -1
+        row = _add_table(criterion, model, row, table, columns, counts[index], changed)
+    scratch = np.empty((2, len(channels)))
+    state = is_candidate[: len(channels)]
+    workspace = Workspace(state, np.empty(0, np.float32), scratch[0], scratch[1])
+    _fit_model(criterion, model, workspace, row_count)
+    return model
+
+
+@compile_leaf
+def _find_column(channels: Integers, channel: int) -> int:
+    """Return the index of `channel`, or -1."""
+    found = -1
+    for column in range(len(channels)):
+        found = max(found, column if channels[column] == channel else -1)
+    return found
+
+
+@compile_leaf
+def _flag_candidates(
+    criterion: Criterion, table: TermTable, scans: NDArray[Any], is_candidate: Flags
+) -> None:
+    min_term = 1 + _MIN_TERM_FRACTION * (criterion.threshold - 1)
+    for column, channel in enumerate(table.channels):
+        is_ordered = column < len(table.prefix_terms)
+        is_candidate[channel] |= is_ordered or table.peak_terms[column] > min_term
+    for scan in scans:
+        min_vote = _choose_min_vote(criterion, scan)
+        for index in range(scan.listed_count):
+            is_candidate[scan.channels[index]] |= scan.votes[index] >= min_vote
+
+
+@compile_leaf
+def _choose_min_vote(criterion: Criterion, scan: Scan) -> int:
+    """Return the lowest vote that stands out, such that at most M channels have it."""
+    skewness = scan.law.idle_skewness / math.sqrt(scan.voter_count)
+    deviation = _MIN_VOTE_SIGMA + skewness * (_MIN_VOTE_SIGMA**2 - 1) / 6  # Cornish-Fisher.
+    min_vote: int = compute_vote(scan, deviation, scan.voter_count)
+    while True:
+        count, lowest = 0, 1 << 32
+        for vote in scan.votes[: scan.listed_count]:
+            if vote >= min_vote:
+                count, lowest = count + 1, min(lowest, vote + 0)
+        if count <= criterion.projection_count:
+            return min_vote
+        min_vote = lowest + 1
+
+
+@compile_leaf
+def _add_votes(
+    criterion: Criterion, model: Model, channels: Integers, row: int, scan: Scan, changed: float
+) -> None:
+    """Write the terms that a scan's highest votes imply to `row`."""
+    for channel in scan.fitted[: scan.fitted_count]:
+        model.members[_find_column(channels, channel + 0), row] = 1
+    dimension = criterion.projection_count - scan.fitted_count - 1
+    variance = compute_noise_variance(scan.law, criterion, scan.voter_count)
+    min_vote = _choose_min_vote(criterion, scan)
+    for index in range(scan.listed_count):
+        if scan.votes[index] < min_vote:
+            continue
+        column = _find_column(channels, scan.channels[index] + 0)
+        share = _add_term(model, row, column, estimate_term(scan, index), dimension, changed)
+        uncertainty = variance * criterion.contributor_count / (4 * criterion.threshold)
+        model.uncertainties[column, row] += uncertainty
+        candidate = model.candidates[column]
+        sigma = remove_skew(compute_deviation(scan, index), scan.law, scan.voter_count)
+        candidate["sigma"] = max(candidate["sigma"], sigma)
+        candidate["fitted_power"], candidate["unfitted_power"] = 0, share
+
+
+@compile_leaf
+def _add_table(
+    criterion: Criterion,
+    model: Model,
+    row: int,
+    table: TermTable,
+    scratch: Integers,
+    contributor_count: int,
+    changed: float,
+) -> int:
+    """Write one iteration's exact terms from `row` on. Return the next row.
+
+    `scratch[0]` holds the model's column for each of the table's, and `scratch[1]` holds -1.
+    """
+    columns, power_sizes = scratch[0], scratch[1]
+    for index, column in enumerate(columns):
+        if column >= 0:
+            candidate = model.candidates[column]
+            # The cube root makes the gamma law of an idle score normal.
+            sigma = (table.peak_terms[index] ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count)
+            # Local steps can show a channel in the votes that is masked in every measured state.
+            candidate["sigma"] = max(sigma, candidate["sigma"] - 1)
+            candidate["masking"] = max(table.maskings[index], 1e-9)
+    prefix_count = len(table.prefix_terms)
+    for index, term in enumerate(table.prefix_terms):
+        for later in range(row + index + 1, row + prefix_count):
+            model.members[columns[index], later] = 1
+        dimension = criterion.projection_count - index - 1
+        _add_term(model, row + index, columns[index], term, dimension, changed)
+    row += prefix_count
+    for state in range(len(table.reports)):
+        size = count_flags(table.members[state])
+        for index, column in enumerate(columns):
+            is_member, term = table.members[state, index], table.terms[state, index]
+            if column >= 0:
+                model.members[column, row] = is_member
+            if column >= 0 and not math.isnan(term):
+                dimension = criterion.projection_count - size - 1 + is_member
+                share = _add_term(model, row, column, term, dimension, changed)
+                if size > power_sizes[index]:
+                    power_sizes[index], candidate = size, model.candidates[column]
+                    candidate["fitted_power"] = share / (1 - share) if is_member else 0
+                    candidate["unfitted_power"] = 0 if is_member else share
+        row += 1
+    return row
+
+
+@compile_leaf
+def _add_term(
+    model: Model, row: int, column: int, term: float, dimension: int, changed: float
+) -> float:
+    """Record one term, and return its share of the residual."""
+    candidate, excess = model.candidates[column], max(term - 1, 0)
+    share = model.row_powers[column, row] = min(excess / dimension, _MAX_SHARE)
+    spread = 2 * term + candidate["masking"] * dimension * excess / (2 * term + 1)
+    model.uncertainties[column, row] = changed * spread / 4 + 1e-6
+    candidate["peak_term"] = max(candidate["peak_term"], term)
+    return float(share)
+
+
+@compile_leaf
+def _fit_model(criterion: Criterion, model: Model, workspace: Workspace, row_count: int) -> None:
+    noise_share, occupied_count = 1.0, 0.0
+    for candidate in model.candidates:
+        likelihood = math.exp(-(max(candidate["sigma"], 0) ** 2) / 2)
+        presence = candidate["presence"] = 1 / (1 + likelihood / candidate["prior_odds"])
+        noise_share -= presence * candidate["unfitted_power"]
+        occupied_count += presence
+    dimension = criterion.projection_count - min(occupied_count, criterion.max_support_size)
+    for candidate in model.candidates:
+        power = candidate["fitted_power"] + candidate["unfitted_power"]
+        power *= candidate["presence"] / max(noise_share, 1 - _MAX_SHARE)
+        candidate["power"], candidate["distance"] = power, 1 / dimension + power / (1 + power)
+    _estimate_sites(model)
+    for row in range(row_count):
+        for column in range(len(model.candidates)):
+            workspace.state[column] = model.members[column, row] > 0
+        compute_interference(model, workspace)
+        for column, power in enumerate(workspace.interferences):
+            share = model.row_powers[column, row]
+            model.row_powers[column, row] = power * share / (1 - share)
+
+
+@compile_leaf
+def _estimate_sites(model: Model) -> None:
+    """Fill in how local each channel is. One that has only votes is as local as the others."""
+    masking_sum, share_sum = 0.06, 0.05
+    for candidate in model.candidates:
+        if candidate["masking"] and candidate["presence"] > 0.5:
+            masking_sum += candidate["masking"]
+            share_sum += candidate["power"] / (1 + candidate["power"])
+    locality, carrier, previous_channel = (masking_sum / share_sum) ** 1.5, 0, -2
+    for column, candidate in enumerate(model.candidates):
+        share = candidate["power"] / (1 + candidate["power"])
+        masking = candidate["masking"] = candidate["masking"] or min(share * locality + 0.01, 1.0)
+        candidate["coverage"] = min((2 * share + 0.1) / masking, 1.0)
+        carrier = carrier if candidate["channel"] == previous_channel + 1 else column
+        candidate["carrier"], previous_channel = carrier, candidate["channel"]
+        candidate["local_power"] = candidate["presence"] * max(masking - share, 0)
