@@ -106,7 +106,8 @@ def test_fleet(run):
 def test_roster_change_is_logged_without_control_codes(run, mock):
     run("roster", "quarantine", "3-5", 9, "--reason", "[red]spur\x1b[2J")
     assert tuple(mock.coordinator.changes[-1].receiver_ids) == (3, 4, 5, 9)
-    assert run("roster", "log").splitlines()[-1].endswith("quarantine 3-5,9  [red]spur [2J")
+    last_line = run("roster", "log").splitlines()[-1]
+    assert last_line.endswith("quarantine 3-5,9  note   [red]spur [2J")
 
 
 def test_licences_and_resumed_alerts(run, mock, tmp_path):

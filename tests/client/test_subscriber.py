@@ -5,6 +5,7 @@ from itertools import islice
 
 import pytest
 
+from spectrum_watch.api import Fleet
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.records import Status
@@ -44,6 +45,8 @@ def test_stream_resumes_exactly_across_frozen_and_stopped_gateways(tmp_path):
         assert take_frames(pages, None) == list(range(5, 6201))
         assert pages[-1] == last
         assert subscriber.get_status().last_saved_frame == last.frame
+        with pytest.raises(InputError, match="not a gateway of this client's version"):
+            subscriber.get_object("/v1/status", Fleet)
         with pytest.raises(InputError, match="from_frame"):
             next(subscriber.stream_maps(-1))
 

@@ -162,7 +162,17 @@ class MockPeer(StateMachine):
             status = HolderStatus(False, self.log.end_frame, 1000, 10**9, None, {"commits": 7})
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"receiver_refusals": 2}
-                status = CoordinatorStatus(True, [0], ((0, 38),), ((5, 5),), problems, counters)
+                status = CoordinatorStatus(
+                    True,
+                    [0],
+                    ((0, 38),),
+                    ((5, 5),),
+                    problems,
+                    counters,
+                    slow_aggregators=[0],
+                    round_trips_ms={5: 20, 6: 140, 7: 30},
+                    late_shares={6: 0.25, 7: 0.05},
+                )
             for peer in self.peers:
                 self.send(peer, status)
         return now + 1

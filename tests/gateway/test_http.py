@@ -18,6 +18,7 @@ from spectrum_watch.gateway.status import describe_map_age
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until
+from tests.live_cluster import run_command
 
 ADMIN = {"authorization": "Bearer admin-token"}
 READ = {"authorization": "Bearer read-token"}
@@ -154,6 +155,22 @@ def test_status_fleet_and_metrics_describe_the_cluster(client):
     assert samples["spectrum_watch_quorum_margin",] == 14
     assert samples["spectrum_watch_events_total", "commits", "holder-2"] == 7
     assert samples["spectrum_watch_events_total", "receiver_refusals", "coordinator-0"] == 2
+    assert samples["spectrum_watch_aggregator_slow", "0"] == 1
+    assert samples["spectrum_watch_receiver_late_ratio", "6"] == 0.25
+    assert samples["spectrum_watch_region_round_trip_seconds", "north"] == 0.03
+
+
+def test_late_receivers_and_slow_aggregators_are_shown(client):
+    fleet = client.get("/v1/fleet").json()
+    delays = [(item["late_share"], item["round_trip_ms"]) for item in fleet["regions"]]
+    assert delays == [(0.03, 30), (0, None)]
+    lines = run_command("status", "--url", client.base_url).stdout.splitlines()
+    lines += run_command("fleet", "--url", client.base_url).stdout.splitlines()
+    assert {" ".join(line.split()) for line in lines} >= {
+        "Often late receiver 6",
+        "Aggregators 1 connected; slow, so bypassed: 0",
+        "6 north 25.0% 140",
+    }
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Map streams of real gateway processes: catching up, closing, reconnecting."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import httpx
@@ -78,6 +79,26 @@ def test_event_source_learns_its_position_and_is_told_to_retry(mock, client):
         response = client.get(path, headers=EVENT_SOURCE).raise_for_status()
         assert response.headers["content-type"].startswith("text/event-stream")
         assert response.text == ": this gateway reaches no serving holder\nretry: 1000\n\n"
+
+
+def test_streams_outlast_a_short_absence_of_the_holders(mock, client):
+    frame = mock.log.append([3]).frame
+    mock.start_gateways(0)
+    path = f"/v1/maps/stream?from_frame={frame + 1}"
+    with ThreadPoolExecutor() as pool, client.stream("GET", path) as open_stream:
+        for holder in mock.holders:
+            holder.is_frozen = True
+        wait_until(lambda: client.get("/readyz").status_code == 503)
+        paths = path, "/v1/alerts/stream", "/v1/recovered-maps/stream"
+        requests = [client.build_request("GET", item) for item in paths]
+        futures = [pool.submit(client.send, request, stream=True) for request in requests]
+        assert not wait(futures, timeout=0.5).done
+        for holder in mock.holders:
+            holder.is_frozen = False
+        mock.log.append([4])
+        assert [future.result().status_code for future in futures] == [200] * 3
+        for response in (open_stream, futures[0].result()):
+            assert next(response.iter_lines()) == f"id: {frame + 1}"
 
 
 def test_subscriber_reports_a_restored_log(mock):

@@ -10,6 +10,8 @@ import typer
 from spectrum_watch.api import (
     ChangeList,
     ReceiverHistory,
+    ReceiverReport,
+    RegionCoverage,
     RosterActionName,
     RosterChange,
     SavedChange,
@@ -21,6 +23,8 @@ from spectrum_watch.cli.tables import format_ids, print_table
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.errors import InputError
+
+LATE_ROW_COUNT = 20
 
 _ACTION_HELP = {
     "add": "Put configured receivers on the roster.",
@@ -44,13 +48,14 @@ def fleet(subscriber: Subscriber, as_json: JsonOption = False) -> None:
         f"map. A map needs {report.quorum}, so the margin is {report.quorum_margin}.\n"
     )
     print_table(
-        ("Region", ">Roster", ">Contributing", ">Coverage"),
+        ("Region", ">Roster", ">Contributing", ">Coverage", ">Late", ">Round trip ms"),
         (
             (
                 item.region,
                 item.roster_size,
                 item.contributor_count,
                 "-" if item.coverage is None else f"{item.coverage:.1%}",
+                *_format_delay(item),
             )
             for item in report.regions
         ),
@@ -64,6 +69,18 @@ def fleet(subscriber: Subscriber, as_json: JsonOption = False) -> None:
         ("State", "Link", "Problem", ">Count", "Receivers"),
         ((*key, len(ids), format_ids(ids)) for key, ids in sorted(groups.items())),
     )
+    late = [item for item in report.receivers if item.late_share]
+    late.sort(key=lambda item: -item.late_share)
+    if late:
+        print(f"\n{len(late)} receivers were late for recent maps. Most often:")
+        print_table(
+            (">Receiver", "Region", ">Late", ">Round trip ms"),
+            ((item.id, item.region, *_format_delay(item)) for item in late[:LATE_ROW_COUNT]),
+        )
+
+
+def _format_delay(item: ReceiverReport | RegionCoverage) -> tuple[str, object]:
+    return f"{item.late_share:.1%}", "-" if item.round_trip_ms is None else item.round_trip_ms
 
 
 @inject_subscriber()
@@ -106,7 +123,9 @@ def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     if as_json:
         print_json(report)
     elif report.changes:
-        print_table(("Time", "Frame", "Change", "Reason"), map(_describe_change, report.changes))
+        print_table(
+            ("Time", "Frame", "Change", "Token", "Reason"), map(_describe_change, report.changes)
+        )
     else:
         print("No change has been made.")
 
@@ -121,12 +140,12 @@ def parse_receiver_ids(texts: list[str]) -> list[int]:
     return sorted(ids)
 
 
-def _describe_change(change: SavedChange) -> tuple[str, int, str, str]:
+def _describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
     if item := change.roster_change:
         description, reason = f"{item.action} {format_ids(item.receiver_ids)}", item.reason
     else:
         description, reason = f"load {change.licence_count:,} licences", ""
-    return change.time, change.frame, description, reason
+    return change.time, change.frame, description, change.author, reason
 
 
 def _create_roster_command(action: RosterActionName) -> queries.Command:

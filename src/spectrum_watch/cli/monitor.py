@@ -10,9 +10,8 @@ from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import follow_stream, inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
-from spectrum_watch.cli.tables import format_ids
+from spectrum_watch.cli.tables import format_ids, format_ranges
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 
 
 @inject_subscriber()
@@ -62,15 +61,18 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
         f"{report.connected_receiver_count} of {report.roster_size} connected; "
         f"a map needs {report.quorum}"
     )
+    if report.often_late_receivers:
+        rows["Often late"] = f"receiver {format_ranges(report.often_late_receivers)}"
     rows["Aggregators"] = f"{report.connected_aggregator_count} connected"
+    if report.slow_aggregators:
+        rows["Aggregators"] += f"; slow, so bypassed: {format_ids(report.slow_aggregators)}"
     rows |= {f"Coordinator {item.id}": item.state for item in report.coordinators}
     if latency := report.latency:
         rows["Latency at gateway"] = f"p50 {latency.p50_ms:.1f} ms, p99 {latency.p99_ms:.1f} ms"
     rows |= {f"Holder {holder.id}": _describe_holder(holder) for holder in report.holders}
     for version, roles in sorted(report.versions.items()):
         rows[f"Version {version}"] = "; ".join(
-            f"{role} {format_ids(iterate_bits(convert_to_bitmap(ids)))}"
-            for role, ids in sorted(roles.items())
+            f"{role} {format_ranges(ids)}" for role, ids in sorted(roles.items())
         )
     rows["Problems"] = "\n".join(report.problems) or "none"
     return rows

@@ -8,7 +8,7 @@ from rich.cells import cell_len
 
 from spectrum_watch.api import ChannelRange, Interval, Licence, Observation
 from spectrum_watch.cli.options import console
-from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_ranges
 
 BATCH_ROW_COUNT = 1000
 
@@ -46,7 +46,15 @@ def print_lines(lines: Iterator[str]) -> int:
 
 def print_licences(licences: Iterable[Licence]) -> None:
     print_table(
-        ("Licence", "Holder", ">Low MHz", ">High MHz", "Valid from", "Valid until (exclusive)"),
+        (
+            "Licence",
+            "Holder",
+            ">Low MHz",
+            ">High MHz",
+            "Valid from",
+            "Valid until (exclusive)",
+            "Area",
+        ),
         (
             (
                 item.id,
@@ -57,6 +65,9 @@ def print_licences(licences: Iterable[Licence]) -> None:
                     instant.isoformat().replace("+00:00", "Z") if instant else "-"
                     for instant in (item.valid_from, item.valid_until)
                 ),
+                f"{item.radius_km:g} km around {item.latitude}, {item.longitude}"
+                if item.radius_km
+                else "everywhere",
             )
             for item in licences
         ),
@@ -97,7 +108,10 @@ def format_counts(counts: Iterable[tuple[str, int]]) -> str:
 
 
 def format_ids(ids: Iterable[int]) -> str:
-    ranges = convert_to_ranges(sum(1 << number for number in set(ids)))
+    return format_ranges(convert_to_ranges(sum(1 << number for number in set(ids))))
+
+
+def format_ranges(ranges: Ranges) -> str:
     return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in ranges)
 
 

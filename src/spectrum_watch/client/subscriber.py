@@ -165,7 +165,12 @@ class Subscriber:
     ) -> T:
         """Return the JSON object at `path`. Parameters that are None are omitted."""
         response = self.open_response("GET", path, parameters, timeout_s=timeout_s, stream=False)
-        return msgspec.json.decode(response.content, type=object_type)
+        try:
+            return msgspec.json.decode(response.content, type=object_type)
+        except msgspec.DecodeError as error:
+            raise InputError(
+                f"{response.url} is not a gateway of this client's version or a later one: {error}"
+            ) from None
 
     def open_response(
         self,

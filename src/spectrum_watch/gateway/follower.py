@@ -33,6 +33,8 @@ DISK_SAMPLE_COUNT = 360
 
 Result = Segment | ChangeResult | UnavailableError
 
+_NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
+
 
 @dataclass
 class HolderView:
@@ -91,6 +93,11 @@ class Follower(StateMachine):
     def get_active_coordinator(self, now: float) -> int | None:
         statuses = self.get_coordinators(now)
         return next((number for number, status in statuses.items() if status.active), None)
+
+    def get_active_status(self, now: float) -> CoordinatorStatus:
+        """Return the active coordinator's status, or an empty one."""
+        statuses = self.get_coordinators(now).values()
+        return next((status for status in statuses if status.active), _NO_COORDINATOR)
 
     def request_read(self, frame: int, now: float) -> int:
         """Start fetching a segment that holds `frame`, and return the request's id."""

@@ -17,6 +17,8 @@ from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
 LAG_TIMEOUT_S = 2.0
+HOLDER_TIMEOUT_S = 10.0
+"""How long streams outlast the absence of every holder, as during a start or a stall."""
 SEGMENT_RECORD_COUNT = 1024
 
 
@@ -49,6 +51,8 @@ class MapLog:
         self._futures: dict[int, asyncio.Future[Result]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._notified_at = 0.0
+        self._unserved_since: float | None = None
+        """The first of the latest consecutive steps that found no serving holder."""
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
@@ -57,6 +61,13 @@ class MapLog:
     def require_holder(self) -> None:
         if not self.follower.is_serving(time.monotonic()):
             raise UnavailableError("this gateway reaches no serving holder")
+
+    async def wait_for_holder(self) -> None:
+        """Like `require_holder`, but fail only once none has served for `HOLDER_TIMEOUT_S`."""
+        while not self.follower.is_serving(now := time.monotonic()):
+            if self._unserved_since is not None and now > self._unserved_since + HOLDER_TIMEOUT_S:
+                self.require_holder()
+            await self.changed.wait()
 
     async def wait_for_frame(self, frame: int) -> None:
         """Return once `frame` is known to be saved. Failure does not mean that it is not."""
@@ -112,6 +123,8 @@ class MapLog:
             if not future.cancelled():
                 future.set_result(result)
         self.follower.results.clear()
+        is_serving = self.follower.is_serving(now)
+        self._unserved_since = None if is_serving else self._unserved_since or now
         has_grown = self.tail.end_frame > previous_end_frame
         if has_grown and was_current and previous_end_frame in self.tail:
             self._record_latencies(previous_end_frame)

@@ -7,9 +7,16 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from spectrum_watch.api import STATUS_NAMES, ClusterStatus, LatencyReport, ReceiverReport
+from spectrum_watch.api import (
+    STATUS_NAMES,
+    ClusterStatus,
+    LatencyReport,
+    ReceiverReport,
+    RegionCoverage,
+)
+from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.status import build_fleet, build_status
+from spectrum_watch.gateway.status import build_status
 
 PREFIX = "spectrum_watch_"
 
@@ -32,6 +39,11 @@ class ClusterCollector(Collector):
         yield from _collect_radios(fleet.receivers)
         coverage = {item.region: item.coverage for item in fleet.regions}
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
+        yield from _collect_delays("region", {item.region: item for item in fleet.regions})
+        yield from _collect_delays("receiver", {item.id: item for item in fleet.receivers})
+        aggregators = range(len(self._gateway.log.configuration.aggregators))
+        slow = {number: number in status.slow_aggregators for number in aggregators}
+        yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
@@ -65,6 +77,15 @@ def _collect_radios(receivers: list[ReceiverReport]) -> Iterator[Metric]:
     offsets = {item.id: item.clock_offset_ms and item.clock_offset_ms / 1000 for item in receivers}
     description = "A frame's end minus the arrival of its measurement."
     yield _create_gauge("radio_clock_offset_seconds", description, "receiver", offsets)
+
+
+def _collect_delays(
+    label: str, items: Mapping[Any, ReceiverReport | RegionCoverage]
+) -> Iterator[Metric]:
+    shares = {key: item.late_share for key, item in items.items()}
+    yield _create_gauge(f"{label}_late_ratio", "Share of recent maps missed.", label, shares)
+    times = {key: item.round_trip_ms and item.round_trip_ms / 1000 for key, item in items.items()}
+    yield _create_gauge(f"{label}_round_trip_seconds", "From the aggregator.", label, times)
 
 
 def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:

@@ -1,4 +1,4 @@
-"""Builds the status and fleet reports from what the follower has heard."""
+"""Builds the status report from what the follower has heard."""
 
 import time
 from collections import Counter
@@ -13,10 +13,10 @@ from cryptography import x509
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.follower import Follower, HolderView
+from spectrum_watch.gateway.follower import HolderView
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.log_problems import list_log_problems
-from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status, compute_quorum
 from spectrum_watch.protocol.session import PACKAGE_VERSION
@@ -29,7 +29,7 @@ MAX_INDEX_LAG = 6000
 MAP_AGE_MARGIN_S = 1.0
 MAX_LISTED_COUNT = 8
 CERTIFICATE_WARNING_DAYS = 60
-_NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
+OFTEN_LATE_SHARE = 0.1
 
 
 def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
@@ -39,7 +39,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     quorum = compute_quorum(roster_size)
     contributor_count = api.count_ids(record.contributors) if record else None
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
-    active_number, active = _get_active(follower, now)
+    active_number, active = follower.get_active_coordinator(now), follower.get_active_status(now)
     reachable = follower.get_coordinators(now)
     regions = Regions([site.region for site in gateway.load_configuration().receivers])
     uncovered = regions.get_coverage(record).uncovered_regions if record else ()
@@ -58,7 +58,11 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         uncovered_regions=sorted(regions.names[index] for index in uncovered),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
+        slow_aggregators=sorted(active.slow_aggregators),
         connected_receiver_count=api.count_ids(active.connected),
+        often_late_receivers=convert_to_ranges(
+            sum(1 << key for key, share in active.late_shares.items() if share >= OFTEN_LATE_SHARE)
+        ),
         roster_size=roster_size,
         quorum=quorum,
         contributor_count=contributor_count,
@@ -99,55 +103,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     return status
 
 
-def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
-    configuration, follower = gateway.load_configuration(), gateway.log.follower
-    record = follower.tail.get_last_record()
-    states: dict[int, api.ReceiverState] = {}
-    if record is not None:
-        states = dict.fromkeys(_expand_ids(record.contributors), "contributing")
-        for reason, ranges in record.excluded:
-            states |= dict.fromkeys(_expand_ids(ranges), api.REASON_NAMES[reason])
-    _, active = _get_active(follower, now)
-    connected, lagging = set(_expand_ids(active.connected)), set(_expand_ids(active.lagging))
-    receivers = [
-        api.ReceiverReport(
-            number,
-            site.latitude,
-            site.longitude,
-            site.region,
-            states.get(number, "retired" if record else "unknown"),
-            number in connected,
-            number in lagging,
-            active.problems.get(number),
-            active.radio_faults.get(number),
-            active.clock_offsets_ms.get(number),
-        )
-        for number, site in enumerate(configuration.receivers)
-    ]
-    members = Counter(item.region for item in receivers if item.state != "retired")
-    contributors = Counter(item.region for item in receivers if item.state == "contributing")
-    regions = [
-        api.RegionCoverage(region, size, contributors[region], contributors[region] / size)
-        for region, size in sorted(members.items())
-    ]
-    roster_size = len(states) or len(receivers)
-    quorum = compute_quorum(roster_size)
-    count = api.count_ids(record.contributors) if record else 0
-    frame = record.end_frame - 1 if record else None
-    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers)
-
-
-def _get_active(follower: Follower, now: float) -> tuple[int | None, CoordinatorStatus]:
-    number = follower.get_active_coordinator(now)
-    return number, _NO_COORDINATOR if number is None else follower.get_coordinators(now)[number]
-
-
 def _get_last_frame(configuration: Configuration, end_frame: int) -> int | None:
     return end_frame - 1 if end_frame > configuration.first_frame else None
-
-
-def _expand_ids(ranges: Ranges) -> list[int]:
-    return [number for first, last in ranges for number in range(first, last + 1)]
 
 
 def _summarize_latency(samples_ms: Iterable[float]) -> api.LatencyReport | None:

@@ -60,7 +60,7 @@ class MapFeed:
                 if end_frame > frame:
                     frame, sent_at = end_frame, time.monotonic()
                 elif frame >= tail.end_frame:
-                    log.require_holder()
+                    await log.wait_for_holder()
                     if time.monotonic() - sent_at >= HEARTBEAT_INTERVAL_S:
                         sent_at = time.monotonic()
                         yield HEARTBEAT

@@ -18,6 +18,10 @@ import { describeProblem, renderReceiver } from "./receiver.js";
 import { refreshPeriodically } from "./refresh.js";
 
 const MAX_LISTED_RECEIVER_COUNT = 200;
+const DELAY_COLUMNS = {
+  ">Late": (item) => formatPercent(item.late_share),
+  ">Round trip ms": (item) => formatCount(item.round_trip_ms),
+};
 
 export function showFleet(context) {
   const { live, signal } = context;
@@ -58,7 +62,11 @@ function renderFleet(fleet, live) {
     createMetric("Latency p99", formatLatency("p99_ms"), "ms"),
     createMetric("Latency maximum", formatLatency("max_ms"), "ms"),
     createMetric("Awaiting recovery", formatCount(status.awaiting_recovery_count), "frames"),
-    createMetric("Aggregators", status.connected_aggregator_count),
+    createMetric(
+      "Aggregators",
+      status.connected_aggregator_count,
+      status.slow_aggregators.length ? `slow, so bypassed: ${status.slow_aggregators}` : "",
+    ),
     createMetric("Active coordinator", status.active_coordinator ?? "none"),
   );
   return [
@@ -80,7 +88,7 @@ function renderFleet(fleet, live) {
         {},
         createPanel("Coverage by region", renderRegions(fleet)),
         createPanel("Record holders", renderHolders(status)),
-        createPanel("Receivers that need attention", renderFaultyReceivers(fleet)),
+        createPanel("Receivers that need attention", renderFaultyReceivers(fleet, status)),
       ),
     ),
   ];
@@ -88,22 +96,25 @@ function renderFleet(fleet, live) {
 
 function renderRegions({ regions }) {
   const getState = (coverage) => (coverage < 0.6 ? "insufficient" : coverage < 0.9 ? "late" : "ok");
-  const rows = regions.map(({ region, roster_size, contributor_count, coverage }) => [
-    region,
-    `${contributor_count}/${roster_size}`,
-    formatPercent(coverage),
-    createMeter(coverage ?? 0, getState(coverage)),
-  ]);
-  return createTable(["Region", ">Contributing", ">Coverage", ""], rows);
+  const columns = {
+    Region: (item) => item.region,
+    ">Contributing": (item) => `${item.contributor_count}/${item.roster_size}`,
+    ">Coverage": (item) => formatPercent(item.coverage),
+    "": ({ coverage }) => createMeter(coverage ?? 0, getState(coverage)),
+    ...DELAY_COLUMNS,
+  };
+  return createItemTable(columns, regions);
 }
 
-function renderFaultyReceivers({ receivers }) {
-  const faulty = receivers.filter((item) => item.state !== "retired" && describeProblem(item));
+function renderFaultyReceivers({ receivers }, status) {
+  const getProblem = (item) => describeProblem(item, status);
+  const faulty = receivers.filter((item) => item.state !== "retired" && getProblem(item));
   const columns = {
     ">Id": ({ id }) => createLink("fleet", { receiver: id }, id),
     Region: (item) => item.region,
     State: (item) => createBadge(item.state),
-    Problem: (item) => createElement("span.text", {}, describeProblem(item)),
+    ...DELAY_COLUMNS,
+    Problem: (item) => createElement("span.text", {}, getProblem(item)),
   };
   const table = createItemTable(columns, faulty.slice(0, MAX_LISTED_RECEIVER_COUNT));
   const omittedCount = faulty.length - MAX_LISTED_RECEIVER_COUNT;

@@ -11,7 +11,7 @@ import {
   createPanel,
   createTable,
 } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatPercent, formatTime } from "./format.js";
 import { createActionForm } from "./forms.js";
 
 const HISTORY_DURATION_MS = 3_600_000;
@@ -23,9 +23,13 @@ const STATE_PROBLEMS = {
   quarantined: "An administrator excluded it",
 };
 
-export const describeProblem = ({ problem, radio_fault, state, lagging }) =>
-  [...new Set([problem, radio_fault])].filter(Boolean).join("; ") ||
-  (STATE_PROBLEMS[state] ?? (lagging ? "It often answers late" : ""));
+export function describeProblem({ id, problem, radio_fault, state, lagging }, status) {
+  const isOftenLate = status.often_late_receivers.some(([first, last]) => first <= id && id <= last);
+  return (
+    [...new Set([problem, radio_fault])].filter(Boolean).join("; ") ||
+    (STATE_PROBLEMS[state] ?? (lagging || isOftenLate ? "It often answers late" : ""))
+  );
+}
 
 export async function renderReceiver(receiver, live) {
   const { id, state, region, latitude, longitude, connected, clock_offset_ms } = receiver;
@@ -42,13 +46,15 @@ export async function renderReceiver(receiver, live) {
       createMetric("Region", region),
       createMetric("Latitude, longitude", `${latitude.toFixed(4)}°, ${longitude.toFixed(4)}°`),
       createMetric("Connected", connected ? "yes" : "no"),
+      createMetric("Round trip", formatCount(receiver.round_trip_ms), "ms"),
+      createMetric("Late", formatPercent(receiver.late_share), "of recent maps"),
       createMetric("Clock offset", formatCount(clock_offset_ms), "ms"),
     ),
     createActionForm([{ name: "reason", label: "Reason" }], {
       Quarantine: createAction("quarantine"),
       Release: createAction("release"),
     }),
-    createElement("p.warning", {}, describeProblem(receiver)),
+    createElement("p.warning", {}, describeProblem(receiver, live.status)),
     await renderHistory(id, live).catch(createError),
   );
 }

@@ -2,7 +2,6 @@
 
 import sqlite3
 from collections.abc import Container, Iterator
-from functools import cache
 from heapq import merge
 from itertools import chain, groupby, islice
 
@@ -168,22 +167,12 @@ class EmissionSearch:
 def _describe_emissions(
     band: Band, emissions: list[Emission], ongoing: Container[Key]
 ) -> Iterator[api.Emission]:
-    format_time, edges_hz = cache(band.format_time), api.compute_edges_hz(band)
+    edges_hz = api.compute_edges_hz(band)
     for item in emissions:
-        key, start_frame, end_frame = get_key(item), item.start_frame, item.end_frame
-        low_hz, high_hz = edges_hz[item.first_channel], edges_hz[item.last_channel + 1]
+        key, (channels, frames) = get_key(item), _get_extent(item)
         yield api.Emission(
-            id=format_key(key),
-            start_frame=start_frame,
-            end_frame=end_frame,
-            start_time=format_time(start_frame),
-            end_time=format_time(end_frame),
-            duration_s=(end_frame - start_frame) * band.frame_period_ms / 1000,
-            first_channel=item.first_channel,
-            last_channel=item.last_channel,
-            low_hz=low_hz,
-            high_hz=high_hz,
-            bandwidth_hz=high_hz - low_hz,
+            *api.describe_extent(band, format_key(key), frames, channels),
+            bandwidth_hz=edges_hz[channels.stop] - edges_hz[channels.start],
             peak_score=item.peak_score_tenths / 10,
             gap_frame_count=item.gap_frame_count,
             start_uncertain=item.start_uncertain,

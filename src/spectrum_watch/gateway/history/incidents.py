@@ -136,19 +136,15 @@ def _get_incident(database: sqlite3.Connection, band: Band, incident_id: str) ->
 def _list_incidents(
     database: sqlite3.Connection, band: Band, clause: str, *values: object
 ) -> list[api.Incident]:
-    edges_hz, end_frame = api.compute_edges_hz(band), _get_end_frame(database)
+    end_frame = _get_end_frame(database)
     return [
         api.Incident(
-            id=format_key(item.key),
-            start_frame=item.start_frame,
-            end_frame=item.end_frame,
-            start_time=band.format_time(item.start_frame),
-            end_time=band.format_time(item.end_frame),
-            duration_s=(item.end_frame - item.start_frame) * band.frame_period_ms / 1000,
-            first_channel=item.first_channel,
-            last_channel=item.last_channel,
-            low_hz=edges_hz[item.first_channel],
-            high_hz=edges_hz[item.last_channel + 1],
+            *api.describe_extent(
+                band,
+                format_key(item.key),
+                range(item.start_frame, item.end_frame),
+                range(item.first_channel, item.last_channel + 1),
+            ),
             peak_score=item.peak_score_tenths / 10,
             alert_count=item.alert_count,
             active_frame_count=item.active_frame_count,

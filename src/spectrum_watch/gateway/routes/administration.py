@@ -1,13 +1,12 @@
 """Changes to the roster. Each is saved in the map log before it is confirmed."""
 
-import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 
 from spectrum_watch.api import RosterChange, SavedChange
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.routes.parameters import read_body, refuse_parameters
+from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import RosterAction
 
@@ -25,11 +24,7 @@ router = APIRouter(
 )
 async def change_roster(gateway: CurrentGateway, request: Request, author: TokenName) -> Response:
     """Add, retire, quarantine or release receivers. Repeating a change is harmless."""
-    body = await read_body(request, MAX_ROSTER_BODY_BYTES)
-    try:
-        change = msgspec.json.decode(body, type=RosterChange)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"malformed roster change: {error}") from None
+    change = await read_json(request, RosterChange, MAX_ROSTER_BODY_BYTES)
     configuration = gateway.load_configuration()
     if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
         raise InputError(

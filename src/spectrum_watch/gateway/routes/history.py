@@ -211,7 +211,7 @@ async def stream_alerts(
 
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next frame that is saved.
     """
-    return open_feed(gateway, gateway.alerts, query.from_frame, last_event_id)
+    return await open_feed(gateway, gateway.alerts, query.from_frame, last_event_id)
 
 
 @router.get("/v1/recovered-maps", responses=describe_responses(api.RecoveredMapPage))
@@ -240,7 +240,7 @@ async def stream_recovered_maps(
 
     Starts after `Last-Event-ID`, else at log position `from_frame`, else at the log's end.
     """
-    return open_feed(gateway, gateway.recovered_maps, query.from_frame, last_event_id)
+    return await open_feed(gateway, gateway.recovered_maps, query.from_frame, last_event_id)
 
 
 @router.get(

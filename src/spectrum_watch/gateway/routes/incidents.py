@@ -1,13 +1,11 @@
 """Incidents, and the changes to them that are saved in the map log."""
 
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal
 
-import msgspec
 from fastapi import APIRouter, Depends, Path, Query, Request, Response
 from pydantic import Field
 
 from spectrum_watch import api
-from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
@@ -16,7 +14,7 @@ from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.routes.history import Cursor, OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
     SpectrumParameters,
-    read_body,
+    read_json,
     refuse_parameters,
 )
 from spectrum_watch.gateway.routes.queries import count_frames, run_query, select_frames
@@ -24,7 +22,6 @@ from spectrum_watch.gateway.routes.responses import JsonResponse, describe_respo
 
 MAX_BODY_BYTES = 1 << 16
 
-T = TypeVar("T")
 IncidentId = Annotated[str, Path(pattern=KEY_PATTERN)]
 
 router = APIRouter(tags=["incidents"])
@@ -112,11 +109,3 @@ async def load_incident(gateway: Gateway, incident_id: str) -> api.Incident:
     gateway.log.require_holder()
     end_frame, job = gateway.log.follower.saved_end_frame, incidents.find_incident
     return await gateway.index.query(gateway.report_pool, end_frame, job, incident_id, end_frame)
-
-
-async def read_json(request: Request, body_type: type[T], limit_bytes: int) -> T:
-    body = await read_body(request, limit_bytes)
-    try:
-        return msgspec.json.decode(body, type=body_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"malformed {body_type.__name__}: {error}") from None

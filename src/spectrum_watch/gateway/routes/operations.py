@@ -7,9 +7,10 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from spectrum_watch.api import ClusterStatus, Fleet
 from spectrum_watch.gateway.access import CurrentGateway
+from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.metrics import ClusterCollector
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
-from spectrum_watch.gateway.status import build_fleet, build_status
+from spectrum_watch.gateway.status import build_status
 
 router = APIRouter(tags=["operations"])
 health_router = APIRouter(tags=["operations"])

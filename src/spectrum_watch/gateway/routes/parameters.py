@@ -3,7 +3,7 @@
 import math
 import time
 from datetime import datetime, timedelta
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from fastapi import HTTPException, Query, Request
@@ -13,11 +13,12 @@ from spectrum_watch.configuration import UNIX_EPOCH, Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.log import MapLog
 
-KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,5}$"
 END_OF_LOG = 2**63 - 1
 QUERY_HORIZON_S = 60
 MAP_HORIZON_S = 86_400
 """Longer, because a client may wait for maps by polling or by opening a stream early."""
+
+T = TypeVar("T")
 
 
 def _parse_time(text: str) -> datetime:
@@ -57,6 +58,14 @@ async def read_body(request: Request, limit_bytes: int) -> bytes:
         if max(len(body), declared_bytes) > limit_bytes:
             raise HTTPException(413, f"the request body exceeds the limit of {limit_bytes} bytes")
     return bytes(body)
+
+
+async def read_json(request: Request, body_type: type[T], limit_bytes: int) -> T:
+    body = await read_body(request, limit_bytes)
+    try:
+        return msgspec.json.decode(body, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"malformed {body_type.__name__}: {error}") from None
 
 
 class StreamParameters(Parameters):

@@ -52,11 +52,11 @@ async def run_query(
     return JsonResponse(await gateway.index.query(pool, end_frame, job, *arguments, **keywords))
 
 
-def open_feed(
+async def open_feed(
     gateway: Gateway, feed: IndexFeed, from_frame: int | None, last_event_id: str | None
 ) -> Response:
     log = gateway.log
-    log.require_holder()
+    await log.wait_for_holder()
     cursor = log.follower.saved_end_frame if from_frame is None else from_frame, 0
     if last_event_id:
         frame, number = parse_key(last_event_id)

@@ -1,0 +1,75 @@
+"""The JSON objects of the HTTP API, shared by the gateway and its clients.
+
+Frame ranges are half-open, receiver id ranges are inclusive, and times are RFC 3339 in UTC. Later
+versions may add fields, so decoders ignore unknown ones.
+"""
+
+from spectrum_watch.api.analysis import (
+    Activity,
+    ChannelOccupancy,
+    Emission,
+    EmissionPage,
+    Occupancy,
+    OccupancyReport,
+    PeriodOccupancy,
+    Verdict,
+    Waterfall,
+)
+from spectrum_watch.api.common import FROM_FRAME_HEADER, MAX_LIST_SIZE, ErrorBody, ExportFormat
+from spectrum_watch.api.enforcement import (
+    ACTION_STATES,
+    Alert,
+    AlertPage,
+    Incident,
+    IncidentAction,
+    IncidentActionName,
+    IncidentPage,
+    IncidentSettings,
+    IncidentSort,
+    IncidentState,
+    SavedIncidentAction,
+)
+from spectrum_watch.api.licences import Licence, LicenceList, LicenceLoad
+from spectrum_watch.api.maps import (
+    REASON_NAMES,
+    STATUS_NAMES,
+    Checkpoint,
+    CheckpointPage,
+    CheckpointSignature,
+    ExclusionReason,
+    MapPage,
+    MapStatus,
+    OccupancyMap,
+    RecoveredMap,
+    RecoveredMapPage,
+    count_ids,
+    expand_record,
+)
+from spectrum_watch.api.operations import (
+    ChangeList,
+    ClusterStatus,
+    CoordinatorReport,
+    Fleet,
+    HolderReport,
+    LatencyReport,
+    MeasurementFate,
+    MeasurementSpan,
+    ReceiverHistory,
+    ReceiverReport,
+    ReceiverState,
+    RegionCoverage,
+    RosterActionName,
+    RosterChange,
+    SavedChange,
+)
+from spectrum_watch.api.origins import Origin, Position, ReceiverLevel
+from spectrum_watch.api.selection import (
+    ChannelRange,
+    Extent,
+    Interval,
+    Observation,
+    compute_edges_hz,
+    describe_channels,
+    describe_extent,
+    describe_interval,
+)

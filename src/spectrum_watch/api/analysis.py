@@ -1,0 +1,124 @@
+"""Occupancy, emissions, activity and waterfalls."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from spectrum_watch.api.licences import Licence
+from spectrum_watch.api.maps import MapStatus
+from spectrum_watch.api.origins import Origin
+from spectrum_watch.api.selection import ChannelRange, Extent, Interval, Observation
+
+Verdict = Literal["active", "idle", "unknown"]
+
+
+class Occupancy(Struct, gc=False):
+    """Counts of samples, a sample being one channel in one frame.
+
+    A sample is observed if its map is `ok` with every region covered, or `saturated` and lists it.
+    `occupancy` is occupied / observed, or null if none was observed; `coverage` is observed / all.
+    `ok` maps with an uncovered region are counted apart, and `partial_occupancy` is a lower bound.
+    """
+
+    occupied_count: int
+    observed_count: int
+    occupancy: float | None
+    coverage: float
+    partial_occupied_count: int
+    partial_occupancy: float | None
+
+
+class PeriodOccupancy(Occupancy, gc=False):
+    from_frame: int
+    to_frame: int
+    from_time: str
+
+
+class ChannelOccupancy(Occupancy, gc=False):
+    channel: int
+    centre_hz: float
+
+
+class OccupancyReport(Struct):
+    """`band` is the band occupancy (FBO) of the selected channels, `channels` each one's (FCO).
+
+    `periods` are aligned to UTC and clipped to `interval`. `busy_hour` is the earliest run of 60
+    whole UTC minutes with the most occupied samples, or null if the interval has no occupied one.
+    """
+
+    interval: Interval
+    channel_range: ChannelRange
+    frame_counts: dict[MapStatus, int]
+    detection_rule: str
+    band: Occupancy
+    busy_hour: PeriodOccupancy | None
+    period_minutes: int
+    periods: list[PeriodOccupancy]
+    channels: list[ChannelOccupancy]
+    observation: Observation
+
+
+class Emission(Extent, gc=False):
+    """Adjacent channels with the same first and last listing, and no map that shows one idle.
+
+    `id` is `START_FRAME-FIRST_CHANNEL`. `gap_frame_count` frames inside it were not observable.
+    An edge is uncertain if the frame beyond it was not observable, or is not yet saved.
+    """
+
+    bandwidth_hz: float
+    peak_score: float
+    gap_frame_count: int
+    start_uncertain: bool
+    end_uncertain: bool
+    ongoing: bool
+    origin: Origin | None = None
+
+
+class EmissionPage(Struct):
+    """Emissions that overlap the query, by start. Only a null `next_cursor` marks the end."""
+
+    interval: Interval
+    emissions: list[Emission]
+    next_cursor: str | None
+    observation: Observation
+
+
+class Activity(Struct):
+    """`active`: a map lists one of the channels. `idle`: none does, and all were observed.
+
+    `emissions` are the first few, and `next_cursor` continues them at `/v1/emissions`. `licences`
+    cover a channel at the time asked about.
+    """
+
+    verdict: Verdict
+    interval: Interval
+    channel_range: ChannelRange
+    frame_counts: dict[MapStatus, int]
+    samples: Occupancy
+    emissions: list[Emission]
+    licences: list[Licence]
+    next_cursor: str | None
+    observation: Observation
+
+
+class Waterfall(Struct):
+    """A grid with the oldest row first. Row `r` covers `[row_frames[r], row_frames[r + 1])`.
+
+    `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
+    times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
+    in the row's `ok` frames that are not partial. `Observation` defines the counts.
+    """
+
+    interval: Interval
+    channel_range: ChannelRange
+    row_duration_ms: int
+    channels_per_column: int
+    row_count: int
+    column_count: int
+    row_frames: list[int]
+    ok_counts: list[int]
+    saturated_counts: list[int]
+    insufficient_counts: list[int]
+    cells: bytes
+    partial_counts: list[int]
+    recovered_counts: list[int]

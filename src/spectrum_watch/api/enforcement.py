@@ -1,0 +1,111 @@
+"""Alerts, and the incidents that group them."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from spectrum_watch.api.origins import Origin
+from spectrum_watch.api.selection import Extent, Interval, Observation
+from spectrum_watch.errors import InputError
+
+IncidentState = Literal["new", "acknowledged", "suppressed"]
+IncidentActionName = Literal["acknowledge", "annotate", "suppress", "reopen"]
+IncidentSort = Literal["start", "end", "duration", "frequency", "score", "alerts"]
+ACTION_STATES: dict[IncidentActionName, IncidentState] = {
+    "acknowledge": "acknowledged",
+    "suppress": "suppressed",
+    "reopen": "new",
+}
+
+
+class Alert(Struct, gc=False):
+    """The first frame in which an emission was listed while no licence covered all its channels.
+
+    `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the map is
+    a `recovered` one. `emission_id`, the channels and the peak `score` are as of `frame`.
+    """
+
+    id: str
+    frame: int
+    time: str
+    emission_id: str
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+    unlicensed_channels: list[int]
+    score: float
+    recovered: bool
+    log_frame: int
+    outside_licence_area: bool = False
+    origin: Origin | None = None
+
+
+class AlertPage(Struct):
+    """Alerts in log order. Only a null `next_cursor` marks the end."""
+
+    interval: Interval
+    alerts: list[Alert]
+    next_cursor: str | None
+    observation: Observation
+
+
+class IncidentSettings(Struct, forbid_unknown_fields=True):
+    """An incident ends once its channels have been idle for `hold_s`."""
+
+    hold_s: Annotated[float, Meta(gt=0, le=86_400)]
+
+
+class IncidentAction(Struct, forbid_unknown_fields=True):
+    """With `duration_s`, `suppress` also applies to new incidents within the same channels."""
+
+    action: IncidentActionName
+    note: Annotated[str, Meta(max_length=4000)] = ""
+    duration_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.action == "annotate" and not self.note.strip():
+            raise InputError("annotate needs a note")
+        if self.action != "suppress" and self.duration_s is not None:
+            raise InputError(f"duration_s applies to suppress, not to {self.action}")
+
+
+class SavedIncidentAction(Struct):
+    """`author` is the name of the token that sent the action."""
+
+    frame: int
+    time: str
+    author: str
+    action: IncidentActionName
+    note: str
+
+
+class Incident(Extent):
+    """Alerts on the same channels, each within the hold time of an earlier one's emission.
+
+    `id` is that of its first alert. It was listed in `active_frame_count` maps, and is `ongoing`
+    until the hold time has passed. `recovered` means that one of those maps is a recovered one.
+    """
+
+    peak_score: float
+    alert_count: int
+    active_frame_count: int
+    ongoing: bool
+    recovered: bool
+    state: IncidentState
+    suppressed_until: str | None
+    suppressed_by: str | None
+    actions: list[SavedIncidentAction]
+    origin: Origin | None = None
+
+
+class IncidentPage(Struct):
+    """`total_count` incidents match the query. There are none until `licences_loaded`."""
+
+    interval: Interval
+    observation: Observation
+    incidents: list[Incident]
+    total_count: int
+    next_cursor: str | None
+    hold_s: float
+    licences_loaded: bool

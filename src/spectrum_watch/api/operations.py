@@ -1,0 +1,175 @@
+"""The state of the cluster and its receivers, and changes to the roster."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from spectrum_watch.api.maps import ExclusionReason, MapStatus
+from spectrum_watch.api.selection import Interval
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
+from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.protocol.records import FrameRanges
+
+ReceiverState = Literal["contributing", "unknown", "retired"] | ExclusionReason
+MeasurementFate = Literal["used", "frame_insufficient", "not_on_roster"] | ExclusionReason
+RosterActionName = Literal["add", "retire", "quarantine", "release"]
+
+
+class HolderReport(Struct):
+    """A record holder. `days_until_full` extrapolates its median growth over the last hour."""
+
+    id: int
+    state: Literal["serving", "recovering", "unreachable"]
+    last_saved_frame: int | None = None
+    used_bytes: int | None = None
+    free_bytes: int | None = None
+    growth_bytes_per_day: float | None = None
+    days_until_full: float | None = None
+    problem: str | None = None
+
+
+class CoordinatorReport(Struct):
+    id: int
+    state: Literal["active", "standby", "unreachable"]
+
+
+class LatencyReport(Struct):
+    """Time from frame end until this gateway had the saved map, over its latest records."""
+
+    sample_count: int
+    p50_ms: float
+    p99_ms: float
+    max_ms: float
+
+
+class ClusterStatus(Struct, kw_only=True):
+    """The cluster as one gateway sees it.
+
+    `last_saved_frame` is null until the gateway knows of a saved map, and can be out of date while
+    `serving` is false. `contributor_count` is that of the latest map, and `quorum_margin` is how
+    far it exceeds `quorum`. History queries cover the frames up to `last_indexed_frame`.
+    `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
+    `often_late_receivers` missed at least a tenth of the recent maps, and `slow_aggregators` have
+    lost their receivers to their backups.
+    `versions` has the ids of the connected nodes, by package version and role.
+    """
+
+    cluster_id: str
+    gateway: int
+    serving: bool
+    band: Band
+    first_frame: int
+    last_saved_frame: int | None
+    last_saved_time: str | None
+    last_map_status: MapStatus | None
+    last_indexed_frame: int | None
+    awaiting_recovery: FrameRanges
+    awaiting_recovery_count: int
+    uncovered_regions: list[str]
+    active_coordinator: int | None
+    connected_aggregator_count: int
+    slow_aggregators: list[int]
+    connected_receiver_count: int
+    often_late_receivers: Ranges
+    roster_size: int
+    quorum: int
+    contributor_count: int | None
+    quorum_margin: int | None
+    subscriber_count: int
+    latency: LatencyReport | None
+    coordinators: list[CoordinatorReport]
+    holders: list[HolderReport]
+    versions: dict[str, dict[str, Ranges]]
+    problems: list[str]
+
+
+class ReceiverReport(Struct):
+    """`state` comes from the latest map; the fields after it come from the active coordinator.
+
+    `late_share` is the share of the recent maps that excluded the receiver as `late`.
+    """
+
+    id: int
+    latitude: float
+    longitude: float
+    region: str
+    state: ReceiverState
+    connected: bool
+    lagging: bool
+    problem: str | None
+    radio_fault: str | None = None
+    clock_offset_ms: int | None = None
+    round_trip_ms: int | None = None
+    late_share: float = 0.0
+
+
+class RegionCoverage(Struct):
+    """`coverage` is the share of the region's roster that contributed to the latest map.
+
+    `round_trip_ms` is the median over its receivers, and `late_share` the mean.
+    """
+
+    region: str
+    roster_size: int
+    contributor_count: int
+    coverage: float | None
+    round_trip_ms: int | None = None
+    late_share: float = 0.0
+
+
+class Fleet(Struct):
+    """Every configured receiver, as of the map of `frame`."""
+
+    frame: int | None
+    roster_size: int
+    quorum: int
+    contributor_count: int
+    quorum_margin: int
+    regions: list[RegionCoverage]
+    receivers: list[ReceiverReport]
+
+
+class MeasurementSpan(Interval):
+    fate: MeasurementFate
+
+
+class ReceiverHistory(Struct):
+    """What became of one receiver's measurements. `frame_counts` covers the whole `interval`.
+
+    `frame_insufficient` means that it answered but too few others did. If `spans` is cut short,
+    repeat the query from `next_frame`. `recovered_frame_counts` has its fates in recovered maps.
+    """
+
+    receiver_id: int
+    interval: Interval
+    frame_counts: dict[MeasurementFate, int]
+    spans: list[MeasurementSpan]
+    next_frame: int | None
+    recovered_frame_counts: dict[MeasurementFate, int]
+
+
+class RosterChange(Struct, forbid_unknown_fields=True):
+    action: RosterActionName
+    receiver_ids: Annotated[
+        list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=MAX_RECEIVER_COUNT)
+    ]
+    reason: Annotated[str, Meta(max_length=1000)] = ""
+
+
+class SavedChange(Struct):
+    """An administrative change that the log carries at `frame`.
+
+    Either `roster_change` or `licence_count` is set. `author` is the name of the admin token.
+    """
+
+    frame: int
+    time: str
+    roster_change: RosterChange | None = None
+    licence_count: int | None = None
+    author: str = ""
+
+
+class ChangeList(Struct):
+    """The latest changes, oldest first."""
+
+    changes: list[SavedChange]

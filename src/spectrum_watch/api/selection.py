@@ -1,0 +1,98 @@
+"""The frames and channels that an answer covers."""
+
+from collections.abc import Sequence
+from functools import cache, lru_cache
+
+from msgspec import Struct
+
+from spectrum_watch.api.maps import MapStatus
+from spectrum_watch.configuration import Band
+
+
+class Interval(Struct):
+    """The frames that an answer covers: those requested, clipped to the saved log."""
+
+    from_frame: int
+    to_frame: int
+    from_time: str
+    to_time: str
+
+
+class Observation(Struct):
+    """How much of an interval the maps show. A recovered map counts under its own status.
+
+    A region is uncovered in a map if under half of its roster contributed. `partial_count` `ok`
+    maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
+    the latest map, if that is overdue and the query reaches beyond it.
+    """
+
+    frame_counts: dict[MapStatus, int]
+    recovered_count: int
+    awaiting_recovery_count: int
+    partial_count: int
+    uncovered_regions: dict[str, int]
+    stale_s: float | None
+
+
+def describe_interval(band: Band, frames: range) -> Interval:
+    start, stop = frames.start, frames.stop
+    return Interval(start, stop, band.format_time(start), band.format_time(stop))
+
+
+class ChannelRange(Struct):
+    """Channels `first_channel` to `last_channel` inclusive, which span `[low_hz, high_hz)`."""
+
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+
+
+@cache
+def compute_edges_hz(band: Band) -> Sequence[float]:
+    """Return each channel's lower edge, then the band's upper edge."""
+    return [band.start_hz + edge * band.channel_width_hz for edge in range(band.channel_count + 1)]
+
+
+def describe_channels(band: Band, channels: range) -> ChannelRange:
+    edges_hz = compute_edges_hz(band)
+    return ChannelRange(
+        channels.start, channels.stop - 1, edges_hz[channels.start], edges_hz[channels.stop]
+    )
+
+
+class Extent(Struct, gc=False):
+    """Frames `[start_frame, end_frame)` of channels `first_channel` to `last_channel`."""
+
+    id: str
+    start_frame: int
+    end_frame: int
+    start_time: str
+    end_time: str
+    duration_s: float
+    first_channel: int
+    last_channel: int
+    low_hz: float
+    high_hz: float
+
+
+def describe_extent(
+    band: Band, extent_id: str, frames: range, channels: range
+) -> tuple[str, int, int, str, str, float, int, int, float, float]:
+    """Return the fields of an `Extent`, which are the first arguments of its subclasses."""
+    edges_hz = compute_edges_hz(band)
+    return (
+        extent_id,
+        frames.start,
+        frames.stop,
+        _format_time(band, frames.start),
+        _format_time(band, frames.stop),
+        len(frames) * band.frame_period_ms / 1000,
+        channels.start,
+        channels.stop - 1,
+        edges_hz[channels.start],
+        edges_hz[channels.stop],
+    )
+
+
+_format_time = lru_cache(maxsize=1024)(Band.format_time)
