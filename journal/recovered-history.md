@@ -63,4 +63,4 @@ alternating runs on a busy machine:
 
 The tracker now runs twice, in frame order and in log order. The last row opens about 150 incidents a
 second. Caching incidents for a batch instead of a block, together with fewer `max` calls, raised it
-from 3.4. Grouping a hopper's channels by their receivers' levels would remove the cause.
+from 3.4. [Grouping a hopper's channels](hopping-incidents.md) removed the cause.

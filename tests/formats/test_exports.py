@@ -168,7 +168,7 @@ def test_edited_map_fails_even_with_a_recomputed_checksum(tmp_path, bundle):
 def test_previous_hash_cannot_hide_a_part_of_the_first_record(tmp_path):
     """The final hash would match the service's, for a record that it never saved."""
     forged = ENCODED[1]
-    genuine = encode_record(msgspec.structs.replace(RECORDS[0], checkpoint=forged))
+    genuine = ENCODED[0] + forged  # As a record that ends in an opaque field can.
     segment = Segment(0, HASHES[0] + genuine.removesuffix(forged), [forged])
     data = create_bundle(CONFIGURATION, segment, range(FIRST + 1, FIRST + 2))
     assert extend_hash(HASHES[0], genuine).hex().encode() in data

@@ -10,8 +10,10 @@ import pytest
 from spectrum_watch import api
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.history.alerts import read_alerts
+from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.history.incidents import IncidentQuery, read_incidents
+from spectrum_watch.gateway.history.incidents import IncidentQuery, list_undelivered, read_incidents
 from spectrum_watch.gateway.webhook import read_webhook_url
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import (
@@ -22,7 +24,7 @@ from tests.gateway.mock_cluster import (
     create_record,
     wait_until,
 )
-from tests.gateway.test_history import build_index
+from tests.gateway.test_history import build_index, create_reader
 from tests.gateway.test_http import ADMIN, LICENCES, create_client, get_when_available
 from tests.live_cluster import run_command
 
@@ -98,6 +100,89 @@ def test_alerts_within_the_hold_time_are_one_incident(reader):
 def test_filters_and_order(reader, options, expected_starts):
     starts = [item.start_frame - FIRST_FRAME for item in list_incidents(reader, **options)]
     assert starts == expected_starts
+
+
+def create_log(licences=()):
+    log = MemoryLog(create_configuration())
+    log.append(attachments=[encode_attachment(licences=list(licences))])
+    return log
+
+
+def summarize_incidents(reader, log):
+    found = list_incidents(reader, range(FIRST_FRAME, log.end_frame), states=ALL_STATES)
+    return [
+        (item.start_frame - FIRST_FRAME, item.first_channel, item.hop_channel_count, item.state)
+        for item in reversed(found)
+    ], found[::-1]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("dwell_frames", [1, 10])
+def test_a_hopper_is_one_incident_and_hides_no_carrier_or_call(tmp_path, seed, dwell_frames):
+    """It visits channels 10 to 49, and is suppressed. Channel 30 then gets a carrier, 3 a call."""
+    log, group_start = create_log(), 1 + 8 * dwell_frames
+    action = f"{FIRST_FRAME + group_start}-18", api.IncidentAction("suppress", duration_s=60)
+    hop_action = f"{FIRST_FRAME + group_start + dwell_frames}-19", api.IncidentAction("reopen")
+    actions = {400: action, 401: hop_action}
+    for offset in range(1, 1000):
+        channels = {10 + (offset - 1) // dwell_frames % 40} if offset <= 800 else set()
+        channels |= {30} if offset in range(515, 600) else set()
+        channels |= {3} if offset in range(600, 700, 6) else set()
+        attachments = (
+            [encode_attachment(incident_action=actions[offset])] if offset in actions else []
+        )
+        log.append(channels, attachments=attachments)
+    rows, found = summarize_incidents(build_index(log, tmp_path, seed), log)
+    assert rows == [
+        *((1 + index * dwell_frames, 10 + index, 0, "new") for index in range(8)),
+        (group_start, 18, 32, "suppressed"),
+        (515, 30, 0, "new"),
+        (600, 3, 0, "new"),
+    ]
+    assert [item.action for item in found[8].actions] == ["suppress", "reopen"]
+    assert (found[-1].alert_count, found[-1].active_frame_count) == (17, 17)
+    query = range(FIRST_FRAME, log.end_frame), None, 10_000
+    alerts = json.loads(read_alerts(create_reader(log, tmp_path), *query))["alerts"]
+    assert sum(item.alert_count for item in found) == len(alerts)
+
+
+def test_webhook_waits_for_a_transmission_that_may_be_a_hop(tmp_path):
+    """The carrier on 50 gets its incident after the later alert on 60 has got one."""
+    log = create_log()
+    outage = log.append(status=Status.INSUFFICIENT)
+    for offset in range(1, 20):
+        log.append([2 * offset] + [50] * (offset >= 10))
+    log.append([50], recovered=(create_record(outage.frame, [60]),))
+    key, delivered = (0, 0), []
+    for _ in range(60):
+        log.append([50])
+        for item in list_undelivered(build_index(log, tmp_path), key, 100):
+            key = parse_key(item.id)
+            delivered.append(item.first_channel)
+    assert delivered == [*range(2, 20, 2), 50, 60]
+
+
+def test_hops_in_recovered_maps_are_grouped(tmp_path):
+    log = create_log()
+    outage = log.append(status=Status.INSUFFICIENT, frame_count=100)
+    maps = [
+        create_record(outage.frame + index, [index % 50, 60][: 1 + (index > 90)])
+        for index in range(100)
+    ]
+    for index in range(120):
+        log.append(recovered=tuple(maps[10 * index :][:10]))
+    rows, _ = summarize_incidents(build_index(log, tmp_path), log)
+    assert rows[8:] == [(9, 8, 42, "new"), (92, 60, 0, "new"), (100, 49, 0, "new")]
+
+
+def test_incident_ends_once_a_licence_covers_its_carrier(tmp_path):
+    log, tables = create_log(), {100: [api.Licence("1", "", 109e6, 110e6)], 1500: []}
+    for offset in range(1, 1600):
+        attachments = [encode_attachment(licences=tables[offset])] if offset in tables else []
+        log.append([9], attachments=attachments)
+    _, found = summarize_incidents(build_index(log, tmp_path), log)
+    extents = [(item.start_frame - FIRST_FRAME, item.duration_s, item.ongoing) for item in found]
+    assert extents == [(1, 0.99, False), (1500, 1, True)]
 
 
 @pytest.mark.parametrize("text", ["http://hooks.example/x", "hooks.example", "https://a https://b"])

@@ -1,14 +1,29 @@
 """Levels, positions, region filters and licence areas, through a real gateway and the commands."""
 
+import json
+
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from spectrum_watch import api
+from spectrum_watch.gateway.history.alerts import read_alerts
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.incidents import IncidentQuery, read_incidents
+from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.location.geodesy import LocalPlane
 from spectrum_watch.protocol.levels import LevelReport, Segment, add_levels, encode_report
 from spectrum_watch.simulation.geography import create_locations
-from tests.gateway.mock_cluster import FIRST_FRAME, RECEIVER_COUNT, MockCluster, wait_until
+from tests.gateway.mock_cluster import (
+    FIRST_FRAME,
+    RECEIVER_COUNT,
+    MemoryLog,
+    MockCluster,
+    create_configuration,
+    wait_until,
+)
+from tests.gateway.test_history import build_index
 from tests.gateway.test_http import ADMIN, create_client, get_when_available
 from tests.live_cluster import run_command
 
@@ -21,13 +36,25 @@ national,109,110,,,
 """
 
 
+def create_segment(channel, start_offset, end_offset, site):
+    segment = Segment(channel, start_offset, end_offset, min(end_offset - start_offset, 50), [])
+    points_km = LocalPlane(*site).project_coordinates([item[:2] for item in LOCATIONS])
+    codes = np.rint(200 - 70 * np.log10(np.hypot(*points_km.T))).astype(int).tolist()
+    add_levels(segment.strongest, zip(codes, range(RECEIVER_COUNT), strict=True))
+    return segment
+
+
 def create_report(first_frame, start_offset):
-    segments = [Segment(channel, start_offset, 100, 50, []) for channel in SITES]
-    for segment, site in zip(segments, SITES.values(), strict=True):
-        points_km = LocalPlane(*site).project_coordinates([item[:2] for item in LOCATIONS])
-        codes = np.rint(200 - 70 * np.log10(np.hypot(*points_km.T))).astype(int).tolist()
-        add_levels(segment.strongest, zip(codes, range(RECEIVER_COUNT), strict=True))
+    segments = [create_segment(channel, start_offset, 100, site) for channel, site in SITES.items()]
     return encode_report(LevelReport(first_frame, b"\xff" * 5, segments))
+
+
+def locate_receivers(configuration):
+    sites = [
+        replace(site, latitude=item[0], longitude=item[1], region=item[2], calibration_db=0)
+        for site, item in zip(configuration.receivers, LOCATIONS, strict=True)
+    ]
+    return replace(configuration, receivers=tuple(sites))
 
 
 @pytest.fixture(scope="module")
@@ -35,12 +62,7 @@ def client(tmp_path_factory):
     """SITES transmit for 2 s. One report is saved meanwhile, and one afterwards."""
     directory = tmp_path_factory.mktemp("cluster")
     with MockCluster(directory) as mock, create_client(mock.urls[0]) as client:
-        configuration = mock.cluster.configuration
-        sites = [
-            replace(site, latitude=item[0], longitude=item[1], region=item[2], calibration_db=0)
-            for site, item in zip(configuration.receivers, LOCATIONS, strict=True)
-        ]
-        text = msgspec.toml.encode(replace(configuration, receivers=tuple(sites)))
+        text = msgspec.toml.encode(locate_receivers(mock.cluster.configuration))
         (directory / "cluster.toml").write_bytes(text)
         mock.log.append()
         mock.start_gateways(0)
@@ -82,6 +104,30 @@ def test_emissions_have_their_strongest_receivers_and_position(client):
 def test_region_filter(client, name, region, expected):
     items = get_json(client, f"/v1/{name}", region=region)[name]
     assert [item["first_channel"] for item in items] == expected
+
+
+def test_a_licensed_neighbour_and_carrier_do_not_move_a_hoppers_position(tmp_path):
+    """Channel 9 is licensed. The hopper starts beside it, and goes on for 2 s."""
+    configuration = locate_receivers(create_configuration())
+    log, licence = MemoryLog(configuration), api.Licence("1", "", 109e6, 110e6)
+    log.append(attachments=[encode_attachment(licences=[licence])])
+    start_frame, hop_channels = log.end_frame, [10, *range(2, 9), *range(12, 62)]
+    segments = [create_segment(9, 0, 100, LICENSED_SITE), create_segment(10, 0, 1, OTHER_SITE)]
+    segments += [
+        create_segment(hop_channels[index], index, index + 1, OTHER_SITE) for index in (20, 30)
+    ]
+    report = encode_report(LevelReport(start_frame, b"\xff" * 5, segments))
+    for offset in range(200):
+        log.append([9, hop_channels[offset % 58]], levels=report * (offset == 190))
+    reader, frames = build_index(log, tmp_path), range(start_frame, log.end_frame)
+    origin = OriginQuery(locate=True)
+    (alert,) = json.loads(read_alerts(reader, frames, None, 1, None, origin))["alerts"]
+    assert (alert["first_channel"], alert["unlicensed_channels"]) == (9, [10])
+    query = IncidentQuery(frames, range(64), sort="alerts", origin=OriginQuery("north-east", True))
+    incident = json.loads(read_incidents(reader, query))["incidents"][0]
+    assert (incident["hop_channel_count"], incident["last_channel"]) == (50, 61)
+    for position in (alert["origin"]["position"], incident["origin"]["position"]):
+        assert (position["latitude"], position["longitude"]) == pytest.approx(OTHER_SITE, abs=0.05)
 
 
 def test_unknown_region_is_refused(client):

@@ -85,6 +85,8 @@ class Incident(Extent):
 
     `id` is that of its first alert. It was listed in `active_frame_count` maps, and is `ongoing`
     until the hold time has passed. `recovered` means that one of those maps is a recovered one.
+    If `hop_channel_count` is not 0, it groups the brief transmissions on that many channels, as
+    from frequency hoppers, and `active_frame_count` is the sum over those.
     """
 
     peak_score: float
@@ -96,6 +98,7 @@ class Incident(Extent):
     suppressed_until: str | None
     suppressed_by: str | None
     actions: list[SavedIncidentAction]
+    hop_channel_count: int = 0
     origin: Origin | None = None
 
 

@@ -148,11 +148,16 @@ def _print_incidents(items: Iterable[api.Incident]) -> int:
                 f"{(item.high_hz - item.low_hz) / 1e3:.1f}",
                 item.alert_count,
                 item.peak_score,
-                item.state + ", ongoing" * item.ongoing + ", recovered" * item.recovered,
+                _describe_state(item),
             )
             for item in items
         ),
     )
+
+
+def _describe_state(item: api.Incident) -> str:
+    hopping = f", hopping on {item.hop_channel_count:,} channels" if item.hop_channel_count else ""
+    return item.state + ", ongoing" * item.ongoing + ", recovered" * item.recovered + hopping
 
 
 for _name in get_args(api.IncidentActionName):

@@ -10,6 +10,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import create_manifest
 from spectrum_watch.gateway.evidence import Author, generate_signed_bundle
 from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.incidents import load_incident, select_levels
 from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.worker import LogReader
@@ -21,20 +22,20 @@ def generate_incident_evidence(
     reader: LogReader, author: Author, incident: api.Incident
 ) -> Iterator[bytes]:
     frames = range(incident.start_frame, incident.end_frame)
-    channels = range(incident.first_channel, incident.last_channel + 1)
+    band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         search = OriginSearch(reader, database)
-        incident.origin = origin = search.find_origin(channels, frames)
-        reports = [range(frame, frame + 1) for frame in search.list_report_frames(channels, frames)]
-        licences = _list_licences(database, reader.configuration.band, incident)
+        selection = select_levels(band, load_incident(database, incident.id))
+        incident.origin = origin = search.find_origin(*selection)
+        reports = [range(frame, frame + 1) for frame in search.list_report_frames(*selection)]
+        licences = _list_licences(database, band, incident)
     manifest = create_manifest(reader.configuration, reader.list_receivers(), frames)
     manifest.incident = msgspec.to_builtins(incident)
     manifest.licences = msgspec.to_builtins(licences)
     manifest.description = [
         f"Incident {incident.id}: {incident.low_hz / 1e6:.3f} to {incident.high_hz / 1e6:.3f} MHz, "
         f"from {incident.start_time} to {incident.end_time}.",
-        f"It was detected in {incident.active_frame_count:,} of {len(frames):,} frames"
-        + (", partly in maps recovered after an outage." if incident.recovered else "."),
+        _describe_detection(incident),
         *_describe_origin(origin),
         _describe_licences(licences),
     ]
@@ -61,6 +62,14 @@ def _list_licences(
         )
         end_frame = table.frame
     return list(dict.fromkeys(licences))
+
+
+def _describe_detection(incident: api.Incident) -> str:
+    frame_count = incident.end_frame - incident.start_frame
+    text = f"It was detected in {incident.active_frame_count:,} of {frame_count:,} frames"
+    if count := incident.hop_channel_count:
+        text = f"It groups {incident.alert_count:,} brief emissions on {count:,} channels"
+    return text + (", partly in maps recovered after an outage." if incident.recovered else ".")
 
 
 def _describe_origin(origin: api.Origin) -> Iterator[str]:

@@ -18,7 +18,7 @@ def encode_bitmap(bitmap: int) -> bytes:
     return bitmap.to_bytes((bitmap.bit_length() + 7) // 8, "little")
 
 
-def decode_bitmap(data: bytes) -> int:
+def decode_bitmap(data: bytes | bytearray) -> int:
     return int.from_bytes(data, "little")
 
 

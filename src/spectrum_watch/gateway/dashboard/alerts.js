@@ -86,7 +86,8 @@ function renderAlerts(band, alerts, emptyText) {
     "Alert id": (item) => item.id,
     Origin: (item) => [
       createOriginLink({
-        ...item,
+        low_hz: band.getFrequency(item.unlicensed_channels[0]),
+        high_hz: band.getFrequency(item.unlicensed_channels.at(-1) + 1),
         start_time: item.time,
         end_time: convertToIso(Date.parse(item.time) + ORIGIN_DURATION_MS),
       }),

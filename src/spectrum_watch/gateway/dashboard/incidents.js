@@ -106,6 +106,8 @@ function renderIncidents(incidents, emptyText) {
     ">Alerts": (item) => formatCount(item.alert_count),
     State: (item) => [
       createBadge(item.state),
+      item.hop_channel_count > 0 &&
+        createBadge("unknown", `hopping on ${formatCount(item.hop_channel_count)} channels`),
       item.recovered && createBadge("recovered"),
       item.suppressed_until && `until ${formatTime(item.suppressed_until)}`,
     ],

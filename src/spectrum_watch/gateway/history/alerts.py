@@ -75,10 +75,10 @@ def get_recovered_key(map_key: Key, violation: Violation) -> Key:
     return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
 
 
-def _get_extent(item: Violation) -> tuple[range, range]:
-    """An alert about a licence's area can follow the end of its emission."""
+def _get_extent(item: Violation) -> tuple[list[int], range]:
+    """Omit a licensed neighbour. An alert about an area can follow the end of its emission."""
     frame = item.start_frame if item.is_outside_area and not item.score_tenths else item.frame
-    return range(item.first_channel, item.last_channel + 1), range(item.start_frame, frame + 1)
+    return item.unlicensed_channels, range(item.start_frame, frame + 1)
 
 
 def _find_violations(

@@ -1,4 +1,4 @@
-"""The index file (version 2): one SQLite database, which can be deleted at any time.
+"""The index file (version 3): one SQLite database, which can be deleted at any time.
 
 Invariant: its contents are a function of the log before `Position.end_frame`, and of the
 receivers' regions.
@@ -19,7 +19,7 @@ from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FILE_NAME = "index.sqlite3"
 
 _SCHEMA = f"""
@@ -54,6 +54,7 @@ CREATE TABLE area_violations (
 );
 CREATE INDEX area_violations_by_position ON area_violations (log_frame);
 CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE hops (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE incidents (
     log_frame INTEGER, number INTEGER, start_frame INTEGER, end_frame INTEGER,
     hold_end_frame INTEGER, first_channel INTEGER, last_channel INTEGER, peak_score_tenths INTEGER,

@@ -3,6 +3,7 @@
 A channel's run raises one alert: in the first frame that lists it without a licence. That is
 usually its first frame, but a carrier also alerts when its licence expires or when the first table
 is loaded. Before that table, nothing alerts. Adjacent runs that started together share an alert.
+Once a licence covers the run, it is no longer in violation, and can alert again.
 A licensed run alerts in the record whose level report puts it outside every licence's area.
 """
 
@@ -32,11 +33,12 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     end_frame: int
     tracker: TrackerState
     alerted_channels: list[int]
+    outside_area_channels: list[int]
 
 
 def create_checkpoint(frame: int) -> bytes:
     """Return the checkpoint of a detector that knows no map before `frame`."""
-    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), []))
+    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), [], []))
 
 
 class Detector:
@@ -48,16 +50,17 @@ class Detector:
         state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
         self.end_frame = state.end_frame
         self.alerted_channels = set(state.alerted_channels)
-        """The channels whose open run has alerted."""
+        """The channels whose open run has alerted, and has not become licensed since."""
+        self._outside_area_channels = set(state.outside_area_channels)
         self._tracker = EmissionTracker(regions, state.tracker)
         self._database = database
         self._band = band
         self.load_licences(state.end_frame)
 
     def encode_checkpoint(self) -> bytes:
-        alerted = sorted(self.alerted_channels)
+        channels = sorted(self.alerted_channels), sorted(self._outside_area_channels)
         return msgspec.msgpack.encode(
-            _Checkpoint(self.end_frame, self._tracker.get_state(), alerted)
+            _Checkpoint(self.end_frame, self._tracker.get_state(), *channels)
         )
 
     def load_licences(self, frame: int) -> None:
@@ -74,8 +77,12 @@ class Detector:
             return []
         for run in ended:
             alerted.discard(run.first_channel)
+        self._outside_area_channels &= alerted
         if (period := self._licensing.get_period(frame)) != self._period:
             self._period, self._must_recheck = period, True
+            alerted &= self._outside_area_channels.union(
+                self._licensing.list_unlicensed(alerted, frame, period)
+            )
         if self._must_recheck:
             candidates = [self._tracker.runs[channel] for channel in record.channels]
             self._must_recheck = len(candidates) < len(self._tracker.runs)
@@ -103,6 +110,7 @@ class Detector:
             score, last = 0, violations[-1] if violations else None
             if (run := self._tracker.runs.get(channel)) and run.start_frame <= start_frame:
                 self.alerted_channels.add(channel)
+                self._outside_area_channels.add(channel)
                 score = run.peak_score_tenths
             channels = [channel]
             if last and (last.last_channel + 1, last.start_frame) == (channel, start_frame):

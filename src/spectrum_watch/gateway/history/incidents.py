@@ -1,6 +1,7 @@
 """Incident queries."""
 
 import sqlite3
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from spectrum_watch import api
@@ -8,11 +9,21 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
-from spectrum_watch.gateway.history.incident_tracker import read_settings, select_incidents
+from spectrum_watch.gateway.history.hopping import count_hop_frames, read_first_held_key
+from spectrum_watch.gateway.history.incident_table import (
+    Incident,
+    decode_incident,
+    read_settings,
+    select_incidents,
+)
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
+from spectrum_watch.protocol.records import FRAME_LIMIT
+
+HOP_ORIGIN_FRAMES = 6000
 
 _SORT_EXPRESSIONS: dict[api.IncidentSort, str] = {
     "start": "start_frame",
@@ -46,15 +57,15 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         origins = OriginSearch(reader, database)
         origins.check_region(query.origin.region)
 
-        def find_region(first: int, last: int, start_frame: int, end_frame: int) -> str | None:
-            return origins.find_region(range(first, last + 1), range(start_frame, end_frame))
+        def find_region(data: bytes) -> str | None:
+            return origins.find_region(*select_levels(band, decode_incident(data)))
 
-        database.create_function("find_region", 4, find_region)
+        database.create_function("find_region", 1, find_region)
         clause, values = _build_filter(query, _get_end_frame(database))
         statement = f"SELECT count(*) FROM incidents WHERE {clause}"
         (total_count,) = database.execute(statement, values).fetchone()
         if query.after_id:
-            _get_incident(database, band, query.after_id)
+            load_incident(database, query.after_id)
             clause += (
                 f" AND ({order}) {'<' if query.is_descending else '>'} "
                 f"(SELECT {order} FROM incidents WHERE log_frame = ? AND number = ?)"
@@ -63,9 +74,8 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         if query.is_descending:
             order = f"{order.replace(',', ' DESC,')} DESC"
         clause += f" ORDER BY {order} LIMIT ?"
-        found = _list_incidents(database, band, clause, *values, query.limit + 1)
-        if query.origin.locate:
-            found = [_add_origin(origins, incident) for incident in found]
+        rows = select_incidents(database, clause, *values, query.limit + 1)
+        found = _describe_incidents(database, band, rows, origins if query.origin.locate else None)
         has_licences = database.execute("SELECT 1 FROM changes WHERE licence_count IS NOT NULL")
         page = api.IncidentPage(
             interval=api.describe_interval(band, frames),
@@ -81,8 +91,8 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
     with open_snapshot(reader, end_frame) as database:
-        incident = _get_incident(database, reader.configuration.band, incident_id)
-        return _add_origin(OriginSearch(reader, database), incident)
+        rows, origins = [load_incident(database, incident_id)], OriginSearch(reader, database)
+        return _describe_incidents(database, reader.configuration.band, rows, origins)[0]
 
 
 def list_undelivered(reader: LogReader, after_key: Key, limit: int) -> list[api.Incident]:
@@ -90,10 +100,11 @@ def list_undelivered(reader: LogReader, after_key: Key, limit: int) -> list[api.
     with open_snapshot(reader, 0) as database:
         key = max(after_key, read_settings(database).delivered_key)
         clause = (
-            "(log_frame, number) > (?, ?) AND state != 'suppressed' "
-            "ORDER BY log_frame, number LIMIT ?"
+            "(log_frame, number) > (?, ?) AND (log_frame, number) < (?, ?) "
+            "AND state != 'suppressed' ORDER BY log_frame, number LIMIT ?"
         )
-        return _list_incidents(database, reader.configuration.band, clause, *key, limit)
+        rows = select_incidents(database, clause, *key, *read_first_held_key(database), limit)
+        return _describe_incidents(database, reader.configuration.band, rows, None)
 
 
 def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[object]]:
@@ -109,15 +120,18 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
         clause += " AND (hold_end_frame > ?) = ?"
         values += [end_frame, query.ongoing]
     if query.origin.region is not None:
-        clause += " AND find_region(first_channel, last_channel, start_frame, end_frame) = ?"
+        clause += " AND find_region(data) = ?"
         values.append(query.origin.region)
     return clause, values
 
 
-def _add_origin(origins: OriginSearch, incident: api.Incident) -> api.Incident:
-    channels = range(incident.first_channel, incident.last_channel + 1)
-    incident.origin = origins.find_origin(channels, range(incident.start_frame, incident.end_frame))
-    return incident
+def select_levels(band: Band, incident: Incident) -> tuple[Sequence[int], range, int]:
+    """Return the arguments of an `OriginSearch`: for a hopper, those of its latest hops."""
+    frames = range(incident.start_frame, incident.end_frame)
+    if not incident.hop_channels:
+        return range(incident.first_channel, incident.last_channel + 1), frames, FRAME_LIMIT
+    channels = list(iterate_bits(decode_bitmap(incident.hop_channels)))
+    return channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band)
 
 
 def _get_end_frame(database: sqlite3.Connection) -> int:
@@ -126,15 +140,15 @@ def _get_end_frame(database: sqlite3.Connection) -> int:
     return position.end_frame
 
 
-def _get_incident(database: sqlite3.Connection, band: Band, incident_id: str) -> api.Incident:
-    found = _list_incidents(database, band, "log_frame = ? AND number = ?", *parse_key(incident_id))
+def load_incident(database: sqlite3.Connection, incident_id: str) -> Incident:
+    found = select_incidents(database, "log_frame = ? AND number = ?", *parse_key(incident_id))
     if not found:
         raise InputError(f"no incident has the id {incident_id}")
     return found[0]
 
 
-def _list_incidents(
-    database: sqlite3.Connection, band: Band, clause: str, *values: object
+def _describe_incidents(
+    database: sqlite3.Connection, band: Band, rows: list[Incident], origins: OriginSearch | None
 ) -> list[api.Incident]:
     end_frame = _get_end_frame(database)
     return [
@@ -155,7 +169,9 @@ def _list_incidents(
                 band.format_time(frame) if (frame := item.suppressed_until_frame) else None
             ),
             suppressed_by=item.suppressed_by,
-            actions=item.actions,
+            actions=list(item.actions),
+            hop_channel_count=decode_bitmap(item.hop_channels or b"").bit_count(),
+            origin=origins.find_origin(*select_levels(band, item)) if origins else None,
         )
-        for item in select_incidents(database, clause, *values)
+        for item in rows
     ]

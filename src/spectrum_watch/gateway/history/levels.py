@@ -20,6 +20,7 @@ from spectrum_watch.protocol.levels import (
     decode_report,
     get_window_size,
 )
+from spectrum_watch.protocol.records import FRAME_LIMIT
 
 MAX_REPORT_COUNT = 3
 MAX_LOCATED_COUNT = 50
@@ -52,7 +53,10 @@ def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
 
 
 class OriginSearch:
-    """Uses the latest MAX_REPORT_COUNT reports on transmissions in given channels and frames."""
+    """Uses the latest MAX_REPORT_COUNT reports on transmissions in given channels and frames.
+
+    Transmissions of `length_limit` frames or more are ignored.
+    """
 
     def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
         self._reader, self._database = reader, database
@@ -65,37 +69,46 @@ class OriginSearch:
         ):
             raise InputError(f"no receiver has region {region!r}; choose from {sorted(names)[:20]}")
 
-    def find_origin(self, channels: range, frames: range) -> api.Origin:
+    def find_origin(
+        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
+    ) -> api.Origin:
         measured = []
-        for row in self._find_rows(channels, frames):
+        for row in self._find_rows(channels, frames, length_limit):
             report = self._get_report(row.log_frame)
             measured.append(Measured(report.segments[row.number], report.responders))
         return describe_origin(self._get_sites(), measured)
 
-    def find_region(self, channels: range, frames: range) -> str | None:
+    def find_region(
+        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
+    ) -> str | None:
         """Return `find_origin(channels, frames).region` without reading the log."""
-        rows, sites = self._find_rows(channels, frames), self._get_sites()
+        rows, sites = self._find_rows(channels, frames, length_limit), self._get_sites()
         return (
             sites[rows[0].strongest_id].region
             if rows and rows[0].strongest_id < len(sites)
             else None
         )
 
-    def list_report_frames(self, channels: range, frames: range) -> list[int]:
+    def list_report_frames(
+        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
+    ) -> list[int]:
         """Return the ascending frames of the records that `find_origin` uses."""
-        return sorted({row.log_frame for row in self._find_rows(channels, frames)})
+        return sorted({row.log_frame for row in self._find_rows(channels, frames, length_limit)})
 
-    def _find_rows(self, channels: range, frames: range) -> Sequence[_Row]:
+    def _find_rows(
+        self, channels: Sequence[int], frames: range, length_limit: int
+    ) -> Sequence[_Row]:
         """Return the segments, from the most samples to the fewest."""
         margin = (REFRESH_WINDOW_COUNT + 1) * get_window_size(self._reader.configuration.band)
+        bounds = frames.start, frames.stop + margin, frames.stop, length_limit
         rows = [
             _Row(*row)
             for channel in channels
             for row in self._database.execute(
                 "SELECT log_frame, number, sample_count, strongest_id FROM level_segments "
                 "WHERE channel = ? AND end_frame > ? AND end_frame <= ? AND start_frame < ? "
-                "ORDER BY end_frame DESC LIMIT ?",
-                (channel, frames.start, frames.stop + margin, frames.stop, MAX_REPORT_COUNT),
+                "AND end_frame - start_frame < ? ORDER BY end_frame DESC LIMIT ?",
+                (channel, *bounds, MAX_REPORT_COUNT),
             )
         ]
         latest = sorted({row.log_frame for row in rows})[-MAX_REPORT_COUNT:]

@@ -7,6 +7,7 @@ interrupted load therefore changes nothing.
 
 import sqlite3
 from bisect import bisect_right
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cachetools import LRUCache, cached
@@ -46,7 +47,7 @@ class Licensing:
         """Return a number that changes whenever a licence starts or expires."""
         return bisect_right(self.table.change_times, self._band.get_start_time(frame))
 
-    def list_unlicensed(self, channels: range, frame: int, period: int) -> list[int]:
+    def list_unlicensed(self, channels: Iterable[int], frame: int, period: int) -> list[int]:
         if (coverage := self._coverage.get(period)) is None:
             coverage = self._coverage[period] = self.table.compute_coverage(frame)
         return [channel for channel in channels if not coverage[channel]]

@@ -1,0 +1,123 @@
+"""Tells a frequency hopper's hops from the transmissions that need an incident of their own.
+
+While alerts keep appearing on new channels, each new transmission is held for `MAX_HOP_S`. One that
+is over by then is a hop. See journal/hopping-incidents.md.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from math import ceil
+from operator import attrgetter
+
+import msgspec
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.incident_table import Incident
+from spectrum_watch.protocol.records import FRAME_LIMIT
+
+MIN_CHANNEL_COUNT = 8
+WINDOW_S = 10.0
+"""The band is hopping if alerts appeared on that many new channels, one by one, in this time."""
+MAX_HOP_S = 0.5
+MAX_GAP_S = 0.1
+"""The slots of a TDMA call form one transmission."""
+
+
+class Transmission(msgspec.Struct, array_like=True, gc=False):
+    incident: Incident
+    channels: list[int]
+    alerted_end_frame: int
+    """One past the last frame in which it was listed or unobservable."""
+
+
+class _State(msgspec.Struct, array_like=True):
+    end_frame: int = 0
+    recent_frames: dict[int, int] = {}
+    """The alert frame of each of the latest new channels, oldest first."""
+    held: list[Transmission] = []
+
+
+def count_hop_frames(band: Band) -> int:
+    """Return the length from which a transmission is not a hop."""
+    return max(2, ceil(1000 * MAX_HOP_S / band.frame_period_ms))
+
+
+def read_first_held_key(database: sqlite3.Connection) -> Key:
+    """Return a key before which no incident can be added any more."""
+    states = (decode_blob(data, _State) for (data,) in database.execute("SELECT data FROM hops"))
+    return min(
+        (item.held[0].incident.key for item in states if item.held), default=(FRAME_LIMIT, 0)
+    )
+
+
+class HopFilter:
+    """Follows either the live or the recovered maps."""
+
+    def __init__(self, database: sqlite3.Connection, band: Band, *, is_recovered: bool) -> None:
+        self._database, self.is_recovered = database, is_recovered
+        row = database.execute("SELECT data FROM hops WHERE id = ?", (is_recovered,)).fetchone()
+        self._state = decode_blob(row[0], _State) if row else _State()
+        self._hop_frames = count_hop_frames(band)
+        self._gap_frames = int(1000 * MAX_GAP_S / band.frame_period_ms)
+        self._window_frames = 1000 * WINDOW_S / band.frame_period_ms
+        held = sorted(self._state.held, key=attrgetter("alerted_end_frame"))
+        self._latest = {channel: item for item in held for channel in item.channels}
+
+    def save(self) -> None:
+        row = self.is_recovered, encode_blob(self._state)
+        self._database.execute("REPLACE INTO hops VALUES (?, ?)", row)
+
+    def find_held(self, channel: int, frame: int) -> Transmission | None:
+        item = self._latest.get(channel)
+        return item if item and frame <= item.alerted_end_frame + self._gap_frames else None
+
+    def add_channels(self, item: Transmission, channels: list[int], frame: int) -> None:
+        for channel in channels:
+            if not self.find_held(channel, frame):
+                item.channels.append(channel)
+                self._latest[channel] = item
+
+    def hold_if_hopping(self, incident: Incident, channels: list[int]) -> bool:
+        """Note an alert on `channels` that have no incident. Return whether it is now held."""
+        recent, frame = self._state.recent_frames, incident.start_frame
+        is_hopping = (
+            len(recent) == MIN_CHANNEL_COUNT
+            and abs(frame - next(iter(recent.values()))) <= self._window_frames
+        )
+        if frame not in recent.values():
+            recent.pop(channels[0], None)
+            recent[channels[0]] = frame
+            if len(recent) > MIN_CHANNEL_COUNT:
+                del recent[next(iter(recent))]
+        if is_hopping:
+            item = Transmission(incident, list(channels), frame)
+            self._state.held.append(item)
+            for channel in channels:
+                self._latest[channel] = item
+        return is_hopping
+
+    def advance(self, frame: int, end_frame: int) -> Iterator[tuple[Transmission, bool]]:
+        """Move to the next record. First yield what is decided, and whether each is a hop."""
+        state = self._state
+        is_continuous = frame == state.end_frame
+        while state.held and (
+            not is_continuous or state.held[0].incident.start_frame + self._hop_frames <= frame
+        ):
+            yield self._release_oldest()
+        state.end_frame = end_frame
+
+    def release_overdue(self, log_frame: int) -> Iterator[tuple[Transmission, bool]]:
+        """Yield what the log has long passed: the recovered maps that follow may never come."""
+        held = self._state.held
+        while held and held[0].incident.key[0] + self._hop_frames < log_frame:
+            yield self._release_oldest()
+
+    def _release_oldest(self) -> tuple[Transmission, bool]:
+        item = self._state.held.pop(0)
+        for channel in item.channels:
+            if self._latest.get(channel) is item:
+                del self._latest[channel]
+        gap_frames = self._gap_frames if item.incident.alert_count > 1 else 0
+        return item, item.alerted_end_frame + gap_frames < self._state.end_frame
