@@ -76,12 +76,8 @@ class Network:
         self.links = links
         self.is_emulated = LOOPBACK not in links
         self.forwarder_pids: list[int] = []
-        self.groups: list[list[int]] = []
-        """The receiver ids that share a namespace, and so a process for their radios."""
-        for link in sorted(set(links)):
-            ids = [number for number, item in enumerate(links) if item == link]
-            starts = range(0, len(ids), RECEIVERS_PER_GROUP)
-            self.groups += [ids[start : start + RECEIVERS_PER_GROUP] for start in starts]
+        self.groups = self.group_receivers(range(len(links)))
+        """The receiver ids that share a namespace."""
         self._namespaces: dict[int | None, int] = {}
 
     def __enter__(self) -> Self:
@@ -100,6 +96,15 @@ class Network:
 
     def __exit__(self, *_: object) -> None:
         self._stack.close()
+
+    def group_receivers(self, receiver_ids: Sequence[int]) -> list[list[int]]:
+        """Divide `receiver_ids` into groups of one link class, each for one process of radios."""
+        groups = []
+        for link in sorted(set(self.links)):
+            ids = [number for number in receiver_ids if self.links[number] == link]
+            starts = range(0, len(ids), RECEIVERS_PER_GROUP)
+            groups += [ids[start : start + RECEIVERS_PER_GROUP] for start in starts]
+        return groups
 
     def assign_hosts(self, layout: Layout) -> Layout:
         """Return `layout` with the servers at this network's address."""

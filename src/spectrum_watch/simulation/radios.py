@@ -50,11 +50,10 @@ class RadioFleet:
 
     def __enter__(self) -> Self:
         raise_descriptor_limit()
-        for group in self.network.groups:
-            if share := [number for number in group if number in self._receiver_ids]:
-                pipe, child_pipe = multiprocessing.Pipe()
-                self._pipes[fork_child(partial(self._run_radios, share, child_pipe))] = pipe
-                child_pipe.close()
+        for group in self.network.group_receivers(self._receiver_ids):
+            pipe, child_pipe = multiprocessing.Pipe()
+            self._pipes[fork_child(partial(self._run_radios, group, child_pipe))] = pipe
+            child_pipe.close()
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from spectrum_watch.configuration import Cluster
+from spectrum_watch.configuration import Cluster, NodeId
 
 
 def read_cpu_seconds(process: Path) -> float:
@@ -47,8 +47,14 @@ def read_traffic(log_path: Path) -> dict[str, int]:
     return dict(totals)
 
 
-def _list_processes(cluster: Cluster) -> list[tuple[str, Path]]:
-    return [
-        (node.role.value, Path("/proc", cluster.get_pid_path(node).read_text().strip()))
+def find_processes(cluster: Cluster) -> dict[NodeId, Path]:
+    """Return the directory in /proc of each node that runs on this machine."""
+    return {
+        node: Path("/proc", path.read_text().strip())
         for node in cluster.configuration.list_nodes()
-    ]
+        if (path := cluster.get_pid_path(node)).exists()
+    }
+
+
+def _list_processes(cluster: Cluster) -> list[tuple[str, Path]]:
+    return [(node.role.value, process) for node, process in find_processes(cluster).items()]
