@@ -69,7 +69,10 @@ class Job:
         return receivers.bit_count() >= self.roster.quorum
 
     def list_parts(self) -> list[tuple[int, int]]:
-        size = -(-(self.end_frame - self.frame) // PART_COUNT)
+        """Sizes are powers of `PART_COUNT`, so that only one query in that many is of a range."""
+        size = 1
+        while size * PART_COUNT < self.end_frame - self.frame:
+            size *= PART_COUNT
         starts = range(self.frame, self.end_frame, size)
         return [(start, min(start + size, self.end_frame)) for start in starts]
 

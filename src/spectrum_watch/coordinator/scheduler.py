@@ -24,7 +24,7 @@ MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
 BACKLOG_SPEED = 6
-RECOVERY_SPEED = 3
+RECOVERY_SPEED = 2.75
 """How fast old frames open, in multiples of real time."""
 
 MAX_EVALUATION_COUNT = 6
