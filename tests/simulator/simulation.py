@@ -56,7 +56,10 @@ def draw_constants(random, settings):
         settings.append_interval_s,
     )
     if settings.is_full:  # Records come with every frame, so both holders are always in fsync.
-        round_trip_s, interval_s = round_trip_s + 2 * settings.sync_s, settings.frame_period_ms / 1000
+        round_trip_s, interval_s = (
+            round_trip_s + 2 * settings.sync_s,
+            settings.frame_period_ms / 1000,
+        )
     round_trip_count = int(round_trip_s / interval_s)
     return [
         (holder, "BLOCK_RECORD_COUNT", random.choice((3, 8, 512)) + 3 * round_trip_count),
