@@ -18,7 +18,8 @@ from spectrum_watch.protocol.replication import Epoch
 MAX_TASK_COUNT = 64
 """In one message."""
 
-Number = Annotated[int, Meta(ge=0, lt=2**62)]
+NUMBER_LIMIT = 2**62
+Number = Annotated[int, Meta(ge=0, lt=NUMBER_LIMIT)]
 
 
 class Outcome(IntEnum):

@@ -9,6 +9,7 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -49,6 +50,15 @@ _PROBLEMS = {
 }
 
 
+class Window(NamedTuple):
+    """The frames that `Ingest` would store if they came next, in sequence, and were not closed."""
+
+    first_frame: int
+    end_frame: int
+    max_offset_s: float
+    """The limit of a frame's start minus its arrival time `now`."""
+
+
 class Ingest:
     def __init__(
         self,
@@ -87,12 +97,11 @@ class Ingest:
         self._migration_writes: list[Write] = []
         self._migrated_frames: set[int] = set()
         """The frames of `_unwritten` that are on disk in format version 1."""
-        self._newest_values = b""
         self._skipped_end_frame = 0
         self._reported_skip_end_frame = 0
         """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
-        self._max_offset_s = self._radio_offset_s = -math.inf
-        """The limit and the recent maximum of a frame's start minus its arrival time `now`."""
+        self._radio_offset_s = -math.inf
+        """The recent maximum of a frame's start minus its arrival time `now`."""
         self._disk_error: str | None = None
         self._evicted_at: float | None = None
         self._last_refusal: RefusalReason | None = None
@@ -137,10 +146,7 @@ class Ingest:
             self.saved_end_frame = saved_end_frame
 
     def handle_message(self, message: Message, now: float) -> None:
-        """Process a message from the radio. The caller answers a `Matrix` with `Setup`.
-
-        This runs for every frame with cold caches, so the next frame in sequence takes one call.
-        """
+        """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
         if type(message) is not Measurement:
             if type(message) is Skip:
                 self._skipped_end_frame = min(message.frame, self._get_latest_frame(now) + 1)
@@ -152,27 +158,29 @@ class Ingest:
             raise ProtocolError(
                 f"the measurement has {len(values)} bytes, expected {self._measurement_bytes}"
             )
-        offset_s = frame * self._frame_period_s - now
-        if offset_s > self._radio_offset_s:
-            self._radio_offset_s = offset_s
-        preceding: bytes | None = self._newest_values
-        if not (
-            frame - 1 == self.newest_frame >= self._log.last_recovered_frame
-            and frame >= self.closed_end_frame
-            and frame >= self._reported_skip_end_frame
-            and offset_s <= self._max_offset_s
-            and self._log.frame_count + len(self._unwritten) < self._capacity
-            and preceding
+        self._radio_offset_s = max(self._radio_offset_s, frame * self._frame_period_s - now)
+        if self._admit_measurement(frame, values, now):
+            self._store_measurements(frame, [values])
+
+    def get_window(self, now: float) -> Window | None:
+        first_frame = self.newest_frame + 1
+        if (
+            self.newest_frame not in self._valid
+            or first_frame <= self._log.last_recovered_frame
+            or first_frame < self._reported_skip_end_frame
         ):
-            if not self._admit_measurement(frame, values, now):
-                return
-            preceding = self._find_values(frame - 1)
-        if frame > self.newest_frame:
-            self.newest_frame, self._newest_values = frame, values
-        self._unwritten[frame] = values
-        self._last_refusal = None
-        if values != preceding and is_valid_measurement(values):
-            self._valid[frame] = values
+            return None
+        return Window(first_frame, first_frame + self._get_free_count(), self._get_max_offset(now))
+
+    def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
+        """Store the first frames of the last `get_window`. No other call came in between."""
+        self._radio_offset_s = max(self._radio_offset_s, radio_offset_s)
+        self._store_measurements(self.newest_frame + 1, measurements)
+
+    def join_measurements(self, start: int, end: int) -> bytes:
+        """Return the frames from `start` up to `end`, with zeros if not valid or not in memory."""
+        missing = itertools.repeat(bytes(self._measurement_bytes))
+        return b"".join(map(self._valid.get, range(start, end), missing))
 
     def get_measurement(self, frame: int) -> bytes | None:
         """Return the frame's measurement if it is stored and valid."""
@@ -265,10 +273,23 @@ class Ingest:
         self._reply(Refusal(frame, reason))
         return False
 
+    def _store_measurements(self, first_frame: int, measurements: list[bytes]) -> None:
+        preceding = self._valid.get(first_frame - 1) or self._find_values(first_frame - 1)
+        for frame, values in enumerate(measurements, first_frame):
+            self._unwritten[frame] = values
+            if values != preceding and is_valid_measurement(values):
+                self._valid[frame] = values
+            preceding = values
+        self.newest_frame = max(self.newest_frame, first_frame + len(measurements) - 1)
+        self._last_refusal = None
+
+    def _get_free_count(self) -> int:
+        return self._capacity - self._log.frame_count - len(self._unwritten)
+
     def _reserve_capacity(self, frame: int, now: float) -> bool:
         """Return whether `frame` fits, after evicting older frames with saved records if needed."""
         log = self._log
-        while log.frame_count + len(self._unwritten) >= self._capacity:
+        while self._get_free_count() <= 0:
             first_frame, limit_frame = log.first_frame, min(self.saved_end_frame, frame)
             if first_frame is None or first_frame >= limit_frame:
                 return False
@@ -293,9 +314,11 @@ class Ingest:
         self._reply(Refusal(frame, reason))
 
     def _get_latest_frame(self, now: float) -> int:
-        """Return the highest frame that can have begun, and cache the bound for the next frames."""
-        self._max_offset_s = self.clock.get_max_offset(now) + self._tolerance_s
-        return self._band.get_frame(now + self._max_offset_s)
+        """Return the highest frame that can have begun."""
+        return self._band.get_frame(now + self._get_max_offset(now))
+
+    def _get_max_offset(self, now: float) -> float:
+        return self.clock.get_max_offset(now) + self._tolerance_s
 
     def _update_clock(self, now: float) -> None:
         self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)

@@ -14,6 +14,7 @@ from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request, Tas
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.levels import LevelMeter
 from spectrum_watch.receiver.storage import Files, Write
@@ -37,7 +38,11 @@ _OpenTask = tuple[NodeId, int, Task]
 
 
 class Receiver(StateMachine):
-    """The driver takes `writes`, performs them in order, and then calls `finish_commit`."""
+    """The driver takes `writes`, performs them in order, and then calls `finish_commit`.
+
+    After `advance` it may call `start_express`, and pass the radio's and that aggregator's data to
+    `express` until it calls any other method.
+    """
 
     def __init__(
         self,
@@ -85,8 +90,14 @@ class Receiver(StateMachine):
         self._is_radio_sending = False
         self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
+        self._requester: NodeId | None = None
+        """The aggregator of the latest request."""
+        self._express: Express | None = None
+        self.express: Express | None = None
+        """Set while it holds the waiting tasks and the newest measurements."""
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
+        self.stop_express(now)
         if peer == self.radio:
             self._radio_active_at, self._setup_deadline = now, now + SETUP_DELAY_S
         else:
@@ -94,6 +105,9 @@ class Receiver(StateMachine):
             self._report_health()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        self.stop_express(now)
+        if peer == self._requester:
+            self._requester = None
         self._aggregators.pop(peer, None)
         self._answers.pop(peer, None)
         # Task ids do not carry over to another link.
@@ -101,7 +115,9 @@ class Receiver(StateMachine):
         self._held = [item for item in self._held if item[0] != peer]
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
+        self.stop_express(now)
         if type(message) is Request:
+            self._requester = peer
             progress = message.progress
             saved_end_frame = progress.saved_end_frame
             closed_end_frame = saved_end_frame - progress.unclosed_frame_count
@@ -120,11 +136,50 @@ class Receiver(StateMachine):
         self.ingest.handle_message(message, now)
         self._has_radio_data, self._radio_active_at = True, now
         if type(message) is Measurement:
-            if values := self.ingest.get_measurement(message.frame):
-                self._levels.add_measurement(message.frame, values)
+            self._add_level_sample(message.frame)
         elif type(message) is Matrix:
             self._send_setup(now)
             self._report_health()
+
+    def start_express(self, now: float) -> NodeId | None:
+        """Return the aggregator that `express` serves, if the radio is in step with it."""
+        ingest, aggregator, tasks = self.ingest, self._requester, self._held + self._tasks
+        if not (aggregator and ingest.pursuit and self._is_radio_sending):
+            return None
+        window = ingest.get_window(now)
+        if (
+            window is None
+            or self._setup_deadline is not None
+            or any(peer != aggregator for peer, _, _ in tasks)
+        ):
+            return None
+        if self._express is None or self._express.pursuit is not ingest.pursuit:
+            frame_count = int(self._imminent_frame_count)
+            self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
+        queue = [(frame, task) for _, frame, task in tasks]
+        if not self._express.load(ingest, window, self._sequences[aggregator], queue):
+            return None
+        self.express, self._held, self._tasks = self._express, [], []
+        return aggregator
+
+    def stop_express(self, now: float) -> None:
+        if self.express is None or (aggregator := self._requester) is None:
+            return
+        express, self.express, ingest = self.express, None, self.ingest
+        state = express.state
+        if measurements := express.list_new_measurements():
+            first_frame = ingest.newest_frame + 1
+            ingest.store_window(measurements, float(state["radio_offset_s"]))
+            for frame in range(first_frame, ingest.newest_frame + 1):
+                self._add_level_sample(frame)
+            self._has_radio_data, self._radio_active_at = True, now
+        if (offset_s := float(state["request_offset_s"])) > -math.inf:
+            clock_time_ms = int(state["clock_time_ms"])
+            frames = int(state["closed_end_frame"]), int(state["saved_end_frame"])
+            ingest.observe_cluster(clock_time_ms, *frames, clock_time_ms / 1000 - offset_s)
+            self._clock_frame = clock_time_ms // self._frame_period_ms
+            self._sequences[aggregator] = int(state["sequence"])
+        self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self._is_committing = False
@@ -135,6 +190,7 @@ class Receiver(StateMachine):
         return self.ingest.newest_frame + 1 >= self._clock_frame
 
     def advance(self, now: float) -> float:
+        self.stop_express(now)
         if self._radio_active_at is None:  # The radio of a restarted receiver has yet to redial.
             self._radio_active_at = now
         tasks, self._tasks = self._tasks, []
@@ -170,6 +226,10 @@ class Receiver(StateMachine):
             self._is_committing = bool(self.writes)
         deadline = (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
+
+    def _add_level_sample(self, frame: int) -> None:
+        if values := self.ingest.get_measurement(frame):
+            self._levels.add_measurement(frame, values)
 
     def _is_setup_due(self, deadline: float, now: float) -> bool:
         request_age_s = self.ingest.clock.get_request_age(now)

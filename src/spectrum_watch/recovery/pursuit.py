@@ -18,6 +18,7 @@ from spectrum_watch.recovery.kernels.proposals import pack_columns
 from spectrum_watch.recovery.matrix import prepare_matrix
 
 LOCAL_STEP_COUNT = 3
+OUTPUT_HEADROOM_BYTES = 1 << 16
 
 KernelArguments = tuple[NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], int]
 """The arguments of `write_answer` that describe the receiver."""
@@ -45,7 +46,7 @@ class LocalPursuit:
         self.shape = prepared.shape
         channel_count, projection_count = prepared.columns.shape
         packed_shape = (-(-projection_count // 8) * 2, channel_count)
-        output_size = compute_max_answer_size(channel_count)
+        output_size = compute_max_answer_size(channel_count) + OUTPUT_HEADROOM_BYTES
         columns, packed, output = _allocate_huge_pages(
             [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
         )
@@ -62,7 +63,7 @@ class LocalPursuit:
             step_count,
         )
         self.output = output
-        """Scratch space with room for any answer."""
+        """Scratch space with room for any answer after `OUTPUT_HEADROOM_BYTES`."""
 
     def answer_query(self, query: bytes, measurement: bytes) -> bytes:
         """Answer one encoded query from M little-endian float32 values."""

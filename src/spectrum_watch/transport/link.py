@@ -39,6 +39,10 @@ class Link:
         self.is_deferred = False
         """While set, arriving data does not wake the process."""
 
+    @property
+    def is_open(self) -> bool:
+        return self.socket.fileno() >= 0
+
     def get_required_name(self) -> str | None:
         """Return the node id that the peer's `Hello` must have, if one is known."""
         return str(self.dialed) if self.dialed else None
@@ -53,7 +57,7 @@ class Link:
             raise ConnectionResetError("closed by the peer")
         return data
 
-    def write(self, data: bytes) -> None:
+    def write(self, data: bytes | memoryview) -> None:
         """Send `data`. What the socket does not take stays in `unsent` until `flush`."""
         if not self.unsent:
             try:  # noqa: SIM105 (`suppress` costs two calls per message)
@@ -110,7 +114,7 @@ class TlsLink(Link):
             self._is_partial = True
         return data
 
-    def write(self, data: bytes) -> None:
+    def write(self, data: bytes | memoryview) -> None:
         if self._is_handshaking:
             self._queued_plaintext += data
             self._advance_handshake()

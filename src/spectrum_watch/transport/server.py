@@ -127,13 +127,25 @@ class Server:
 
     def serve_link(self, link: Link, now: float) -> bool:
         """Write and read `link` once, and return whether it may have more to read."""
+        data = self.read_link(link, now)
+        return bool(data) and self.deliver_data(link, data, now)
+
+    def read_link(self, link: Link, now: float) -> bytes:
+        """Write and read `link` once. Return its new data, which is empty if it has failed."""
         try:
             if link.unsent:
                 link.flush()
                 self.update_interest(link)
-            if not (data := link.read()):
-                return False
-            link.received_at = now
+            if data := link.read():
+                link.received_at = now
+        except OSError as error:
+            self._close(link, error, now)
+            return b""
+        return data
+
+    def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
+        """Handle the messages that `data` completes, and return whether `link` is still open."""
+        try:
             while messages := link.reader.read_messages(data):
                 for message in messages:
                     if type(message) is Goodbye:
@@ -169,7 +181,7 @@ class Server:
         if len(outbox) == 1:  # What a radio or a receiver has in nearly every step.
             peer, message = outbox.pop()
             if (link := self.peers.get(peer)) is not None:
-                self._send(link, encode_message(message), now, 1)
+                self.send_data(link, encode_message(message), now, 1)
         if not outbox:
             return
         previous, data, batch = None, b"", []
@@ -180,11 +192,13 @@ class Server:
                     previous, data = message, encode_message(message)
                 batch.append(data)  # Consecutive messages to one peer take one system call.
                 if index == len(outbox) or outbox[index][0] != peer:
-                    self._send(link, b"".join(batch), now, len(batch))
+                    self.send_data(link, b"".join(batch), now, len(batch))
                     batch.clear()
         outbox.clear()
 
-    def _send(self, link: Link, data: bytes, now: float, message_count: int = 1) -> None:
+    def send_data(
+        self, link: Link, data: bytes | memoryview, now: float, message_count: int = 1
+    ) -> None:
         link.sent_at = now
         link.sent_bytes += len(data)
         link.sent_messages += message_count
@@ -207,7 +221,7 @@ class Server:
             else:
                 link.is_connecting = False
                 self.update_interest(link)
-                self._send(link, encode_message(self._create_hello(link.dialed.role)), now)
+                self.send_data(link, encode_message(self._create_hello(link.dialed.role)), now)
         else:
             self.serve_link(link, now)
             if descriptor in self._links:  # A read during the TLS handshake also writes.
@@ -299,7 +313,7 @@ class Server:
                 self.machine.counters["link_timeouts"] += 1
                 self._close(link, TimeoutError(f"silent for {timeout} s"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
-                self._send(link, HEARTBEAT, now)
+                self.send_data(link, HEARTBEAT, now)
         for dialer in self.dialers.values():
             if now >= dialer.dial_time:
                 self._dial(dialer, now)

@@ -1,0 +1,99 @@
+"""Serves a receiver's steady state with one compiled call per wake-up. No I/O.
+
+A receiver that shares a machine wakes with cold caches, where the interpreter costs more than the
+sockets and the arithmetic together. Between its timers the state machine therefore lends this class
+its recent measurements, its waiting tasks and the window of frames that `Ingest` would admit. It
+takes them back before it handles any other event. Nothing is refused, acknowledged or classified
+here.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import cache, partial
+from typing import Any
+
+import numpy as np
+from numba import typeof
+
+from spectrum_watch.protocol.fusion import Task
+from spectrum_watch.receiver import express_kernel as kernel
+from spectrum_watch.receiver.ingest import Ingest, Window
+from spectrum_watch.recovery.pursuit import LocalPursuit
+
+RECENT_FRAME_COUNT = 128
+"""The most unsaved measurements that are lent. Tasks for older ones go to the state machine."""
+NEW_FRAME_COUNT = 128
+
+
+class Express:
+    def __init__(
+        self, pursuit: LocalPursuit, frame_period_ms: int, imminent_frame_count: int
+    ) -> None:
+        self.pursuit = pursuit
+        self.state: Any = np.zeros(1, kernel.STATE_TYPE)[0]
+        self.state["frame_period_ms"] = frame_period_ms
+        self.state["imminent_frame_count"] = imminent_frame_count
+        self._row_bytes = 4 * pursuit.shape.projection_count
+        rows = np.zeros((RECENT_FRAME_COUNT + NEW_FRAME_COUNT, self._row_bytes), np.uint8)
+        self._measurements = rows.reshape(-1).data
+        self._first_frame = self._lent_end_frame = 0
+        arguments = self.state, rows, *pursuit.kernel_arguments, pursuit.output
+        self.output = pursuit.output.data
+        self.respond: Callable[[bytes, bytes, float], int] = _bind_arguments(
+            kernel.respond, arguments, (b"", b"", 0.0)
+        )
+        """Takes the radio's data, the aggregator's and `now`. The answer starts `output`."""
+        self._add_task = _bind_arguments(kernel.add_task, (self.state,), (0, 0, b""))
+
+    def load(
+        self, ingest: Ingest, window: Window, sequence: int, tasks: Iterable[tuple[int, Task]]
+    ) -> bool:
+        """Borrow the state of `ingest`, and `tasks` with their frames. Return whether all fit."""
+        state, end_frame = self.state, window.first_frame
+        state["task_count"] = 0
+        for frame, task in tasks:
+            if not (task.is_live and self._add_task(task.id, frame, task.query)):
+                return False
+        first_frame = max(ingest.saved_end_frame, end_frame - RECENT_FRAME_COUNT)
+        self._first_frame, self._lent_end_frame = min(first_frame, end_frame - 1), end_frame
+        data = ingest.join_measurements(self._first_frame, end_frame)
+        self._measurements[: len(data)] = data
+        state["first_frame"], state["end_frame"] = self._first_frame, end_frame
+        state["limit_frame"] = min(window.end_frame, end_frame + NEW_FRAME_COUNT)
+        state["max_offset_s"], state["sequence"] = window.max_offset_s, sequence
+        state["radio_offset_s"] = state["request_offset_s"] = -math.inf
+        state["closed_end_frame"] = ingest.closed_end_frame
+        state["saved_end_frame"] = ingest.saved_end_frame
+        return True
+
+    def list_new_measurements(self) -> list[bytes]:
+        """Return those of the window's first frames."""
+        size, first_frame = self._row_bytes, self._first_frame
+        start, end = self._lent_end_frame - first_frame, int(self.state["end_frame"]) - first_frame
+        data = bytes(self._measurements[start * size : end * size])
+        return [data[offset : offset + size] for offset in range(0, len(data), size)]
+
+    def list_tasks(self) -> list[tuple[int, Task]]:
+        """Return the unanswered tasks with their frames."""
+        queries = self.state["queries"].data
+        return [
+            (frame, Task(task_id, 0, bytes(queries[start:end])))
+            for task_id, frame, start, end in self.state["tasks"][
+                : self.state["task_count"]
+            ].tolist()
+        ]
+
+
+def compile_express_kernel() -> None:
+    """Load the kernel before forking, so that no request waits for the compiler."""
+    Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1).respond(b"", b"", 0.0)
+
+
+def _bind_arguments(function: Any, bound: tuple[Any, ...], examples: tuple[Any, ...]) -> Any:
+    """Bypass Numba's dispatcher, which would inspect the type of every argument in every call."""
+    return partial(_compile(function, tuple(map(typeof, bound + examples))), *bound)
+
+
+@cache
+def _compile(function: Any, signature: tuple[Any, ...]) -> Any:
+    return function.compile(signature)

@@ -1,0 +1,214 @@
+"""The compiled half of `express.py`: from the bytes of the two busy links to an encoded `Answer`.
+
+It stops before anything that is not a measurement in sequence or a request for recent live frames,
+so it needs no error handling: the state machine gets the same bytes.
+"""
+
+from typing import Any, cast
+
+import numpy as np
+
+from spectrum_watch.protocol import compiled_framing as framing
+from spectrum_watch.protocol.framing import HEADER_BYTES
+from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, NUMBER_LIMIT, Answer, Request
+from spectrum_watch.protocol.ingest import Measurement
+from spectrum_watch.protocol.records import FRAME_LIMIT
+from spectrum_watch.recovery.kernels.algebra import (
+    Bytes,
+    Columns,
+    Floats,
+    Words,
+    compile_entry_point,
+    compile_subroutine,
+)
+from spectrum_watch.recovery.kernels.answers import write_answer
+from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES
+
+ANSWER_BUFFER_BYTES = OUTPUT_HEADROOM_BYTES // 2
+"""No further task is answered once a message has this size."""
+
+STATE_TYPE = np.dtype(
+    [
+        ("frame_period_ms", np.int64),
+        ("imminent_frame_count", np.int64),
+        ("first_frame", np.int64),  # That of row 0 of the measurements.
+        ("end_frame", np.int64),
+        ("limit_frame", np.int64),
+        ("max_offset_s", np.float64),
+        ("radio_offset_s", np.float64),
+        ("request_offset_s", np.float64),
+        ("clock_time_ms", np.int64),
+        ("closed_end_frame", np.int64),
+        ("saved_end_frame", np.int64),
+        ("sequence", np.int64),
+        ("radio_offset", np.int64),  # How much of each input the last call consumed.
+        ("request_offset", np.int64),
+        ("task_count", np.int64),
+        ("tasks", np.int64, (MAX_TASK_COUNT, 4)),  # Id, frame, and start and end in `queries`.
+        ("queries", np.uint8, 1 << 15),
+    ],
+    align=True,
+)
+State = Any
+
+STOPPED, IDLE, WAITING_FOR_RADIO = range(3)
+"""The result of `respond` is its status plus STATUS_COUNT times the size of its answer."""
+STATUS_COUNT = 4
+
+_MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
+    cast(int, kind.__struct_config__.tag) for kind in (Measurement, Request, Answer)
+)
+
+
+@compile_entry_point
+def respond(
+    state: State,
+    measurements: Bytes,
+    columns: Columns,
+    packed: Words,
+    packed_norm: float,
+    whitening: Floats,
+    step_count: int,
+    output: Bytes,
+    radio_data: bytes,
+    request_data: bytes,
+    now: float,
+) -> int:
+    """Consume both inputs, and answer the tasks that have measurements, in the order asked."""
+    radio, requests = np.frombuffer(radio_data, np.uint8), np.frombuffer(request_data, np.uint8)
+    state.radio_offset = state.request_offset = 0
+    sequence, size = state.sequence, 1
+    while size:
+        size = _accept_measurement(state, measurements, radio[state.radio_offset :], now)
+        state.radio_offset += size
+    size = 1
+    while size:
+        size = _accept_request(state, requests[state.request_offset :], now)
+        state.request_offset += size
+    is_consumed = state.radio_offset == len(radio) and state.request_offset == len(requests)
+
+    output[HEADER_BYTES], output[HEADER_BYTES + 1] = framing.FIXED_ARRAY + 3, _ANSWER_TAG
+    map_offset = framing.write_integer(output, HEADER_BYTES + 2, state.sequence)
+    size, payload_count, kept_count, is_blocked, is_overdue = map_offset + 3, 0, 0, False, False
+    for index in range(state.task_count):
+        task_id, frame, start, end = state.tasks[index]
+        if frame < state.saved_end_frame:
+            continue
+        if frame >= state.end_frame:
+            is_blocked |= frame >= state.end_frame + state.imminent_frame_count
+            is_overdue |= (frame + 1) * state.frame_period_ms <= state.clock_time_ms
+        elif not is_blocked and frame >= state.first_frame and size < ANSWER_BUFFER_BYTES:
+            offset = framing.write_integer(output, size, task_id)
+            payload_size = write_answer(
+                state.queries[start:end].view(np.uint16),
+                measurements[frame - state.first_frame].view(np.float32),
+                columns, packed, packed_norm, whitening, step_count, output[offset + 3 :],
+            )  # fmt: skip
+            if 0 <= payload_size < 1 << 16:
+                output[offset] = framing.BIN_16
+                size = framing.write_big_endian(output, offset + 1, 2, payload_size) + payload_size
+                payload_count += 1
+                continue
+            is_blocked = True
+        else:
+            is_blocked = True
+        _keep_task(state, kept_count, task_id, frame, state.queries[start:end])
+        kept_count += 1
+    state.task_count = kept_count
+    output[map_offset] = framing.MAP_16
+    framing.write_big_endian(output, map_offset + 1, 2, payload_count)
+    framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
+    status = STOPPED if is_blocked or not is_consumed else WAITING_FOR_RADIO if is_overdue else IDLE
+    has_answer = payload_count > 0 or state.sequence != sequence
+    return int(status + STATUS_COUNT * size * has_answer)
+
+
+@compile_subroutine
+def _accept_measurement(state: State, measurements: Bytes, data: Bytes, now: float) -> int:
+    """Store the first message of `data` if the window admits it. Return its size, or 0."""
+    body, size = _split_message(data)
+    if not len(body):
+        return size
+    offset = framing.expect_byte(body, 0, framing.FIXED_ARRAY + 3)
+    offset = framing.expect_byte(body, offset, _MEASUREMENT_TAG)
+    frame, offset = framing.read_integer(body, offset, state.limit_frame)
+    values, offset = framing.read_binary(body, offset)
+    offset_s = frame * (state.frame_period_ms / 1000) - now
+    if not (
+        offset == len(body)
+        and len(values) == measurements.shape[1]
+        and frame == state.end_frame >= state.closed_end_frame
+        and offset_s <= state.max_offset_s
+    ):
+        return 0
+    row, difference = frame - state.first_frame, 0
+    for index in range(len(values)):
+        measurements[row, index] = values[index]
+        difference |= values[index] ^ measurements[row - 1, index]
+    if not difference:  # A repetition is not valid.
+        return 0
+    state.end_frame += 1
+    state.radio_offset_s = max(state.radio_offset_s, offset_s)
+    return size
+
+
+@compile_subroutine
+def _accept_request(state: State, data: Bytes, now: float) -> int:
+    """Queue the tasks of the first message of `data`, all or none. Return its size, or 0."""
+    body, size = _split_message(data)
+    if not len(body):
+        return size
+    offset = framing.expect_byte(body, 0, framing.FIXED_ARRAY + 4)
+    offset = framing.expect_byte(body, offset, _REQUEST_TAG)
+    sequence, offset = framing.read_integer(body, offset, NUMBER_LIMIT)
+    offset = framing.expect_byte(body, offset, framing.FIXED_ARRAY + 3)
+    clock_time_ms, offset = framing.read_integer(body, offset, NUMBER_LIMIT)
+    saved_end_frame, offset = framing.read_integer(body, offset, FRAME_LIMIT)
+    unclosed_frame_count, offset = framing.read_integer(body, offset, FRAME_LIMIT)
+    task_count, offset = framing.read_array_length(body, offset)
+    for index in range(state.task_count, state.task_count + task_count):
+        offset = framing.expect_byte(body, offset, framing.FIXED_ARRAY + 4)
+        task_id, offset = framing.read_integer(body, offset, NUMBER_LIMIT)
+        frame_offset, offset = framing.read_integer(body, offset, FRAME_LIMIT)
+        query, offset = framing.read_binary(body, offset)
+        offset = framing.expect_byte(body, offset, 1)
+        if not _keep_task(state, index, task_id, saved_end_frame + frame_offset, query):
+            return 0
+    if offset != len(body):
+        return 0
+    state.task_count += task_count
+    state.sequence, state.clock_time_ms = sequence, clock_time_ms
+    state.saved_end_frame = max(state.saved_end_frame, saved_end_frame)
+    state.closed_end_frame = max(state.closed_end_frame, saved_end_frame - unclosed_frame_count)
+    state.request_offset_s = max(state.request_offset_s, clock_time_ms / 1000 - now)
+    return size
+
+
+@compile_subroutine
+def _split_message(data: Bytes) -> tuple[Bytes, int]:
+    """Return the first message's body and whole size. The size is 0 if it is incomplete."""
+    body_size, offset = framing.read_big_endian(data, 0, HEADER_BYTES)
+    size = offset + body_size if offset + body_size <= len(data) else 0
+    return data[min(HEADER_BYTES, size) : size], size
+
+
+@compile_entry_point
+def add_task(state: State, task_id: int, frame: int, query: bytes) -> bool:
+    """Queue a task of the state machine. Return False if it has no room."""
+    is_kept = _keep_task(state, state.task_count, task_id, frame, np.frombuffer(query, np.uint8))
+    state.task_count += is_kept
+    return bool(is_kept)
+
+
+@compile_subroutine
+def _keep_task(state: State, index: int, task_id: int, frame: int, query: Bytes) -> bool:
+    """Write entry `index` of the queue. `query` may be that of the same or a later entry."""
+    start = state.tasks[index - 1, 3] if index else 0
+    end = start + len(query)
+    if index >= MAX_TASK_COUNT or end > len(state.queries) or len(query) % 2 or not len(query):
+        return False
+    for offset in range(len(query)):
+        state.queries[start + offset] = query[offset]
+    task = state.tasks[index]
+    task[0], task[1], task[2], task[3] = task_id, frame, start, end
+    return True
