@@ -105,7 +105,7 @@ class Server:
         for descriptor, _ in events:
             if (link := self._links.get(descriptor)) is not None and link.peer is not None:
                 self.serve_link(link, now)
-            else:
+            elif link is not None or descriptor in self._listeners:  # Not closed in this step.
                 opening.append(descriptor)
         if opening:
             # A handshake takes a millisecond, so a step serves only one. The choice is random so
