@@ -1,5 +1,6 @@
 """Flow control and round-trip measurement on the link to one receiver."""
 
+import math
 from collections import deque
 
 CREDIT_COUNT = 32
@@ -9,29 +10,47 @@ SAMPLE_COUNT = 64
 TYPICAL_RANK = 48
 """The typical round trip is this rank among the samples. It is above most jitter, and below the
 few samples that one retransmission delays."""
+CHANGE_SAMPLE_COUNT = 4
+"""If this many samples in a row take twice the typical time, the link has changed."""
+
+PATH_DRIFT_S = 0.001
+"""How much the path's delay may be taken to grow in `SAMPLE_COUNT` samples."""
 
 
 class CreditWindow:
-    __slots__ = ("_samples_s", "round_trip_s", "unanswered")
+    __slots__ = ("_samples_s", "is_updated", "path_delay_s", "round_trip_s", "unanswered")
 
     def __init__(self) -> None:
         self.unanswered: deque[tuple[int, float]] = deque()
         """(sequence, send time) of each request, oldest first."""
         self.round_trip_s = 0.0
+        self.is_updated = False
+        """Set when `round_trip_s` is new. The owner clears it."""
+        self.path_delay_s = math.inf
         self._samples_s: list[float] = []
 
-    def return_credits(self, sequence: int, now: float) -> bool:
-        """Note an answer to the requests up to `sequence`. Return whether `round_trip_s` is new."""
+    def return_credits(self, sequence: int, now: float) -> float | None:
+        """Note an answer to the requests up to `sequence`. Return how long it has queued."""
         unanswered, samples_s = self.unanswered, self._samples_s
         sent_at = None
         while unanswered and unanswered[0][0] <= sequence:
             sent_at = unanswered.popleft()[1]
-        if sent_at is not None:  # One sample, so that one pause does not make a link look slow.
-            samples_s.append(now - sent_at)
-        if len(samples_s) < SAMPLE_COUNT:
-            return False
-        self.round_trip_s, self._samples_s = sorted(samples_s)[TYPICAL_RANK], []
-        return True
+        if sent_at is None:
+            return None
+        # One sample, so that one pause does not make a link look slow.
+        samples_s.append(sample_s := now - sent_at)
+        if sample_s < self.path_delay_s:
+            self.path_delay_s = sample_s
+        if len(samples_s) == SAMPLE_COUNT:
+            self.round_trip_s, self.is_updated = sorted(samples_s)[TYPICAL_RANK], True
+            self.path_delay_s += PATH_DRIFT_S
+            samples_s.clear()
+        elif sample_s > 2 * self.round_trip_s and len(samples_s) >= CHANGE_SAMPLE_COUNT:
+            recent_s = samples_s[-CHANGE_SAMPLE_COUNT:]
+            # The answers behind a retransmission or a pause arrive together, each sooner.
+            if min(recent_s) > 2 * self.round_trip_s and recent_s != sorted(recent_s, reverse=True):
+                self.round_trip_s, self.is_updated = min(recent_s), True
+        return max(sample_s - self.path_delay_s, 0)
 
     def is_stalled(self, latency_budget_s: float, now: float) -> bool:
         """Return whether an answer is overdue by a whole budget, for this link's round trip."""

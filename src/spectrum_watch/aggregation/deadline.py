@@ -6,7 +6,7 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap
 
 TARGET_FRACTION = 0.45
 """Until this share of its budget is spent, a frame waits for every receiver that is not lagging."""
-LIMIT_FRACTION = 0.8
+LIMIT_FRACTION = 0.7
 """The same for a frame whose result depends on the missing receivers. The rest of the budget is
 for the commit and the delivery."""
 

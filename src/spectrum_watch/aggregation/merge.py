@@ -24,10 +24,9 @@ class Replies:
     def pending(self) -> int:
         return self.asked & ~self.finished
 
-    def add_sum(self, part: ScoreSum) -> None:
-        self.total = self.total.merge(part) if self.total else part
-        self.contributors = self.total.contributors
-        self.finished |= part.contributors
+    def set_total(self, total: ScoreSum) -> None:
+        self.total, self.contributors = total, total.contributors
+        self.finished |= total.contributors
 
     def add_outcome(self, outcome: Outcome, receivers: int) -> None:
         self.outcomes[outcome] |= receivers

@@ -1,14 +1,16 @@
 """An aggregator's state machine: forwards tasks within each link's credits. No durable state."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
+from spectrum_watch.aggregation.pacing import Pacing
 from spectrum_watch.aggregator.levels import LevelMerger
-from spectrum_watch.aggregator.tasks import TaskTable
+from spectrum_watch.aggregator.tasks import OpenTask, TaskTable
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap, iterate_bits
@@ -31,6 +33,8 @@ from spectrum_watch.recovery.statistics import Shape
 
 REPORT_PHASE = 0.75
 """Overdue answers are reported once per tick, this far into it: just in time for the next."""
+MAX_HOLD_FRACTION = 0.2
+"""Of the latency budget."""
 
 
 @dataclass(slots=True, eq=False)
@@ -38,7 +42,8 @@ class _ReceiverLink:
     node: NodeId
     health: Health
     next_task_id: int
-    """The tasks from this one on wait for a credit."""
+    """The tasks from this one on have not been sent."""
+    due_time: float = 0.0
     window: CreditWindow = field(default_factory=CreditWindow)
 
 
@@ -48,16 +53,6 @@ class _Unreported:
 
     changes: dict[int, Health | None] = field(default_factory=dict)
     round_trips_ms: dict[int, int] = field(default_factory=dict)
-
-
-@dataclass(slots=True)
-class _Batch:
-    """The ticks accepted since the last `advance`. They share one request."""
-
-    first_task_id: int
-    progress: Progress
-    assigned: set[int]
-    partly_asked: set[int] = field(default_factory=set)
 
 
 @lru_cache(maxsize=32)
@@ -79,7 +74,15 @@ class Aggregator(StateMachine):
         self._coordinator: NodeId | None = None
         self._epoch = NO_EPOCH
         self._sequence = 0
-        self._batch: _Batch | None = None
+        self._pacing = Pacing(self._tick_period_s, MAX_HOLD_FRACTION * self._latency_budget_s)
+        self._has_new_round_trips = False
+        self._progress: Progress | None = None
+        """That of the last tick, until it is forwarded. The ticks of one step share a request."""
+        self._assigned: set[int] = set()
+        self._unsent: set[int] = set()
+        """The receivers that have had no request since their last tick."""
+        self._partly_asked: set[int] = set()
+        """The receivers for which some task that they have not been sent is not meant."""
         self._report_time = math.inf
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -104,14 +107,16 @@ class Aggregator(StateMachine):
         if type(message) is Answer:
             if (link := self._links.get(peer.number)) is None:
                 raise ProtocolError(f"{peer} sent an answer before its health")
-            if link.window.return_credits(message.sequence, now):
-                for unreported in self._unreported.values():
-                    unreported.round_trips_ms[peer.number] = round(1000 * link.window.round_trip_s)
+            if (queueing_s := link.window.return_credits(message.sequence, now)) is not None:
+                self._pacing.queueing_samples_s.append(queueing_s)
+            if link.window.is_updated:
+                self._record_round_trip(link)
             self._table.add_answer(peer.number, message)
         elif type(message) is Tick:
             self._accept_tick(peer, message, now)
         elif type(message) is Poll:
             self._report_membership(peer, message.sent_at, now)
+            self._update_pacing()
         elif type(message) is LevelAnswer:
             self._levels.handle_answer(peer.number, message)
         elif type(message) is LevelQuery:
@@ -123,9 +128,9 @@ class Aggregator(StateMachine):
             self._record_change(peer.number, message)
 
     def advance(self, now: float) -> float:
-        if batch := self._batch:
-            self._batch = None
-            self._forward_tasks(batch, now)
+        if progress := self._progress:
+            self._progress = None
+            self._forward_tasks(progress, now)
         if now >= self._report_time:
             self._report_time = now + self._tick_period_s if self._table.tasks else math.inf
             self._table.expire_deadlines(now + (1 - REPORT_PHASE) * self._tick_period_s)
@@ -148,51 +153,74 @@ class Aggregator(StateMachine):
         self._open_tasks(tick, now)
 
     def _open_tasks(self, tick: Tick, now: float) -> None:
-        progress = tick.progress
+        self._progress = progress = tick.progress
         assigned = _decode_ids(tick.assigned) & self._links.keys()
         lagging = _decode_ids(tick.lagging)
-        self._batch = batch = self._batch or _Batch(self._table.next_id, progress, assigned)
-        batch.partly_asked |= batch.assigned ^ assigned
-        batch.progress, batch.assigned = progress, batch.assigned | assigned
+        self._partly_asked |= self._assigned ^ assigned
+        self._unsent |= assigned
+        self._assigned = assigned
         for task, bitmap in tick.tasks:
             frame, excluded = progress.saved_end_frame + task.frame_offset, _decode_ids(bitmap)
             lead_s = self._band.get_start_time(frame + 1) - progress.clock_time_ms / 1000
             deadline = now + max(lead_s, 0) + tick.deadline_s
-            self._table.open_task(task, frame, assigned - excluded, lagging, deadline)
-            batch.partly_asked |= excluded
+            asked = assigned - excluded
+            self._table.open_task(task, frame, asked, lagging, self._pacing.tardy, deadline)
+            self._partly_asked |= excluded & assigned
 
-    def _forward_tasks(self, batch: _Batch, now: float) -> None:
-        """Send each assigned receiver one request. One with no task still learns the progress."""
-        progress, first_id = batch.progress, batch.first_task_id
-        assigned = batch.assigned & self._links.keys()
-        entries = map(self._table.tasks.get, range(first_id, self._table.next_id))
-        tasks = [entry.forward(progress.saved_end_frame) for entry in entries if entry]
-        partly_asked = assigned if len(tasks) > MAX_TASK_COUNT else batch.partly_asked
+    def _forward_tasks(self, progress: Progress, now: float) -> None:
+        """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
-        request, sent = Request(self._sequence, progress, tasks), (self._sequence, now)
-        end_id = self._table.next_id
-        for receiver_id in assigned:
+        self._pacing.start_tick()
+        sent, get_hold_s = (self._sequence, now), self._pacing.get_hold_s
+        groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
+        for receiver_id in self._unsent & self._links.keys():
             link = self._links[receiver_id]
-            if len(unanswered := link.window.unanswered) >= CREDIT_COUNT:
+            window = link.window
+            if now < link.due_time or len(window.unanswered) >= CREDIT_COUNT:
                 continue
-            unanswered.append(sent)
-            if link.next_task_id == first_id and receiver_id not in partly_asked:
-                link.next_task_id = end_id
-                self.outbox.append((link.node, request))
+            window.unanswered.append(sent)
+            link.due_time = now + get_hold_s(window.round_trip_s)
+            self._unsent.remove(receiver_id)
+            if receiver_id in self._partly_asked:
+                self._partly_asked.remove(receiver_id)
+                entries = self._table.list_tasks(link.next_task_id)
+                entries = [entry for entry in entries if receiver_id in entry.pending_receivers]
+                self._send_request([link], entries, progress)
             else:
-                self._send_own_request(link, progress)
+                groups[link.next_task_id].append(link)
+        for first_id in sorted(groups, reverse=True):  # The slowest links skip the fewest ticks.
+            self._send_request(groups[first_id], self._table.list_tasks(first_id), progress)
 
-    def _send_own_request(self, link: _ReceiverLink, progress: Progress) -> None:
-        """Send the open tasks that `link` has not had, oldest first."""
-        entries = [
-            entry
-            for entry in self._table.tasks.values()
-            if entry.id >= link.next_task_id and link.node.number in entry.pending_receivers
-        ]
-        is_truncated = len(entries) > MAX_TASK_COUNT
-        link.next_task_id = entries[MAX_TASK_COUNT].id if is_truncated else self._table.next_id
-        tasks = [entry.forward(progress.saved_end_frame) for entry in entries[:MAX_TASK_COUNT]]
-        self.send(link.node, Request(self._sequence, progress, tasks))
+    def _send_request(
+        self, links: list[_ReceiverLink], entries: list[OpenTask], progress: Progress
+    ) -> None:
+        next_id = self._table.next_id
+        if len(entries) > MAX_TASK_COUNT:
+            entries, next_id = entries[:MAX_TASK_COUNT], entries[MAX_TASK_COUNT].id
+            receivers = {link.node.number for link in links}
+            self._unsent |= receivers
+            self._partly_asked |= receivers
+        tasks = [entry.forward(progress.saved_end_frame) for entry in entries]
+        request = Request(self._sequence, progress, tasks)
+        for link in links:
+            link.next_task_id = next_id
+            self.outbox.append((link.node, request))
+
+    def _record_round_trip(self, link: _ReceiverLink) -> None:
+        """Coordinators get the time from a tick to its answer, which includes skipped ticks."""
+        link.window.is_updated, self._has_new_round_trips = False, True
+        round_trip_s = link.window.round_trip_s
+        hold_s = max(self._pacing.get_hold_s(round_trip_s), 0)
+        round_trip_s += hold_s - hold_s % self._tick_period_s
+        for unreported in self._unreported.values():
+            unreported.round_trips_ms[link.node.number] = round(1000 * round_trip_s)
+
+    def _update_pacing(self) -> None:
+        if self._has_new_round_trips:
+            self._has_new_round_trips = False
+            receivers = self._assigned & self._links.keys()
+            round_trips_s = {key: self._links[key].window.round_trip_s for key in receivers}
+            self._pacing.set_round_trips(round_trips_s)
 
     def _record_change(self, receiver_id: int, health: Health | None) -> None:
         for unreported in self._unreported.values():
@@ -200,10 +228,11 @@ class Aggregator(StateMachine):
 
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
         news, self._unreported[coordinator] = self._unreported[coordinator], _Unreported()
+        receivers = (self._assigned | self._unsent) & self._links.keys()
         stalled = sum(
             1 << receiver_id
-            for receiver_id, link in self._links.items()
-            if link.window.is_stalled(self._latency_budget_s, now)
+            for receiver_id in receivers
+            if self._links[receiver_id].window.is_stalled(self._latency_budget_s, now)
         )
         membership = Membership(
             news.changes, dict(self.counters), news.round_trips_ms, encode_bitmap(stalled), sent_at

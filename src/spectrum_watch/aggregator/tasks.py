@@ -7,6 +7,7 @@ task, so that the next query can be planned; when all have; and from the task's 
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Answer, Outcome, Sums, Task
@@ -15,6 +16,9 @@ from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import sum_payloads
 
 MIN_REPLY_FRACTION = 0.85
+MIN_PROMPT_FRACTION = 0.95
+"""A task is first reported when that share of the awaited receivers has answered, or as many as
+this share of the prompt ones."""
 
 MAX_OPEN_TASK_COUNT = 4096
 """Beyond this the oldest task is dropped, and its missing answers count as late."""
@@ -49,10 +53,18 @@ class TaskTable:
         self._due_frames: set[int] = set()
 
     def open_task(
-        self, task: Task, frame: int, receivers: set[int], lagging: set[int], deadline: float
-    ) -> OpenTask:
+        self,
+        task: Task,
+        frame: int,
+        receivers: set[int],
+        lagging: set[int],
+        tardy: set[int],
+        deadline: float,
+    ) -> None:
         awaited = receivers - lagging
-        report_count = len(awaited) - math.ceil(MIN_REPLY_FRACTION * len(awaited))
+        prompt_count = len(awaited) - len(tardy & awaited)
+        reply_count = min(MIN_REPLY_FRACTION * len(awaited), MIN_PROMPT_FRACTION * prompt_count)
+        report_count = len(awaited) - math.ceil(reply_count)
         entry = OpenTask(self.next_id, task, frame, deadline, receivers, awaited, report_count)
         self.next_id += 1
         if receivers:
@@ -60,7 +72,11 @@ class TaskTable:
             self._frames.setdefault(frame, []).append(entry)
         if len(self.tasks) > MAX_OPEN_TASK_COUNT:
             self._close_task(next(iter(self.tasks.values())))
-        return entry
+
+    def list_tasks(self, first_id: int) -> list[OpenTask]:
+        """Return the open tasks from `first_id` on, oldest first."""
+        newer = takewhile(lambda entry: entry.id >= first_id, reversed(self.tasks.values()))
+        return list(newer)[::-1]
 
     def close_saved_tasks(self, saved_end_frame: int) -> None:
         for entry in list(self.tasks.values()):

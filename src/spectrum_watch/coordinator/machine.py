@@ -164,8 +164,6 @@ class Coordinator(StateMachine):
         if not self._health.is_starting:
             end_frame = self._configuration.band.get_frame(phase_time + routing.deadlines.lead_s)
             scheduler.open_frames(cluster_time, end_frame, saved_end_frame, now)
-            if not scheduler.solver.congestion.admit_tick():
-                return
             tasks = scheduler.create_tasks(saved_end_frame, now)
         if not (tasks or scheduler.has_live_jobs or now >= self._idle_tick_time):
             return

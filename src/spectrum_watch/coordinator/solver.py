@@ -4,11 +4,11 @@ The next query is planned as soon as most receivers have answered, and goes to a
 answers still join the earlier iterations, so only the last iteration excludes anyone.
 """
 
+import math
 from collections import Counter
 
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
-from spectrum_watch.coordinator.congestion import CongestionControl
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.job import Exchange, Job
 from spectrum_watch.coordinator.routing import Routing
@@ -28,9 +28,10 @@ from spectrum_watch.recovery.verifier import verify_frame
 
 HINT_FRAME_COUNT = 8
 
-MIN_PLANNING_FRACTION = 0.72
-"""The share of the asked receivers from whose answers the next query is planned. It is below the
-share at which an aggregator reports, so that one aggregator in eight may be behind."""
+PLANNING_FRACTION = 0.81
+MIN_PLANNING_FRACTION = 0.7
+"""The shares of the asked receivers from whose answers the next query is planned: at once, and at a
+tick. The first is what all aggregators report together; the second lets one in eight be behind."""
 
 MAX_MISSING_FRACTION = 0.02
 MAX_CHANGE_PROBABILITY = 0.03
@@ -71,7 +72,8 @@ class Solver:
         self._tasks: dict[int, tuple[Job, Exchange, dict[NodeId, int]]] = {}
         """Each open task, with the assignments under which it was sent."""
         self._histories = _History(), _History()
-        self.congestion = CongestionControl(self._tick_period_s)
+        self._path_delay_s = math.inf
+        """The shortest time in which a quorum has answered."""
         self.evaluation_count = 0
         self.updated_jobs: set[Job] = set()
         """The jobs with replies that the scheduler has not acted on."""
@@ -120,12 +122,14 @@ class Solver:
                 self._counters["refused_sums"] += 1
                 self.abandon_attempt(job)
                 continue
-            replies.add_sum(decode_sum(self._shape, exchange.query, contributors, data))
+            replies.set_total(
+                decode_sum(self._shape, exchange.query, contributors, data, replies.total)
+            )
             self.updated_jobs.add(job)
             if exchange.quorum_at is None and job.is_quorum(replies.contributors):
                 exchange.quorum_at = now
                 if exchange is not job.exchanges[0]:  # The first also waits for the radios.
-                    self.congestion.add_quorum_delay(now - exchange.asked_at)
+                    self._path_delay_s = min(self._path_delay_s, now - exchange.asked_at)
         for task_id, outcome, bitmap in message.outcomes:
             if task_id in self._tasks:
                 job, exchange, _ = self._tasks[task_id]
@@ -139,24 +143,23 @@ class Solver:
         """Set `job.next_query` or `job.record` if it is time. Its last iteration has a quorum."""
         exchange, replies = job.exchanges[-1], job.replies
         awaited = self.get_awaited_receivers(job)
-        if awaited and not is_tick:
-            return
         count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
         target_time, limit_time = self.get_deadlines(job)
-        if awaited and not exchange.evaluated_count and now < target_time:
-            if not job.is_recovery and (
-                count >= MIN_PLANNING_FRACTION * (count + missing_count)
-                or now >= exchange.asked_at + self._routing.deadlines.iteration_s
+        is_due = not awaited or now >= limit_time
+        is_nearly_complete = missing_count <= MAX_MISSING_FRACTION * count
+        if not (is_due or (is_nearly_complete and now >= target_time)):
+            fraction = MIN_PLANNING_FRACTION if is_tick else PLANNING_FRACTION
+            is_overdue = (
+                is_tick and now >= exchange.asked_at + 2 * self._routing.deadlines.iteration_s
+            )
+            if not (exchange.evaluated_count or job.is_recovery) and (
+                count >= fraction * (count + missing_count) or is_overdue
             ):
                 self._evaluate_answers(job, awaited, is_early=True)
             return
 
         def may_end() -> bool:
-            if not awaited or now >= limit_time:
-                return True
-            return now >= target_time and (
-                job.result is None or _is_cheap(job.result, missing_count, count)
-            )
+            return is_due or job.result is None or _is_cheap(job.result, missing_count)
 
         if may_end() and (count != exchange.evaluated_count or job.result is None):
             self._evaluate_answers(job, awaited, is_early=False)
@@ -193,25 +196,19 @@ class Solver:
         """Return when the last iteration ends if exclusion is cheap, and when it ends anyway."""
         exchange, deadlines = job.exchanges[-1], self._routing.deadlines
         asked_at, quorum_at = exchange.asked_at, exchange.quorum_at or exchange.asked_at
-        if job.end_time is None:
+        if job.is_recovery:  # Only a receiver that keeps its link without answering gets there.
             limit_time = deadlines.get_limit_time(asked_at, asked_at, quorum_at)
-            if job.is_recovery:  # Only a receiver that keeps its link without answering gets here.
-                limit_time += 2 * self._link_timeout_s
-            return limit_time, limit_time
+            return (limit_time + 2 * self._link_timeout_s,) * 2
+        budget_start = job.exchanges[0].asked_at if job.end_time is None else job.end_time
         return (
-            deadlines.get_target_time(job.end_time, asked_at),
-            deadlines.get_limit_time(job.end_time, asked_at, quorum_at),
+            deadlines.get_target_time(budget_start, asked_at),
+            deadlines.get_limit_time(budget_start, asked_at, quorum_at),
         )
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
-        congestion = self.congestion
-        # Wider queries save round trips, but cost the CPU that a congested fleet lacks.
-        is_distant = congestion.path_delay_s > congestion.batch_tick_count * self._tick_period_s
+        is_distant = self._path_delay_s > self._tick_period_s
         return Policy(expected.bit_count(), is_distant and not job.is_recovery)
 
 
-def _is_cheap(occupancy: Occupancy, missing_count: int, contributor_count: int) -> bool:
-    return (
-        missing_count <= MAX_MISSING_FRACTION * contributor_count
-        and occupancy.estimate_change_probability(missing_count) <= MAX_CHANGE_PROBABILITY
-    )
+def _is_cheap(occupancy: Occupancy, missing_count: int) -> bool:
+    return occupancy.estimate_change_probability(missing_count) <= MAX_CHANGE_PROBABILITY

@@ -17,11 +17,9 @@ from numba import typeof
 
 from spectrum_watch.protocol.fusion import Task
 from spectrum_watch.receiver import express_kernel as kernel
-from spectrum_watch.receiver.ingest import Ingest, Window
+from spectrum_watch.receiver.ingest import CACHED_FRAME_COUNT, Ingest, Window
 from spectrum_watch.recovery.pursuit import LocalPursuit
 
-RECENT_FRAME_COUNT = 128
-"""The most unsaved measurements that are lent. Tasks for older ones go to the state machine."""
 NEW_FRAME_COUNT = 128
 
 
@@ -30,20 +28,23 @@ class Express:
         self, pursuit: LocalPursuit, frame_period_ms: int, imminent_frame_count: int
     ) -> None:
         self.pursuit = pursuit
-        self.state: Any = np.zeros(1, kernel.STATE_TYPE)[0]
+        states = np.zeros(1, kernel.STATE_TYPE)  # Numba unboxes an array faster than a record.
+        self.state: Any = states[0]
+        self._queries = self.state["queries"].data
         self.state["frame_period_ms"] = frame_period_ms
         self.state["imminent_frame_count"] = imminent_frame_count
         self._row_bytes = 4 * pursuit.shape.projection_count
-        rows = np.zeros((RECENT_FRAME_COUNT + NEW_FRAME_COUNT, self._row_bytes), np.uint8)
+        rows = np.zeros((CACHED_FRAME_COUNT + NEW_FRAME_COUNT, self._row_bytes), np.uint8)
         self._measurements = rows.reshape(-1).data
         self._first_frame = self._lent_end_frame = 0
-        arguments = self.state, rows, *pursuit.kernel_arguments, pursuit.output
+        arguments = states, rows, *pursuit.kernel_arguments, pursuit.output
         self.output = pursuit.output.data
         self.respond: Callable[[bytes, bytes, float], int] = _bind_arguments(
             kernel.respond, arguments, (b"", b"", 0.0)
         )
         """Takes the radio's data, the aggregator's and `now`. The answer starts `output`."""
-        self._add_task = _bind_arguments(kernel.add_task, (self.state,), (0, 0, b""))
+        self._add_task = _bind_arguments(kernel.add_task, (states,), (0, 0, b""))
+        self.respond(b"", b"", 0.0)  # Takes the page faults that would delay the first frame.
 
     def load(
         self, ingest: Ingest, window: Window, sequence: int, tasks: Iterable[tuple[int, Task]]
@@ -54,7 +55,7 @@ class Express:
         for frame, task in tasks:
             if not (task.is_live and self._add_task(task.id, frame, task.query)):
                 return False
-        first_frame = max(ingest.saved_end_frame, end_frame - RECENT_FRAME_COUNT)
+        first_frame = max(ingest.saved_end_frame, end_frame - CACHED_FRAME_COUNT)
         self._first_frame, self._lent_end_frame = min(first_frame, end_frame - 1), end_frame
         data = ingest.join_measurements(self._first_frame, end_frame)
         self._measurements[: len(data)] = data
@@ -75,9 +76,8 @@ class Express:
 
     def list_tasks(self) -> list[tuple[int, Task]]:
         """Return the unanswered tasks with their frames."""
-        queries = self.state["queries"].data
         return [
-            (frame, Task(task_id, 0, bytes(queries[start:end])))
+            (frame, Task(task_id, 0, bytes(self._queries[start:end])))
             for task_id, frame, start, end in self.state["tasks"][
                 : self.state["task_count"]
             ].tolist()
@@ -86,7 +86,7 @@ class Express:
 
 def compile_express_kernel() -> None:
     """Load the kernel before forking, so that no request waits for the compiler."""
-    Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1).respond(b"", b"", 0.0)
+    Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1)
 
 
 def _bind_arguments(function: Any, bound: tuple[Any, ...], examples: tuple[Any, ...]) -> Any:

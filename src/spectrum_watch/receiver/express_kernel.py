@@ -7,6 +7,7 @@ so it needs no error handling: the state machine gets the same bytes.
 from typing import Any, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.protocol import compiled_framing as framing
 from spectrum_watch.protocol.framing import HEADER_BYTES
@@ -51,8 +52,9 @@ STATE_TYPE = np.dtype(
 )
 State = Any
 
-STOPPED, IDLE, WAITING_FOR_RADIO = range(3)
-"""The result of `respond` is its status plus STATUS_COUNT times the size of its answer."""
+IDLE, WAITING_FOR_RADIO, INTERRUPTED, BLOCKED = range(4)
+"""The last two need the state machine: for the unconsumed input, or for a task. The result of
+`respond` is its status plus STATUS_COUNT times the size of its answer."""
 STATUS_COUNT = 4
 
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
@@ -62,7 +64,7 @@ _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
 
 @compile_entry_point
 def respond(
-    state: State,
+    states: NDArray[np.void],
     measurements: Bytes,
     columns: Columns,
     packed: Words,
@@ -75,6 +77,7 @@ def respond(
     now: float,
 ) -> int:
     """Consume both inputs, and answer the tasks that have measurements, in the order asked."""
+    state: State = states[0]
     radio, requests = np.frombuffer(radio_data, np.uint8), np.frombuffer(request_data, np.uint8)
     state.radio_offset = state.request_offset = 0
     sequence, size = state.sequence, 1
@@ -118,7 +121,8 @@ def respond(
     output[map_offset] = framing.MAP_16
     framing.write_big_endian(output, map_offset + 1, 2, payload_count)
     framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
-    status = STOPPED if is_blocked or not is_consumed else WAITING_FOR_RADIO if is_overdue else IDLE
+    status = WAITING_FOR_RADIO if is_overdue else IDLE
+    status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return int(status + STATUS_COUNT * size * has_answer)
 
@@ -193,8 +197,9 @@ def _split_message(data: Bytes) -> tuple[Bytes, int]:
 
 
 @compile_entry_point
-def add_task(state: State, task_id: int, frame: int, query: bytes) -> bool:
+def add_task(states: NDArray[np.void], task_id: int, frame: int, query: bytes) -> bool:
     """Queue a task of the state machine. Return False if it has no room."""
+    state: State = states[0]
     is_kept = _keep_task(state, state.task_count, task_id, frame, np.frombuffer(query, np.uint8))
     state.task_count += is_kept
     return bool(is_kept)

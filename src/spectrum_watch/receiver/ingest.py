@@ -125,6 +125,11 @@ class Ingest:
     def radio_condition(self) -> str | None:
         return self._diagnostics.condition
 
+    @property
+    def end_frame(self) -> int:
+        """The first frame of which the radio has said nothing."""
+        return max(self.newest_frame + 1, self._skipped_end_frame)
+
     def describe_setup(self) -> Setup:
         band = self._band
         return Setup(

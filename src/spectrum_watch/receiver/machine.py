@@ -144,7 +144,10 @@ class Receiver(StateMachine):
     def start_express(self, now: float) -> NodeId | None:
         """Return the aggregator that `express` serves, if the radio is in step with it."""
         ingest, aggregator, tasks = self.ingest, self._requester, self._held + self._tasks
-        if not (aggregator and ingest.pursuit and self._is_radio_sending):
+        if ingest.pursuit and not (self._express and self._express.pursuit is ingest.pursuit):
+            frame_count = int(self._imminent_frame_count)
+            self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
+        if not (aggregator and self._express and self._is_radio_sending):
             return None
         window = ingest.get_window(now)
         if (
@@ -153,9 +156,6 @@ class Receiver(StateMachine):
             or any(peer != aggregator for peer, _, _ in tasks)
         ):
             return None
-        if self._express is None or self._express.pursuit is not ingest.pursuit:
-            frame_count = int(self._imminent_frame_count)
-            self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
         queue = [(frame, task) for _, frame, task in tasks]
         if not self._express.load(ingest, window, self._sequences[aggregator], queue):
             return None
@@ -200,8 +200,11 @@ class Receiver(StateMachine):
                 self._newest_frame = self.ingest.newest_frame
                 self._sending_until = now + self._sending_timeout_s
             if held := self._held:
-                self._held = []
-                self._answer_tasks(held, now, were_held=True)
+                end_frame = self.ingest.end_frame
+                self._held = [item for item in held if item[1] >= end_frame]
+                self._answer_tasks(
+                    [item for item in held if item[1] < end_frame], now, were_held=True
+                )
         self._answer_tasks(tasks, now, were_held=False)
         for aggregator, (payloads, outcomes) in self._answers.items():
             answer = Answer(self._sequences[aggregator], payloads, outcomes or None)

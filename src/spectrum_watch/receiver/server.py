@@ -4,8 +4,12 @@ import time
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
-from spectrum_watch.receiver.express import compile_express_kernel
-from spectrum_watch.receiver.express_kernel import STATUS_COUNT, STOPPED, WAITING_FOR_RADIO
+from spectrum_watch.receiver.express_kernel import (
+    BLOCKED,
+    INTERRUPTED,
+    STATUS_COUNT,
+    WAITING_FOR_RADIO,
+)
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.link import Link
@@ -22,7 +26,7 @@ class _ReceiverServer(Server):
         self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
         self._express_links: tuple[Link, ...] = ()
         """The aggregator's link and the radio's, while `Receiver.express` is set."""
-        self._deadline = 0.0
+        self._deadline = self._express_time = 0.0
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
@@ -46,13 +50,15 @@ class _ReceiverServer(Server):
             size, status = divmod(express.respond(measurements, requests, now), STATUS_COUNT)
             if size:
                 self.send_data(aggregator, express.output[:size], now)
-            if status != STOPPED:
+            if status < INTERRUPTED:
                 if radio.is_deferred == (status == WAITING_FOR_RADIO):
                     self._toggle_deferral(radio)
                 return bool(requests or measurements)
             measurements = measurements[express.state["radio_offset"] :]
             requests = requests[express.state["request_offset"] :]
             receiver.stop_express(now)
+            if status == BLOCKED:  # As in a recovery. Changing paths costs more than a request.
+                self._express_time = receiver.commit_time
         for source, data in ((radio, measurements), (aggregator, requests)):
             if data and source.is_open:
                 self.deliver_data(source, data, now)
@@ -76,7 +82,8 @@ class _ReceiverServer(Server):
         if radio is not None and radio.is_open:
             if radio.is_deferred == receiver.is_waiting_for_radio:
                 self._toggle_deferral(radio)
-            self._start_express(radio, now)
+            if now >= self._express_time:
+                self._start_express(radio, now)
         return self._deadline
 
     def _start_express(self, radio: Link, now: float) -> None:
@@ -92,7 +99,5 @@ class _ReceiverServer(Server):
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:
-    # After a fork, these take the page faults that would delay the first frame.
-    compile_kernels()
-    compile_express_kernel()
+    compile_kernels()  # After a fork, this takes the page faults that would delay the first frame.
     _ReceiverServer(cluster, node).run()

@@ -9,7 +9,7 @@ import numpy as np
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_SCAN, Query, State
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
+from spectrum_watch.recovery.sums import ScoreSum, decode_sum, sum_payloads
 
 _SHAPE = Shape(8, 16)
 _QUERY = Query(states=(State(0, REPORT_MEMBERS | REPORT_SCAN),), is_last=True)
@@ -36,4 +36,4 @@ def _sum_one_answer() -> ScoreSum:
     answer = pursuit.answer_query(_QUERY.encoded, np.ones(8, "<f4").tobytes())
     total, _ = sum_payloads(_SHAPE, _QUERY.encoded, {0: answer})
     assert total is not None
-    return total
+    return decode_sum(_SHAPE, _QUERY, total.contributors, total.encode())

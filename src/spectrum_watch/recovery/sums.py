@@ -3,9 +3,9 @@
 Integer addition is associative, so a total does not depend on arrival order or on the shape of the
 aggregation tree. A sum carries the bitmap of its contributors, and only disjoint sums merge.
 
-An encoded sum is its moments as uint64. If the query has scans, one byte follows with the size of a
-vote (1, 2 or 4 bytes), and then either every vote or, if that is shorter, the indices of the
-non-zero votes and their values. All integers are little-endian.
+An encoded sum is its moments as little-endian uint64. If the query has scans, the votes follow: a
+byte that is 1 if they are dense, and then the low byte of every vote if so. The rest is pairs of
+bytes, each of which advances the index and adds to that vote: in units of 256 if dense, else of 1.
 """
 
 from dataclasses import dataclass
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.kernels.sum_coding import MALFORMED, add_encoded_sum, encode_votes
 from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
@@ -25,10 +26,6 @@ from spectrum_watch.recovery.query import (
     decode_query,
 )
 from spectrum_watch.recovery.statistics import Shape
-
-_MOMENT_TYPE = np.dtype("<u8")
-_UNSIGNED_TYPES = {size: np.dtype(f"<u{size}") for size in (1, 2, 4)}
-_NO_VOTES = np.zeros(0, np.uint32)
 
 
 @dataclass(slots=True, eq=False)
@@ -45,49 +42,37 @@ class ScoreSum:
 
     def merge(self, other: "ScoreSum") -> "ScoreSum":
         """Return the sum over both sets of contributors, which must be disjoint."""
-        if overlap := self.contributors & other.contributors:
-            raise ProtocolError(f"receiver {overlap.bit_length() - 1} is in both merged sums")
-        return ScoreSum(
-            self.contributors | other.contributors,
-            self.moments + other.moments,
-            self.votes + other.votes if len(self.votes) else _NO_VOTES,
-        )
+        contributors = _join_contributors(self.contributors, other.contributors)
+        return ScoreSum(contributors, self.moments + other.moments, self.votes + other.votes)
 
     def encode(self) -> bytes:
         """Return the moments and votes. The caller transmits `contributors` beside them."""
-        votes = self.votes
-        if not len(votes):
-            return self.moments.tobytes()
-        peak = int(votes[votes.argmax()])
-        size = 1 if peak < 1 << 8 else 2 if peak < 1 << 16 else 4
-        head = self.moments.tobytes() + bytes([size])
-        index_type = _get_index_type(len(votes))
-        if np.count_nonzero(votes) * (index_type.itemsize + size) < len(votes) * size:
-            indices = (votes != 0).nonzero()[0]
-            head += indices.astype(index_type).tobytes()
-            votes = votes[indices]
-        return head + votes.astype(_UNSIGNED_TYPES[size]).tobytes()
+        votes = encode_votes(self.votes).tobytes() if len(self.votes) else b""
+        return self.moments.tobytes() + votes
 
 
-def decode_sum(shape: Shape, query: Query, contributors: int, data: bytes) -> ScoreSum:
-    """Invert `ScoreSum.encode`, refusing values that `contributors` could not have produced."""
+def decode_sum(
+    shape: Shape, query: Query, contributors: int, data: bytes, base: ScoreSum | None = None
+) -> ScoreSum:
+    """Invert `ScoreSum.encode`, refusing values that `contributors` could not have produced.
+
+    With `base`, return its merge with the decoded sum.
+    """
     if contributors <= 0:
         raise ProtocolError("a sum has no contributors")
-    contributor_count = contributors.bit_count()
-    limits = _compute_limits(query.layout)
-    vote_count = query.layout.scan_count * shape.channel_count
-    if len(data) < limits.nbytes or (len(data) > limits.nbytes) != (vote_count > 0):
+    count, limits = contributors.bit_count(), _compute_limits(query.layout)
+    if base:
+        contributors = _join_contributors(base.contributors, contributors)
+        moments, votes = base.moments.copy(), base.votes.copy()
+    else:
+        moments = np.zeros(len(limits), np.uint64)
+        votes = np.zeros(query.layout.scan_count * shape.channel_count, np.uint32)
+    if error := add_encoded_sum(data, count, limits, MAX_WEIGHT, moments, votes):
         raise ProtocolError(
-            f"a sum has {len(data)} bytes; its query has {limits.nbytes} bytes of moments and "
-            f"{vote_count} votes"
+            f"{len(data)} bytes of a sum do not encode {len(limits)} moments and {len(votes)} votes"
+            if error == MALFORMED
+            else f"a sum exceeds the maximum for {count} contributors"
         )
-    moments = np.frombuffer(data, _MOMENT_TYPE, len(limits))
-    votes = _decode_votes(data, limits.nbytes, vote_count) if vote_count else _NO_VOTES
-    has_wide_votes = vote_count and data[limits.nbytes] > 1  # One byte cannot exceed MAX_WEIGHT.
-    if np.count_nonzero(moments > limits * contributor_count) or (
-        has_wide_votes and int(votes[votes.argmax()]) > MAX_WEIGHT * contributor_count
-    ):
-        raise ProtocolError(f"a sum exceeds the maximum for {contributor_count} contributors")
     return ScoreSum(contributors, moments, votes)
 
 
@@ -111,24 +96,10 @@ def sum_payloads(
     return ScoreSum(contributors, moments, votes.ravel()) if contributors else None, malformed
 
 
-def _get_index_type(vote_count: int) -> np.dtype[np.unsignedinteger]:
-    return _UNSIGNED_TYPES[2 if vote_count <= 1 << 16 else 4]
-
-
-def _decode_votes(data: bytes, offset: int, vote_count: int) -> NDArray[np.uint32]:
-    size, offset = data[offset], offset + 1
-    if size not in _UNSIGNED_TYPES:
-        raise ProtocolError(f"a sum's votes have {size} bytes each, not 1, 2 or 4")
-    if len(data) - offset == size * vote_count:
-        return np.frombuffer(data, _UNSIGNED_TYPES[size], vote_count, offset).astype(np.uint32)
-    index_type = _get_index_type(vote_count)
-    count, remainder = divmod(len(data) - offset, index_type.itemsize + size)
-    indices = np.frombuffer(data, index_type, count, offset).astype(np.intp)
-    if remainder or (count and indices[indices.argmax()] >= vote_count):
-        raise ProtocolError(f"{len(data) - offset} bytes of a sum do not encode {vote_count} votes")
-    votes = np.zeros(vote_count, np.uint32)
-    votes[indices] = np.frombuffer(data, _UNSIGNED_TYPES[size], count, len(data) - count * size)
-    return votes
+def _join_contributors(first: int, second: int) -> int:
+    if overlap := first & second:
+        raise ProtocolError(f"receiver {overlap.bit_length() - 1} is in both merged sums")
+    return first | second
 
 
 @lru_cache(maxsize=256)

@@ -1,0 +1,134 @@
+"""The compiled path answers and stores exactly what the state machine would."""
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from spectrum_watch.protocol.framing import HEARTBEAT, MessageReader, encode_message
+from spectrum_watch.protocol.fusion import Answer, Outcome, Request
+from spectrum_watch.protocol.ingest import Measurement, RadioToReceiver, Refusal, Skip
+from spectrum_watch.receiver.express_kernel import IDLE, INTERRUPTED, STATUS_COUNT
+from tests.peers import AGGREGATOR, RADIO
+from tests.receiver.driver import (
+    CLOCK_FRAME,
+    Driver,
+    create_constant,
+    create_measurement,
+    create_request,
+)
+
+FIRST_FRAME = CLOCK_FRAME - 20
+
+
+def decode_messages(data, kind):
+    reader = MessageReader(msgspec.msgpack.Decoder(kind).decode, 2**20)
+    reader.is_opening = False
+    return reader.read_messages(data)
+
+
+class ExpressDriver(Driver):
+    """Offers all data to the compiled path first, as the server does."""
+
+    def __init__(self, is_enabled=True, **settings):
+        self.is_enabled, self.sequence, self.statuses = False, 1, []
+        super().__init__(**settings)
+        self.send_frames(FIRST_FRAME - 1)
+        self.report_saved(0)
+        self.is_enabled = is_enabled
+
+    def deliver(self, peer, *messages):
+        machine, answers = self.machine, []
+        if peer == AGGREGATOR:
+            self.sequence += 1
+            messages = [Request(self.sequence, item.progress, item.tasks) for item in messages]
+        if self.is_enabled and (machine.express or machine.start_express(self.now)):
+            express, data = machine.express, HEARTBEAT + b"".join(map(encode_message, messages))
+            inputs = (data, b"") if peer == RADIO else (b"", data)
+            size, status = divmod(express.respond(*inputs, self.now), STATUS_COUNT)
+            self.statuses.append(status)
+            answers = decode_messages(bytes(express.output[:size]), Answer)
+            machine.outbox += [(AGGREGATOR, answer) for answer in answers]
+            if status < INTERRUPTED:
+                return self.take_answers() if peer == AGGREGATOR else []
+            offset = express.state["radio_offset" if peer == RADIO else "request_offset"]
+            messages = decode_messages(data[offset:], RadioToReceiver | Request)
+        return super().deliver(peer, *messages)
+
+
+def test_steady_frames_are_answered_and_acknowledged_without_the_state_machine():
+    driver, expected = ExpressDriver(), ExpressDriver(is_enabled=False)
+    frames = list(range(FIRST_FRAME, FIRST_FRAME + 5))
+    for frame in frames:
+        driver.send_frames(frame)
+        expected.send_frames(frame)
+        assert driver.get_payload(frame) == expected.get_payload(frame)
+    assert driver.statuses == [IDLE] * 10
+    assert driver.commit()[0].frames == [FIRST_FRAME - 1, *frames]
+
+
+def test_measurement_that_ingest_refuses_is_never_answered():
+    driver = ExpressDriver(measurement_log_frames=3)
+    replies = driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 3))
+    assert [item.frame for item in replies if type(item) is Refusal] == [FIRST_FRAME + 2]
+    assert driver.get_outcome(FIRST_FRAME + 1) is Outcome.STORED
+    assert driver.get_outcome(FIRST_FRAME + 2) is not Outcome.STORED
+
+
+@pytest.mark.parametrize(
+    "message", [create_measurement(FIRST_FRAME), create_request([FIRST_FRAME])]
+)
+def test_damaged_message_is_consumed_only_if_the_decoder_accepts_it(message):
+    machine, data = ExpressDriver().machine, encode_message(message)
+    is_radio = type(message) is Measurement
+    for index in range(min(len(data), 40)):
+        for value in (0, 0x7F, 0x91, 0xC5, 0xCF, 0xD3, 0xDC, 0xFF):
+            damaged = data[:index] + bytes([value]) + data[index + 1 :]
+            machine.start_express(0.0)
+            express, machine.express = machine.express, None
+            express.respond(*((damaged, b"") if is_radio else (b"", damaged)), 0.0)
+            offset = express.state["radio_offset" if is_radio else "request_offset"]
+            assert len(decode_messages(damaged[:offset], type(message))) == (offset == len(data))
+
+
+OFFSETS = st.integers(-3, 3)
+EVENTS = st.one_of(
+    st.tuples(
+        st.sampled_from(["next", "next", "repeat", "zero", "nan", "skip", "commit"]), OFFSETS
+    ),
+    st.tuples(st.sampled_from(["next", "gap", "ask", "ask", "save"]), OFFSETS),
+)
+
+
+def record_history(driver, events):
+    """Return each frame's payload or final outcome, and what the radio is told."""
+    results, replies, frame, saved_end_frame = {}, [], FIRST_FRAME, 0
+    for kind, offset in [*events, ("commit", 0)]:
+        if kind == "commit":
+            replies += driver.commit()
+        elif kind in ("ask", "save"):
+            if kind == "save":
+                saved_end_frame = max(saved_end_frame, frame + offset - 2)
+            request = create_request([max(frame + offset, saved_end_frame)], saved_end_frame)
+            driver.machine.outbox += [(AGGREGATOR, a) for a in driver.deliver(AGGREGATOR, request)]
+        elif kind == "skip":
+            replies += driver.deliver(RADIO, Skip(frame + offset))
+        else:
+            frame += offset if kind == "gap" else 0
+            if kind in ("zero", "nan"):
+                measurement = create_constant(frame, 0 if kind == "zero" else float("nan"))
+            else:
+                measurement = create_measurement(frame, frame - (kind == "repeat"))
+            replies += driver.deliver(RADIO, measurement)
+            frame += 1
+        for answer in driver.take_answers():
+            results |= answer.payloads
+            outcomes = (answer.outcomes or {}).items()
+            results |= {key: item for key, item in outcomes if item < Outcome.WAITING}
+    return results, replies
+
+
+@given(st.lists(EVENTS, max_size=60))
+def test_any_sequence_of_events_gives_the_same_answers_and_replies(events):
+    expected = record_history(ExpressDriver(is_enabled=False), events)
+    assert record_history(ExpressDriver(), events) == expected
