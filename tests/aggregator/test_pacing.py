@@ -35,11 +35,11 @@ def test_congestion_holds_the_slowest_links_last_and_within_the_limit():
 def measure_round_trip(samples_s):
     window = CreditWindow()
     for sequence, sample_s in enumerate([0.02] * SAMPLE_COUNT + samples_s):
-        window.unanswered.append((sequence, 0.0))
-        window.return_credits(sequence, sample_s)
+        window.unanswered.append((sequence, sequence * TICK_S))
+        window.return_credits(sequence, sequence * TICK_S + sample_s)
     return window.round_trip_s
 
 
 def test_round_trip_follows_a_slower_link_at_once_but_not_a_retransmission():
-    assert measure_round_trip([0.61, 0.6, 0.62, 0.6]) == 0.6
-    assert measure_round_trip([0.09, 0.08, 0.07, 0.06, 0.05, 0.02]) == 0.02
+    assert measure_round_trip([0.6] * 8) == pytest.approx(0.6)
+    assert measure_round_trip([0.09, 0.08, 0.07, 0.06, 0.05]) == pytest.approx(0.02)

@@ -281,7 +281,7 @@ def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
 def test_slow_fleet_with_an_old_backlog_loses_no_frame(cluster):
     """A fleet that turns slow counts as silent until its round trip has been measured."""
     cluster.delays_s = dict.fromkeys(range(40), 1.5)
-    measured_frame = cluster.current_frame + BAND.get_frame(1.5 + 2)
+    measured_frame = cluster.current_frame + BAND.get_frame(1.5)
     cluster.run_for(15)
     cluster.delays_s = {}
     assert cluster.get_latency_s(cluster.run_for(4)[-1]) < 0.2

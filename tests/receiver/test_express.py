@@ -72,7 +72,8 @@ def test_measurement_that_ingest_refuses_is_never_answered():
     replies = driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 3))
     assert [item.frame for item in replies if type(item) is Refusal] == [FIRST_FRAME + 2]
     assert driver.get_outcome(FIRST_FRAME + 1) is Outcome.STORED
-    assert driver.get_outcome(FIRST_FRAME + 2) is not Outcome.STORED
+    answers = driver.deliver(AGGREGATOR, create_request([FIRST_FRAME + 2]))
+    assert [answer.payloads for answer in answers] == [{}]
 
 
 @pytest.mark.parametrize(

@@ -37,7 +37,7 @@ def test_total_does_not_depend_on_order_or_tree_shape(band, answers, add_answers
 
 def test_votes_of_few_contributors_are_sparse(answers, add_answers):
     total = add_answers(answers[:1])[0]
-    assert len(total.encode()) == total.moments.nbytes + 1 + 3 * np.count_nonzero(total.votes)
+    assert len(total.encode()) == total.moments.nbytes + 1 + 2 * np.count_nonzero(total.votes)
 
 
 def test_overlapping_sums_do_not_merge(answers, add_answers):
@@ -79,11 +79,21 @@ def test_impossible_sum_is_refused(band, answers, add_answers):
         (contributors, b"\xff" * 8 + data[8:]),
         (1, moments),
         (1, moments + b"\3"),
-        (1, moments + b"\1" + b"\0\2" + b"\2"),  # Index 512 of 2 * 256 votes.
-        (1, moments + b"\2" + b"\0\0" + b"\0\1"),  # A weight of 256.
+        (1, moments + b"\0" + b"\xff\0" * 2 + b"\2\2"),  # Index 512 of 2 * 256 votes.
+        (1, moments + b"\0" + b"\0\xff" + b"\0\1"),  # A weight of 256.
+        (1, moments + b"\1" + bytes(512) + b"\0\1"),
     ]:
         with pytest.raises(ProtocolError):
             decode_sum(band.shape, QUERY, claimed, claimed_data)
+
+
+@pytest.mark.parametrize("density", [0, 0.002, 0.1, 0.45, 1])
+def test_votes_of_any_density_survive_encoding(band, answers, add_answers, density):
+    one, generator = add_answers(answers[:1])[0], np.random.default_rng(0)
+    votes = (2 ** generator.uniform(0, 17, len(one.votes))).astype(np.uint32)
+    votes *= generator.random(len(votes)) < density
+    total = ScoreSum((1 << 4000) - 1, one.moments, votes)
+    np.testing.assert_array_equal(decode_sum(band.shape, QUERY, *describe_sum(total)).votes, votes)
 
 
 @pytest.mark.parametrize("count", [1, 2, 4000])

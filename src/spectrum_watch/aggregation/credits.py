@@ -10,15 +10,23 @@ SAMPLE_COUNT = 64
 TYPICAL_RANK = 48
 """The typical round trip is this rank among the samples. It is above most jitter, and below the
 few samples that one retransmission delays."""
-CHANGE_SAMPLE_COUNT = 4
-"""If this many samples in a row take twice the typical time, the link has changed."""
+CHANGE_PERIOD_S = 0.05
+"""A link has changed if its answers take twice the typical time for this long. Those behind a
+retransmission or a pause arrive together."""
 
 PATH_DRIFT_S = 0.001
 """How much the path's delay may be taken to grow in `SAMPLE_COUNT` samples."""
 
 
 class CreditWindow:
-    __slots__ = ("_samples_s", "is_updated", "path_delay_s", "round_trip_s", "unanswered")
+    __slots__ = (
+        "_samples_s",
+        "_slow_since",
+        "is_updated",
+        "path_delay_s",
+        "round_trip_s",
+        "unanswered",
+    )
 
     def __init__(self) -> None:
         self.unanswered: deque[tuple[int, float]] = deque()
@@ -28,6 +36,7 @@ class CreditWindow:
         """Set when `round_trip_s` is new. The owner clears it."""
         self.path_delay_s = math.inf
         self._samples_s: list[float] = []
+        self._slow_since = math.inf
 
     def return_credits(self, sequence: int, now: float) -> float | None:
         """Note an answer to the requests up to `sequence`. Return how long it has queued."""
@@ -45,11 +54,13 @@ class CreditWindow:
             self.round_trip_s, self.is_updated = sorted(samples_s)[TYPICAL_RANK], True
             self.path_delay_s += PATH_DRIFT_S
             samples_s.clear()
-        elif sample_s > 2 * self.round_trip_s and len(samples_s) >= CHANGE_SAMPLE_COUNT:
-            recent_s = samples_s[-CHANGE_SAMPLE_COUNT:]
-            # The answers behind a retransmission or a pause arrive together, each sooner.
-            if min(recent_s) > 2 * self.round_trip_s and recent_s != sorted(recent_s, reverse=True):
-                self.round_trip_s, self.is_updated = min(recent_s), True
+        if sample_s <= 2 * self.round_trip_s:
+            self._slow_since = math.inf
+        elif now >= self._slow_since + CHANGE_PERIOD_S:
+            self.round_trip_s, self.is_updated, self._slow_since = sample_s, True, math.inf
+            samples_s.clear()
+        else:
+            self._slow_since = min(self._slow_since, now)
         return max(sample_s - self.path_delay_s, 0)
 
     def is_stalled(self, latency_budget_s: float, now: float) -> bool:

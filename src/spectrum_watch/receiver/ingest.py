@@ -172,7 +172,7 @@ class Ingest:
         if (
             self.newest_frame not in self._valid
             or first_frame <= self._log.last_recovered_frame
-            or first_frame < self._reported_skip_end_frame
+            or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
         ):
             return None
         return Window(first_frame, first_frame + self._get_free_count(), self._get_max_offset(now))
