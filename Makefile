@@ -2,7 +2,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo test lint
+.PHONY: demo test test-bounds lint
 
 demo: .venv/runtime.stamp
 	$(BIN)/spectrum-watch demo $(ARGS)
@@ -11,6 +11,11 @@ demo: .venv/runtime.stamp
 test: .venv/dev.stamp
 	$(BIN)/python -c 'from spectrum_watch.cluster.nodes import Role, load_role; load_role(Role.RECEIVER)'
 	$(BIN)/pytest --numprocesses auto --dist loadfile $(ARGS)
+
+# Numba's cache does not record whether bounds were checked, so these kernels have their own.
+test-bounds: .venv/dev.stamp
+	NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(CURDIR)/.venv/bounds-checked-kernels \
+	    $(BIN)/pytest --numprocesses auto --dist loadfile tests/recovery tests/location $(ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .

@@ -130,6 +130,23 @@ def test_a_licensed_neighbour_and_carrier_do_not_move_a_hoppers_position(tmp_pat
         assert (position["latitude"], position["longitude"]) == pytest.approx(OTHER_SITE, abs=0.05)
 
 
+def test_a_new_area_raises_an_incident_from_the_load_of_its_table(tmp_path):
+    """The carrier is first unlicensed, then licensed everywhere, then only at another site."""
+    log, start_frame = MemoryLog(locate_receivers(create_configuration())), FIRST_FRAME
+    licence = api.Licence("1", "", 105e6, 106e6)
+    local_licence = replace(licence, latitude=0.7, longitude=0.7, radius_km=5)
+    tables = {0: [], 100: [licence], 2000: [local_licence]}
+    segment = create_segment(5, -2100, 100, OTHER_SITE)
+    report = encode_report(LevelReport(start_frame + 2100, b"\xff" * 5, [segment]))
+    for offset in range(2400):
+        attachments = [encode_attachment(licences=tables[offset])] if offset in tables else []
+        log.append([5], attachments=attachments, levels=report * (offset == 2300))
+    query = IncidentQuery(range(start_frame, log.end_frame), range(64))
+    incidents = json.loads(read_incidents(build_index(log, tmp_path), query))["incidents"]
+    extents = [(item["start_frame"] - start_frame, item["duration_s"]) for item in incidents]
+    assert extents == [(2000, 4), (0, 1)]
+
+
 def test_unknown_region_is_refused(client):
     response = client.get("/v1/emissions", params={"from_frame": FIRST_FRAME, "region": "North"})
     assert response.status_code == 400

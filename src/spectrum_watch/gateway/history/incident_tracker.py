@@ -21,6 +21,7 @@ from spectrum_watch.gateway.history.incident_table import (
     write_incident,
     write_settings,
 )
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
 _HOP_CHANNEL = -1
@@ -152,13 +153,18 @@ class IncidentTracker:
             incident.state, incident.suppressed_by = "suppressed", format_key(rule.key)
 
     def _get_frames(self, violation: Violation) -> tuple[int, int]:
-        """An alert on a licence's area follows the frames whose levels were measured."""
+        """An alert on an area covers the measured transmission, since its table was loaded."""
         if not violation.is_outside_area:
             return violation.frame, violation.frame + 1
-        query = "SELECT min(end_frame) FROM level_segments WHERE channel = ? AND end_frame > ?"
-        start_frame = violation.start_frame
-        row = self._database.execute(query, (violation.first_channel, start_frame)).fetchone()
-        return start_frame, row[0]
+        query = (
+            "SELECT min(end_frame) FROM level_segments "
+            "WHERE channel = ? AND end_frame > ? AND log_frame = ?"
+        )
+        values = violation.first_channel, violation.start_frame, violation.frame
+        (end_frame,) = self._database.execute(query, values).fetchone()
+        licensing = load_licensing(self._database, self._band, end_frame - 1)
+        assert licensing is not None
+        return max(violation.start_frame, licensing.frame), end_frame
 
     def _find(self, channel: int, frame: int, is_recovered: bool) -> Incident | None:
         """Return the channel's last incident before `frame`, else its next, if within the hold."""
