@@ -4,8 +4,10 @@ import json
 from datetime import UTC, datetime
 
 from spectrum_watch.api import Licence
+from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.protocol.checkpoints import MAX_CHECKPOINT_DISTANCE
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, create_record
 from tests.gateway.test_http import create_client, get_when_available
@@ -40,3 +42,20 @@ def test_bundle_has_recovered_maps_and_the_licences_then_in_force(tmp_path):
     assert (len(manifest.sections), summary.record_count) == (2, 4)
     (recovered,) = json.loads(path.read_bytes().splitlines()[-2])["recovered"]
     assert (recovered["frame"], recovered["channels"]) == (FIRST_FRAME + 4, [9])
+
+
+def test_unsigned_frames_verify_only_on_request_and_against_the_service(tmp_path):
+    path = tmp_path / "old.evidence.jsonl"
+    with MockCluster(tmp_path) as mock:
+        issue_certificates(mock.cluster)
+        for _ in range(MAX_CHECKPOINT_DISTANCE + 20):
+            mock.log.append([9])
+        mock.start_gateways(0)
+        run_command(
+            "export", path, "--from", "frame:0", "--to", f"frame:{FIRST_FRAME + 10}", "-C", tmp_path
+        )
+        refusal = run_command("verify", path, "-C", tmp_path, check=False)
+        assert refusal.returncode and "--allow-unsigned" in refusal.stderr
+        verdict = run_command("verify", path, "-C", tmp_path, "--allow-unsigned").stdout
+    assert f"NOT proven authentic: no checkpoint covers frames {FIRST_FRAME} to" in verdict
+    assert "needs --url" in run_command("verify", path, "--allow-unsigned", check=False).stderr

@@ -12,7 +12,11 @@ _MAP_PREFIX = b'{"frame":'
 
 
 def report_bundle(
-    path: Path, authority_path: Path | None, subscriber: Subscriber | None, as_json: bool
+    path: Path,
+    authority_path: Path | None,
+    subscriber: Subscriber | None,
+    as_json: bool,
+    allow_unsigned: bool = False,
 ) -> None:
     """Verify a bundle offline, and against the service if there is a `subscriber`."""
     with path.open("rb") as file:
@@ -20,11 +24,13 @@ def report_bundle(
             raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
     with error_console.status("Verifying"):
         bundle = verify_bundle(path, Authority(authority_path) if authority_path else None)
-    if bundle.signed_by and bundle.unsigned_frames:
-        ranges = ", ".join(f"{span.start} to {span[-1]}" for span in bundle.unsigned_frames[:10])
+    if allow_unsigned and not subscriber:
+        raise InputError("--allow-unsigned needs --url or -C, to compare with the service")
+    if bundle.signed_by and bundle.unsigned_frames and not allow_unsigned:
         raise InputError(
-            f"{path} is not proven authentic: no checkpoint covers frames {ranges}. They were "
-            "edited on disk, or saved just before the holders restarted or before they could sign"
+            f"{path} is not proven authentic: {_describe_unsigned(bundle)}. They were edited on "
+            "disk, or saved by version 0.1.0 or just before the holders restarted. "
+            "--allow-unsigned only compares them with the service"
         )
     if subscriber:
         _compare_with_service(bundle, subscriber)
@@ -40,11 +46,17 @@ def report_bundle(
                 "final_hash": summary.final_hash,
                 "sha256": summary.sha256,
                 "signed_by": bundle.signed_by,
+                "unsigned_frames": [(span.start, span.stop) for span in bundle.unsigned_frames],
                 "compared": bool(subscriber),
             }
         )
     else:
         _print_verdict(bundle, is_compared=bool(subscriber))
+
+
+def _describe_unsigned(bundle: Bundle) -> str:
+    ranges = ", ".join(f"{span.start} to {span[-1]}" for span in bundle.unsigned_frames[:10])
+    return f"no checkpoint covers frames {ranges}"
 
 
 def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
@@ -55,7 +67,10 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
     if is_compared:
         print("The service has the same hash, cluster id and band.")
     if bundle.signed_by:
-        print("It is authentic: a majority of the holders signed every record.")
+        if bundle.unsigned_frames:
+            print(f"It is NOT proven authentic: {_describe_unsigned(bundle)}.")
+        else:
+            print("It is authentic: a majority of the holders signed every record.")
         print(
             f"{bundle.signed_by} signed the whole file at {manifest.exported_at}, "
             f"for the token {manifest.exported_by!r}."
@@ -80,7 +95,7 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
             cause = "; the bundle is authentic, so the service's log was replaced"
             raise InputError(
                 f"the bundle's hash of frame {frame} differs from the service's"
-                + (cause if bundle.signed_by else "")
+                + (cause if bundle.signed_by and not bundle.unsigned_frames else "")
             )
     if bundle.signed_by:
         return  # The signature covers the locations, which the operator may have corrected since.

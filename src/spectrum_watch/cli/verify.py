@@ -47,6 +47,10 @@ def verify(
     ],
     dataset: Annotated[Path | None, typer.Option(help="The dataset that was replayed.")] = None,
     sample_count: SampleOption = 500,
+    allow_unsigned: Annotated[
+        bool,
+        typer.Option("--allow-unsigned", help="Accept unsigned frames that the service also has."),
+    ] = False,
     cluster_directory: ClusterOption = None,
     url: UrlOption = None,
     token: TokenOption = None,
@@ -69,7 +73,8 @@ def verify(
             if is_online
             else nullcontext() as client
         ):
-            report_bundle(path, authority or _find_authority(cluster_directory), client, as_json)
+            authority = authority or _find_authority(cluster_directory)
+            report_bundle(path, authority, client, as_json, allow_unsigned)
         return
     (print_json if as_json else print_summary)(summary)
     if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:

@@ -9,7 +9,7 @@ MAX_CLOCK_OFFSET_S = 1.0
 
 
 def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: float) -> list[str]:
-    problems = []
+    problems, unsigned_names = [], []
     for number, holder in enumerate(holders):
         if (status := holder.status) is None or not holder.is_reachable(now):
             continue
@@ -19,10 +19,7 @@ def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: floa
                 f"lists {len(holders)}; correct the file and restart the gateway"
             )
         if not status.signs_checkpoints:
-            problems.append(
-                f"holder-{number} has no certificate for signing checkpoints; "
-                "run `spectrum-watch certify`, and restart it with the new one"
-            )
+            unsigned_names.append(f"holder-{number}")
         if status.unix_time is not None:
             offset_s = status.unix_time + now - holder.status_received_at - unix_time
             if abs(offset_s) > MAX_CLOCK_OFFSET_S:
@@ -30,6 +27,11 @@ def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: floa
                     f"holder-{number}: its clock is {abs(offset_s):.0f} s "
                     f"{'ahead of' if offset_s > 0 else 'behind'} this gateway's; check NTP on both"
                 )
+    if unsigned_names:
+        problems.append(
+            f"{', '.join(unsigned_names)}: no certificate for signing checkpoints; "
+            "run `spectrum-watch certify`, and restart with the new ones"
+        )
     if stall := _describe_stall(holders, now):
         problems.append(stall)
     return list(dict.fromkeys(problems))
