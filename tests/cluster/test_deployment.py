@@ -204,6 +204,9 @@ def test_saved_variants_give_the_same_locations(tmp_path, text):
         (b"latitude,longitude,region\n1,2,a\n91,2,a", "line 3: latitude '91'"),
         (b"latitude,longitude,region\n1,nan,a", "line 2: longitude 'nan'"),
         (b"id,latitude,longitude,region\n1,1,2,a", "id is '1', expected 0"),
+        (b"lat,lon,region\n1,2,North East\n1,2,north-east.", "line 3: .* spelled 'North East'"),
+        (b"lat,lon,region\n1,2,\x1b[32mnorth", "line 2: region .* has a control character"),
+        (b"lat,lon,Calibration (dB)\n1,2,high", "line 2: calibration_db 'high'"),
         (b"latitude,longitude,region\n1,2,Z\xfcrich", "not UTF-8"),
     ],
 )

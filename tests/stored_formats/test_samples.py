@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.gateway.history import (
     alerts,
@@ -28,7 +29,7 @@ from spectrum_watch.holder.blocks import decode_block
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import decode_record, extend_hash
+from spectrum_watch.protocol.records import Status, decode_record, extend_hash
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import Query
 from tests.live_cluster import run_command
@@ -70,8 +71,8 @@ def check_log(cluster, records, expected):
     final_hash = reduce(extend_hash, records, get_genesis(cluster.configuration).hash)
     assert final_hash.hex() == expected["final_hash"]
     maps = [item for item in map(decode_record, records) if item.frame >= expected["from_frame"]]
-    assert [(item.frame, item.channels) for item in maps] == [
-        (frame, (5, 100) if frame % 200 < 20 else (5,))
+    assert [(item.frame, item.status, item.channels) for item in maps] == [
+        (frame, Status.OK, (5, 100) if frame % 200 < 20 else (5,))
         for frame in range(expected["from_frame"], expected["to_frame"])
     ]
 
@@ -88,6 +89,13 @@ def test_backup(cluster, expected):
 def test_evidence_bundle(cluster, expected):
     summary = verify_bundle(cluster.directory / "sample.evidence.jsonl").summary
     assert summary.final_hash == expected["final_hash"]
+
+
+def test_converted_line_endings_are_named(cluster):
+    path = cluster.directory / "sample.evidence.jsonl"
+    path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
+    with pytest.raises(InputError, match="converted to CRLF"):
+        verify_bundle(path)
 
 
 @pytest.mark.parametrize("sample", SAMPLES[1:], ids=lambda path: path.name)

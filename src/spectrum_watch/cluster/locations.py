@@ -6,6 +6,7 @@ A row's index is its receiver's id, so a row that cannot be read refuses the fil
 import csv
 import logging
 import re
+import unicodedata
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -15,7 +16,11 @@ from spectrum_watch.errors import InputError
 COLUMNS = ["id", "latitude", "longitude", "region", "calibration_db"]
 MAX_TITLE_ROW_COUNT = 50
 
-_COLUMN_ALIASES = {"lat": "latitude", "lon": "longitude", "long": "longitude", "lng": "longitude"}
+_COLUMN_ALIASES = {
+    "lat": "latitude",
+    **dict.fromkeys(("lon", "long", "lng"), "longitude"),
+    **dict.fromkeys(("calibration db", "calibration (db)"), "calibration_db"),
+}
 _DEGREE_UNIT = re.compile(r"[ _(\[]{0,2}(?:°|deg|degrees)[)\]]?$")
 
 logger = logging.getLogger(__name__)
@@ -34,6 +39,7 @@ def read_locations(path: Path) -> list[Location]:
         lines[header_line:], delimiter=delimiter, skipinitialspace=True, strict=True
     )
     locations: list[Location] = []
+    region_spellings: dict[str, str] = {}
     try:
         for cells in reader:
             if not "".join(cells).strip():
@@ -41,6 +47,7 @@ def read_locations(path: Path) -> list[Location]:
             if len(cells) != len(header):  # An unquoted decimal comma shifts every later column.
                 raise InputError(f"the row has {len(cells)} cells, the header {len(header)}")
             locations.append(_parse_row(dict(zip(header, cells, strict=True)), len(locations)))
+            _check_region(locations[-1][2], region_spellings)
     except (csv.Error, InputError) as error:
         raise InputError(f"{path}, line {header_line + reader.line_num}: {error}") from None
     return locations
@@ -69,6 +76,15 @@ def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
     if not row.get("calibration_db", "").strip():
         return location
     return *location, _parse_number(row, "calibration_db", 1000, "a number of dB")
+
+
+def _check_region(region: str, spellings: dict[str, str]) -> None:
+    """A misspelled region has one receiver, whose absence would make every map partial."""
+    if any(unicodedata.category(character) == "Cc" for character in region):
+        raise InputError(f"region {region!r} has a control character")
+    key = re.sub(r"[\s._-]", "", unicodedata.normalize("NFKC", region).casefold())
+    if (spelling := spellings.setdefault(key, region)) != region:
+        raise InputError(f"region {region!r} is spelled {spelling!r} in an earlier row")
 
 
 def _parse_number(row: Mapping[str, str], column: str, limit: int, expected: str) -> float:

@@ -220,6 +220,8 @@ def _decode_manifest(line: bytes) -> Manifest:
 
 def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
     manifest = _decode_manifest(manifest_line := file.readline(MAX_LINE_BYTES))
+    if manifest_line.endswith(b"\r\n"):
+        raise InputError("its line endings were converted to CRLF; verify the file as exported")
     lines, unread_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
     section_hashes: dict[int, str] = {}
     unsigned_frames: list[range] = []
