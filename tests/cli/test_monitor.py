@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from spectrum_watch.cli.monitor import watch
+from spectrum_watch.cli.monitor import watch_maps
 from spectrum_watch.client.subscriber import GatewayUnavailableError
 
 
@@ -18,7 +18,7 @@ def test_watch_reports_an_outage_and_resumes_without_a_gap(capsys):
     subscriber.get_status.return_value.last_saved_frame = 9
     streams = stream_until_outage(), stream_until_outage(10, 11), stream_until_outage(12)
     subscriber.stream_maps.side_effect = streams
-    watch.__wrapped__(subscriber, count=3)
+    watch_maps.__wrapped__(subscriber, count=3)
     calls = subscriber.stream_maps.call_args_list
     assert [item.args for item in calls[:2]] == [(10,), (10,)]
     assert calls[-1].kwargs["after"].frame == 11

@@ -9,8 +9,13 @@ import pytest
 import tomlkit
 from cryptography import x509
 
-from spectrum_watch.cli.backup import backup
-from spectrum_watch.cli.cluster import certify, init, package, provision
+from spectrum_watch.cli.backup import back_up_log
+from spectrum_watch.cli.cluster import (
+    certify_nodes,
+    init_cluster,
+    package_machine,
+    provision_receiver,
+)
 from spectrum_watch.cluster.locations import read_locations
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster
@@ -35,7 +40,7 @@ def read_tls_files(directory):
 
 def list_reissued_files(directory, *names):
     before = read_tls_files(directory)
-    certify(directory, list(names))
+    certify_nodes(directory, list(names))
     return {name for name, data in read_tls_files(directory).items() if before.get(name) != data}
 
 
@@ -46,7 +51,7 @@ def replace_text(directory, old, new):
 
 
 def test_site_package_has_only_that_site_keys(directory, tmp_path):
-    package(directory, tmp_path / "site.tar", ["receiver-7"])
+    package_machine(directory, tmp_path / "site.tar", ["receiver-7"])
     with tarfile.open(tmp_path / "site.tar") as archive:
         assert set(archive.getnames()) == COMMON_FILES | {"tls/receiver-7.pem", "tls/radio-7.pem"}
         key = archive.getmember("tls/receiver-7.pem")
@@ -61,7 +66,7 @@ def test_only_a_gateway_package_has_tokens(directory, tmp_path):
         | {"tokens", "tokens/read", "tokens/admin"},
     }
     for host, expected in expected_files.items():
-        package(directory, tmp_path / host, host=host)
+        package_machine(directory, tmp_path / host, host=host)
         with tarfile.open(tmp_path / host) as archive:
             assert set(archive.getnames()) == COMMON_FILES | expected
 
@@ -73,9 +78,11 @@ def test_only_a_gateway_package_has_tokens(directory, tmp_path):
 def test_malformed_host_is_refused_before_anything_is_written(directory, tmp_path, host):
     configuration = (directory / "cluster.toml").read_bytes()
     with pytest.raises(InputError, match=re.escape(f"host {host!r} must be")):
-        init(tmp_path / "new", receiver_count=32, host=["::1"], receiver_host=["a.example", host])
+        init_cluster(
+            tmp_path / "new", receiver_count=32, host=["::1"], receiver_host=["a.example", host]
+        )
     with pytest.raises(InputError, match="one machine's IP address or ASCII name"):
-        provision(directory, host)
+        provision_receiver(directory, host)
     assert not (tmp_path / "new").exists()
     assert (directory / "cluster.toml").read_bytes() == configuration
 
@@ -83,18 +90,20 @@ def test_malformed_host_is_refused_before_anything_is_written(directory, tmp_pat
 def test_certify_names_a_host_that_is_not_ascii(directory):
     replace_text(directory, HOSTS[4], "ü.example")
     with pytest.raises(InputError, match="ASCII"):
-        certify(directory)
+        certify_nodes(directory)
 
 
 def test_certify_names_every_node_to_restart(directory, capsys):
-    certify(directory, ["holder-3", *(f"receiver-{number}" for number in range(12))])
+    certify_nodes(directory, ["holder-3", *(f"receiver-{number}" for number in range(12))])
     assert capsys.readouterr().out == "Issued 13: receiver 0-11; holder 3\n"
 
 
 def test_rehearsal_on_loopback_is_packaged_by_host(tmp_path):
     hosts = [f"127.0.0.{number}" for number in range(11, 16)]
     layout = Layout([(0, 0, "north")] * 12, BAND, hosts=hosts, base_port=20_000, tls=True)
-    package(create_cluster(tmp_path / "cluster", layout).directory, tmp_path / "a", host=hosts[1])
+    package_machine(
+        create_cluster(tmp_path / "cluster", layout).directory, tmp_path / "a", host=hosts[1]
+    )
     with tarfile.open(tmp_path / "a") as archive:
         assert [name for name in archive.getnames() if "holder" in name] == ["tls/holder-1.pem"]
 
@@ -111,13 +120,13 @@ def test_rehearsal_on_loopback_is_packaged_by_host(tmp_path):
 )
 def test_refused_package_is_not_written(directory, tmp_path, arguments, cause):
     with pytest.raises(InputError, match=cause):
-        package(directory, tmp_path / "site.tar", **arguments)
+        package_machine(directory, tmp_path / "site.tar", **arguments)
     assert not (tmp_path / "site.tar").exists()
 
 
 def test_package_overwrites_nothing(directory):
     with pytest.raises(InputError, match="already exists"):
-        package(directory, directory / "tls" / "authority.key", ["holder-0"])
+        package_machine(directory, directory / "tls" / "authority.key", ["holder-0"])
 
 
 def test_certify_replaces_only_named_missing_damaged_and_moved(directory):
@@ -136,7 +145,7 @@ def test_new_authority_replaces_every_certificate(directory):
     expected = set(read_tls_files(directory))
     (directory / "tls/authority.key").unlink()
     with pytest.raises(InputError, match=r"authority\.key"):
-        certify(directory)
+        certify_nodes(directory)
     (directory / "tls/authority.crt").unlink()
     assert list_reissued_files(directory) == expected
 
@@ -175,7 +184,7 @@ def test_provision_keeps_comments(directory, is_inline):
 
 def test_backup_without_a_local_holder_says_where_to_run_it(directory, tmp_path):
     with pytest.raises(InputError, match="run this on its machine"):
-        backup(directory, tmp_path / "maps.backup")
+        back_up_log(directory, tmp_path / "maps.backup")
 
 
 @pytest.mark.parametrize(
@@ -226,7 +235,7 @@ def test_init_takes_the_roster_from_the_locations(tmp_path):
     path = tmp_path / "sites.csv"
     path.write_text("latitude,longitude,region\n" + "".join(f"{n},2,east\n" for n in range(40)))
     with pytest.raises(InputError, match="--locations has 40 rows"):
-        init(tmp_path / "cluster", receiver_count=41, locations_path=path)
-    init(tmp_path / "cluster", locations_path=path)
+        init_cluster(tmp_path / "cluster", receiver_count=41, locations_path=path)
+    init_cluster(tmp_path / "cluster", locations_path=path)
     sites = Cluster.load(tmp_path / "cluster").configuration.receivers
     assert [site.latitude for site in sites] == list(range(40))

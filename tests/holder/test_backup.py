@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from spectrum_watch.api import RosterChange
-from spectrum_watch.cli.backup import backup, replace_holder, restore
+from spectrum_watch.cli.backup import back_up_log, replace_holder, restore_log
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import encode_attachment, index_attachments
@@ -32,10 +32,10 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
         log.append(map(encode_record, generate_records(5, GENESIS.frame + 1600)))
         log.window.commit(log.window.end)
         log.flush()  # Only in the write-ahead log.
-        backup(directory, directory / "backups/maps.backup")
+        back_up_log(directory, directory / "backups/maps.backup")
         expected = read_all(store)
     assert "1,605 saved frames" in capsys.readouterr().out
-    restore(directory, directory / "backups/maps.backup", 2)
+    restore_log(directory, directory / "backups/maps.backup", 2)
     assert [path.name for path in (directory / "backups").iterdir()] == ["maps.backup"]
     with open_store(directory / "data/holder-2") as store:
         assert read_all(store) == expected
@@ -43,14 +43,14 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
 
 def test_nothing_is_overwritten(directory):
     path = directory / "maps.backup"
-    backup(directory, path)
+    back_up_log(directory, path)
     with pytest.raises(InputError, match="already exists"):
-        backup(directory, path)
+        back_up_log(directory, path)
     with pytest.raises(InputError, match="already exists"):
-        restore(directory, path, 0)
+        restore_log(directory, path, 0)
     descriptor = lock_directory(directory / "data/holder-1")
     with pytest.raises(InputError, match="in use"):
-        restore(directory, path, 1)
+        restore_log(directory, path, 1)
     os.close(descriptor)
 
 
@@ -65,32 +65,32 @@ def test_nothing_is_overwritten(directory):
 )
 def test_damaged_backup_is_not_installed(directory, statement, message):
     path = directory / "maps.backup"
-    backup(directory, path)
+    back_up_log(directory, path)
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute(statement)
     with pytest.raises(InputError, match=message):
-        restore(directory, path, 1)
+        restore_log(directory, path, 1)
     assert not list((directory / "data/holder-1").iterdir())
 
 
 def test_wrong_source_is_named(directory):
     with pytest.raises(InputError, match=f"{DATABASE_NAME} does not exist"):
-        backup(directory, directory / "maps.backup", 1)
+        back_up_log(directory, directory / "maps.backup", 1)
     with pytest.raises(InputError, match="no holder-7"):
-        backup(directory, directory / "maps.backup", 7)
+        back_up_log(directory, directory / "maps.backup", 7)
     with pytest.raises(InputError, match="not a database"):
-        restore(directory, directory / "cluster.toml", 1)
+        restore_log(directory, directory / "cluster.toml", 1)
 
 
 def test_restore_names_the_changes_that_it_discards(directory, capsys):
-    backup(directory, directory / "maps.backup")
+    back_up_log(directory, directory / "maps.backup")
     (directory / "data/gateway-1").mkdir()
     with open_writer(directory / "data/gateway-1") as database, database:
         for action, offset in ("release", 1599), ("quarantine", 1600):
             attachments = (encode_attachment(roster_change=RosterChange(action, [7])),)
             (record,) = generate_records(1, GENESIS.frame + offset)
             index_attachments(database, msgspec.structs.replace(record, attachments=attachments))
-    restore(directory, directory / "maps.backup", 1)
+    restore_log(directory, directory / "maps.backup", 1)
     (line,) = (line for line in capsys.readouterr().out.splitlines() if "Discarded:" in line)
     assert line.endswith("roster quarantine 7")
 

@@ -44,7 +44,9 @@ def test_interleaved_rows_with_changing_times_form_one_sweep(tmp_path):
     assert list_channels(parse_survey(tmp_path, text)) == [[5, 65], [5, 65]]
 
 
-@pytest.mark.parametrize("level", ["-inf", "inf", "nan", "-nan", "-1.#J", "-nan(ind)"])
+@pytest.mark.parametrize(
+    "level", ["-inf", "inf", "nan", "-nan", "-1.#J", "-nan(ind)", '" -nan(ind)"']
+)
 def test_non_finite_level_is_not_occupied(tmp_path, level):
     text = format_sweep({3}).replace("-15.00, -40.00", f"-15.00, {level}")
     assert list_channels(parse_survey(tmp_path, text)) == [[3]]

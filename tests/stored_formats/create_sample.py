@@ -3,7 +3,7 @@
     python -m tests.stored_formats.create_sample tests/stored_formats/version-N
 
 Run it when a format gets a new version. Never regenerate an existing sample: it stands for the
-data that users already have.
+data that users already have. `version-2-initial` has records without `unrecovered_count`.
 """
 
 import hashlib

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
-from itertools import chain, islice
 from typing import Annotated, Any
 
 import typer
@@ -10,7 +9,7 @@ import typer
 from spectrum_watch.api import Activity, Emission, EmissionPage, Occupancy, OccupancyReport
 from spectrum_watch.cli import queries, tables
 from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
-from spectrum_watch.cli.options import JsonOption, format_json, print_json
+from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import (
     QUERY_TIMEOUT_S,
     FromOption,
@@ -32,7 +31,7 @@ _VERDICT_REASONS = {
 
 
 @inject_subscriber()
-def activity(
+def show_activity(
     subscriber: Subscriber,
     frequency: Annotated[str, typer.Argument(help="Such as 433.92MHz.", show_default=False)],
     at: Annotated[str, typer.Option(metavar="TIME", help=queries.TIME_HELP)] = "now",
@@ -73,7 +72,7 @@ def activity(
 
 
 @inject_subscriber()
-def emissions(
+def list_emissions(
     subscriber: Subscriber,
     start: FromOption = "-1m",
     end: ToOption = "now",
@@ -88,22 +87,21 @@ def emissions(
     """List emissions by start, with their end, bandwidth and gaps. JSON is one line each."""
     parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
-    limit = queries.resolve_limit(limit)
     parameters |= {"region": region, "locate": locate}
-    pages = queries.iterate_pages(subscriber, "/v1/emissions", EmissionPage, parameters, limit)
-    first_page = next(pages)
-    items = (item for page in chain([first_page], pages) for item in page.emissions)
-    if as_json:
-        tables.print_lines(map(format_json, islice(items, limit)))
-    elif not _print_emissions(islice(items, limit)):
-        print("No emission matches in the available maps.")
-    if limit and next(items, None):
-        tables.print_limit_notice(limit)
-    tables.print_caveats(first_page.observation)
+    queries.print_list(
+        subscriber,
+        "emissions",
+        EmissionPage,
+        parameters,
+        limit,
+        _print_emissions,
+        lambda _: "No emission matches in the available maps.",
+        as_json,
+    )
 
 
 @inject_subscriber()
-def occupancy(
+def report_occupancy(
     subscriber: Subscriber,
     start: FromOption = "-24h",
     end: ToOption = "now",

@@ -6,17 +6,51 @@ from typing import Annotated
 import typer
 
 _PANELS = {
-    "Try it": "demo.demo simulate.simulate dataset.dataset simulate.replay bench.bench",
-    "Run a cluster": "cluster.init cluster.up cluster.node cluster.provision monitor.status",
-    "Deploy to several machines": "cluster.package cluster.certify",
-    "Read maps": "monitor.watch export.export verify.verify",
-    "Analyse": "analysis.activity analysis.emissions analysis.occupancy enforcement.alerts "
-    "incidents.incidents location.locate enforcement.licences",
-    "Protect the map log": "backup.backup backup.restore backup.replace_holder",
-    "Test under faults": "chaos.chaos",
-    "Manage receivers": "fleet.fleet fleet.receiver fleet.roster",
+    "Try it": {
+        "demo": "demo.run_demo",
+        "simulate": "simulate.simulate_radios",
+        "dataset": "dataset.create_dataset",
+        "replay": "simulate.replay_dataset",
+        "bench": "bench.run_bench",
+    },
+    "Run a cluster": {
+        "init": "cluster.init_cluster",
+        "up": "cluster.start_cluster",
+        "node": "cluster.start_node",
+        "provision": "cluster.provision_receiver",
+        "status": "monitor.show_status",
+    },
+    "Deploy to several machines": {
+        "package": "cluster.package_machine",
+        "certify": "cluster.certify_nodes",
+    },
+    "Read maps": {
+        "watch": "monitor.watch_maps",
+        "export": "export.export_maps",
+        "verify": "verify.verify_path",
+    },
+    "Analyse": {
+        "activity": "analysis.show_activity",
+        "emissions": "analysis.list_emissions",
+        "occupancy": "analysis.report_occupancy",
+        "alerts": "enforcement.list_alerts",
+        "incidents": "incidents.incidents",
+        "locate": "location.locate_frequency",
+        "licences": "enforcement.licences",
+    },
+    "Protect the map log": {
+        "backup": "backup.back_up_log",
+        "restore": "backup.restore_log",
+        "replace-holder": "backup.replace_holder",
+    },
+    "Test under faults": {"chaos": "chaos.run_fault_suite"},
+    "Manage receivers": {
+        "fleet": "fleet.show_fleet",
+        "receiver": "fleet.show_receiver",
+        "roster": "fleet.roster",
+    },
 }
-"""The commands of each help panel, as MODULE.NAME within this package."""
+"""The commands of each help panel, with their MODULE.FUNCTION within this package."""
 
 
 def create_app(command_name: str | None = None) -> typer.Typer:
@@ -28,14 +62,14 @@ def create_app(command_name: str | None = None) -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
-    entries = [(panel, *path.split(".")) for panel in _PANELS for path in _PANELS[panel].split()]
-    requested = [entry for entry in entries if entry[-1].replace("_", "-") == command_name]
-    for panel, module_name, name in requested or entries:
-        command = getattr(import_module(f"spectrum_watch.cli.{module_name}"), name)
+    entries = [(panel, *item) for panel, commands in _PANELS.items() for item in commands.items()]
+    for panel, name, path in [entry for entry in entries if entry[1] == command_name] or entries:
+        module_name, attribute = path.split(".")
+        command = getattr(import_module(f"spectrum_watch.cli.{module_name}"), attribute)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
-            app.command(name.replace("_", "-"), rich_help_panel=panel)(command)
+            app.command(name, rich_help_panel=panel)(command)
     return app
 
 

@@ -28,7 +28,7 @@ HolderOption = Annotated[
 BackupArgument = Annotated[Path, typer.Argument(help="The backup file.", show_default=False)]
 
 
-def backup(
+def back_up_log(
     directory: ClusterArgument,
     path: BackupArgument,
     holder: Annotated[
@@ -43,7 +43,7 @@ def backup(
     _run_copy(create_backup, cluster, _get_data_directory(cluster, holder), path)
 
 
-def restore(directory: ClusterArgument, path: BackupArgument, holder: HolderOption) -> None:
+def restore_log(directory: ClusterArgument, path: BackupArgument, holder: HolderOption) -> None:
     """Verify a backup and install it for a stopped holder that has no database."""
     from spectrum_watch.holder.backup import restore_backup
 

@@ -44,7 +44,7 @@ class RunFigures(msgspec.Struct):
     traffic_per_frame: dict[str, float]
 
 
-def bench(
+def run_bench(
     scenario: ScenarioOption = "mixed",
     receiver_count: ReceiverCountOption = 800,
     duration: Annotated[float, typer.Option(help="Seconds. Every frame counts.")] = 60,

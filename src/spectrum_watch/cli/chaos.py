@@ -37,7 +37,7 @@ DirectoryOption = Annotated[
 ]
 
 
-def chaos(
+def run_fault_suite(
     fault: FaultOption = "all",
     duration: Annotated[
         float | None, typer.Option(help="Seconds of each sustained fault. Default: its own.")

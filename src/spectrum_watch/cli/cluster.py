@@ -38,7 +38,7 @@ LocationsOption = Annotated[
 ]
 
 
-def init(
+def init_cluster(
     directory: ClusterArgument,
     receiver_count: Annotated[
         int | None,
@@ -108,7 +108,7 @@ def init(
         console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
 
 
-def provision(
+def provision_receiver(
     directory: ClusterArgument,
     host: Annotated[str, typer.Option(help="The new receiver's machine.")] = "127.0.0.1",
     latitude: Annotated[float, typer.Option(help="Degrees north.")] = 0,
@@ -124,7 +124,7 @@ def provision(
     console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
 
 
-def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
+def certify_nodes(directory: ClusterArgument, names: NodeNames = None) -> None:
     """Issue missing and outdated certificates, and new ones for the named nodes or radios."""
     from spectrum_watch.cluster.certificates import issue_certificates
 
@@ -135,7 +135,7 @@ def certify(directory: ClusterArgument, names: NodeNames = None) -> None:
     console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
 
 
-def package(
+def package_machine(
     directory: ClusterArgument,
     path: Annotated[Path, typer.Argument(help="The tar file to write.", show_default=False)],
     names: NodeNames = None,
@@ -159,7 +159,7 @@ def package(
     console.print(f"Wrote {path} for {_list_names(nodes)}. It holds secrets.", soft_wrap=True)
 
 
-def up(
+def start_cluster(
     directory: ClusterArgument,
     host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
 ) -> None:
@@ -177,7 +177,7 @@ def up(
             time.sleep(0.2)
 
 
-def node(
+def start_node(
     directory: ClusterArgument,
     name: Annotated[str, typer.Argument(help="ROLE-ID, such as holder-0.", show_default=False)],
 ) -> None:

@@ -19,7 +19,7 @@ from spectrum_watch.cli.options import (
 )
 
 
-def dataset(
+def create_dataset(
     directory: Annotated[Path, typer.Argument(help="Where to write.", show_default=False)],
     scenario: ScenarioOption = "mixed",
     frame_count: Annotated[int, typer.Option("--frames", min=1, help="Frames to write.")] = 500,

@@ -62,7 +62,7 @@ class BacklogError(Exception):
     """Most maps of `BACKLOG_WINDOW_MS` are late, or one is late by all of it."""
 
 
-def demo(
+def run_demo(
     scenario: ScenarioOption = "mixed",
     receivers: Annotated[
         int | None,

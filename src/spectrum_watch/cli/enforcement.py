@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Iterator
-from itertools import chain, islice
+from itertools import islice
 from pathlib import Path
 from typing import Annotated
 
@@ -82,7 +82,7 @@ def list_licences(
 
 
 @inject_subscriber()
-def alerts(
+def list_alerts(
     subscriber: Subscriber,
     start: Annotated[
         str | None,
@@ -105,7 +105,6 @@ def alerts(
     as_json: JsonOption = False,
 ) -> None:
     """Print one alert per unlicensed emission, in order, without gaps or duplicates."""
-    format_alert = format_json if as_json else _format_alert
     if after is not None and start is not None:
         raise InputError("give --after or --from, not both")
     if follow or after is not None:
@@ -114,20 +113,19 @@ def alerts(
                 "--region, --locate and --to cannot be combined with --follow or --after"
             )
         for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
-            print(format_alert(alert), flush=True)
+            print(format_json(alert) if as_json else _format_alert(alert), flush=True)
         return
-    limit = queries.resolve_limit(limit)
-    parameters = queries.parse_interval(start or "-1m", end)
-    parameters |= {"region": region, "locate": locate}
-    pages = queries.iterate_pages(subscriber, "/v1/alerts", AlertPage, parameters, limit)
-    first_page = next(pages)
-    items = (alert for page in chain([first_page], pages) for alert in page.alerts)
-    alert_count = tables.print_lines(map(format_alert, islice(items, limit)))
-    if limit and next(items, None):
-        tables.print_limit_notice(limit)
-    elif not alert_count and not as_json:
-        print("No alert in this interval. Alerts start once licences are loaded.")
-    tables.print_caveats(first_page.observation)
+    parameters = queries.parse_interval(start or "-1m", end) | {"region": region, "locate": locate}
+    queries.print_list(
+        subscriber,
+        "alerts",
+        AlertPage,
+        parameters,
+        limit,
+        lambda items: tables.print_lines(map(_format_alert, items)),
+        lambda _: "No alert in this interval. Alerts start once licences are loaded.",
+        as_json,
+    )
 
 
 def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> Iterator[Alert]:

@@ -27,7 +27,7 @@ _SUFFIX_FORMATS: dict[str, ExportFormat] = {
 
 
 @inject_subscriber()
-def export(
+def export_maps(
     subscriber: Subscriber,
     path: Annotated[
         Path,

@@ -37,7 +37,7 @@ roster = typer.Typer(help="Change the roster while maps are published.", no_args
 
 
 @inject_subscriber()
-def fleet(subscriber: Subscriber, as_json: JsonOption = False) -> None:
+def show_fleet(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     """Show the margin above 60%, coverage per region, and receivers by state."""
     report = subscriber.get_fleet()
     if as_json:
@@ -84,7 +84,7 @@ def _format_delay(item: ReceiverReport | RegionCoverage) -> tuple[str, object]:
 
 
 @inject_subscriber()
-def receiver(
+def show_receiver(
     subscriber: Subscriber,
     receiver_id: Annotated[int, typer.Argument(min=0, show_default=False)],
     start: FromOption = "-1h",

@@ -1,7 +1,6 @@
 """The `incidents` commands."""
 
 from collections.abc import Iterable
-from itertools import chain, islice
 from typing import Annotated, get_args
 from urllib.parse import quote
 
@@ -11,7 +10,7 @@ import typer
 from spectrum_watch import api
 from spectrum_watch.cli import queries, tables
 from spectrum_watch.cli.location import RegionOption, format_origin
-from spectrum_watch.cli.options import JsonOption, format_json, print_json
+from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 
@@ -53,17 +52,16 @@ def list_incidents(
     parameters |= {"state": state, "ongoing": ongoing, "min_score": min_score, "sort": sort}
     parameters["min_duration_s"] = queries.parse_duration(min_duration)
     parameters |= {"region": region, "order": "asc" if ascending else "desc"}
-    limit = queries.resolve_limit(limit)
-    pages = queries.iterate_pages(subscriber, "/v1/incidents", api.IncidentPage, parameters, limit)
-    first_page = next(pages)
-    items = islice((item for page in chain([first_page], pages) for item in page.incidents), limit)
-    if as_json:
-        tables.print_lines(map(format_json, items))
-    elif not _print_incidents(items):
-        print("No incident matches." if first_page.licences_loaded else "No licences are loaded.")
-    if limit and first_page.total_count > limit:
-        tables.print_limit_notice(limit)
-    tables.print_caveats(first_page.observation)
+    queries.print_list(
+        subscriber,
+        "incidents",
+        api.IncidentPage,
+        parameters,
+        limit,
+        _print_incidents,
+        lambda page: "No incident matches." if page.licences_loaded else "No licences are loaded.",
+        as_json,
+    )
 
 
 @incidents.command("show")

@@ -27,7 +27,7 @@ _UNKNOWN_REASONS = {
 
 
 @inject_subscriber()
-def locate(
+def locate_frequency(
     subscriber: Subscriber,
     frequency: Annotated[str, typer.Argument(help="Such as 433.92MHz.", show_default=False)],
     start: FromOption = "-1m",

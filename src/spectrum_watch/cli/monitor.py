@@ -15,7 +15,7 @@ from spectrum_watch.client.subscriber import Subscriber
 
 
 @inject_subscriber()
-def watch(
+def watch_maps(
     subscriber: Subscriber,
     from_frame: Annotated[int | None, typer.Option(min=0, help="Default: the next map.")] = None,
     count: Annotated[int | None, typer.Option(min=1, help="Stop after this many maps.")] = None,
@@ -32,7 +32,7 @@ def watch(
 
 
 @inject_subscriber()
-def status(subscriber: Subscriber, as_json: JsonOption = False) -> None:
+def show_status(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     """Show the latest map, the fleet's margin, latency, and each holder's disk."""
     report = subscriber.get_status()
     if as_json:

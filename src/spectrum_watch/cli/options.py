@@ -50,7 +50,7 @@ ScenarioOption = Annotated[
     str,
     typer.Option(
         help="mixed, equal, hopping, limit-20, limit-30, path-loss, channel-noise, faulty, empty, "
-        "surge, crowded or jammed."
+        "surge, crowded, jammed, co-sited, bursts and others; an unknown name lists all."
     ),
 ]
 SeedOption = Annotated[int, typer.Option(min=0, help="Determines matrices, traffic and noise.")]
@@ -72,7 +72,7 @@ SampleOption = Annotated[
 ]
 
 
-def connect(
+def create_subscriber(
     directory: Path | None,
     urls: list[str] | None,
     token: str | None,

@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from itertools import chain, islice
 from multiprocessing.pool import ThreadPool
 from typing import Annotated, Any, Concatenate, Literal, TypeVar
 
@@ -18,8 +19,10 @@ from spectrum_watch.cli.options import (
     ClusterOption,
     TokenOption,
     UrlOption,
-    connect,
+    create_subscriber,
+    format_json,
 )
+from spectrum_watch.cli.tables import print_caveats, print_lines
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import UNIX_EPOCH
 from spectrum_watch.errors import InputError
@@ -63,7 +66,9 @@ def inject_subscriber(
             authority: AuthorityOption = None,
             **arguments: Any,
         ) -> None:
-            with connect(cluster_directory, url, token, authority, access=access) as subscriber:
+            with create_subscriber(
+                cluster_directory, url, token, authority, access=access
+            ) as subscriber:
                 command(subscriber, **arguments)
 
         _, *own = inspect.signature(command).parameters.values()
@@ -133,7 +138,31 @@ def resolve_frame(subscriber: Subscriber, text: str, now: datetime | None = None
     return max(0, elapsed // timedelta(milliseconds=band.frame_period_ms))
 
 
-def iterate_pages(
+def print_list(
+    subscriber: Subscriber,
+    name: str,
+    page_type: type[Page],
+    parameters: dict[str, Any],
+    limit: int | None,
+    print_items: Callable[[Iterator[Any]], int],
+    describe_empty: Callable[[Page], str],
+    as_json: bool,
+) -> None:
+    """Print the items of `/v1/NAME`, or why there are none, and then what limits the answer."""
+    limit = _resolve_limit(limit)
+    pages = _iterate_pages(subscriber, f"/v1/{name}", page_type, parameters, limit)
+    first_page = next(pages)
+    items = (item for page in chain([first_page], pages) for item in getattr(page, name))
+    if as_json:
+        print_lines(map(format_json, islice(items, limit)))
+    elif not print_items(islice(items, limit)):
+        print(describe_empty(first_page))
+    if limit and next(items, None):
+        print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
+    print_caveats(first_page.observation)
+
+
+def _iterate_pages(
     subscriber: Subscriber,
     path: str,
     page_type: type[Page],
@@ -156,7 +185,7 @@ def iterate_pages(
     yield page
 
 
-def resolve_limit(limit: int | None) -> int | None:
+def _resolve_limit(limit: int | None) -> int | None:
     """Return the most rows to print. Output to a file or a pipe is never cut by default."""
     if limit is None and sys.stdout.isatty():
         return TERMINAL_ROW_LIMIT

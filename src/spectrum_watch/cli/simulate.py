@@ -27,7 +27,7 @@ from spectrum_watch.errors import InputError
 RADIO_READY_TIMEOUT_S = 20
 
 
-def simulate(
+def simulate_radios(
     directory: ClusterArgument,
     scenario: ScenarioOption = "mixed",
     duration: Annotated[
@@ -80,7 +80,7 @@ def simulate(
         save_run(cluster, definition, range(frames.start, band.get_frame(time.time()) - 1))
 
 
-def replay(
+def replay_dataset(
     dataset: Annotated[Path, typer.Argument(help="The dataset directory.", show_default=False)],
     cluster_directory: Annotated[Path, typer.Option(help="Created if it holds no cluster.")],
     duration: Annotated[float | None, typer.Option(help="Loop for this many seconds.")] = None,

@@ -74,10 +74,6 @@ def print_licences(licences: Iterable[Licence]) -> None:
     )
 
 
-def print_limit_notice(limit: int) -> None:
-    print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
-
-
 def format_megahertz(frequency_hz: float) -> str:
     return f"{frequency_hz / 1e6:.3f}"
 

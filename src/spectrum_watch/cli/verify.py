@@ -17,7 +17,7 @@ from spectrum_watch.cli.options import (
     SampleOption,
     TokenOption,
     UrlOption,
-    connect,
+    create_subscriber,
     print_json,
     show_progress,
 )
@@ -36,7 +36,7 @@ class _ReplayedMap(OccupancyMap, frozen=True):
     latency_ms: float
 
 
-def verify(
+def verify_path(
     path: Annotated[
         Path,
         typer.Argument(
@@ -69,7 +69,7 @@ def verify(
     else:
         is_online = cluster_directory or url
         with (
-            connect(cluster_directory, url, token, authority)
+            create_subscriber(cluster_directory, url, token, authority)
             if is_online
             else nullcontext() as client
         ):
@@ -93,7 +93,7 @@ def _verify_cluster(directory: Path, sample_count: int) -> "Summary":
     cluster = Cluster.load(directory)
     source, frames = load_run(cluster)
     tally = Tally(source, sample_count)
-    with connect(directory, None, None, None) as subscriber:
+    with create_subscriber(directory, None, None, None) as subscriber:
         end_frame = min(frames.stop, (subscriber.get_status().last_saved_frame or 0) + 1)
         if end_frame <= frames.start:
             raise InputError(f"no map is saved since the simulation began at frame {frames.start}")

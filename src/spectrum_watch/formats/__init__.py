@@ -1,6 +1,1 @@
-"""The files that users bring and take away.
-
-- `licences`: `parse_register`; `licence_table`: `LicenceTable`.
-- `emissions`: `EmissionTracker`.
-- Exports: `maps_csv`, `sigmf` and `evidence`.
-"""
+"""The files that users bring and take away, and the rules that derive their content from maps."""

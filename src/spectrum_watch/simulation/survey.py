@@ -30,7 +30,7 @@ MAX_TITLE_ROW_COUNT = 20
 MAX_EXTRA_LEVEL_COUNT = 3
 STEP_TOLERANCE_HZ = 0.006  # Rounding of the step, and truncation of the range to whole Hz.
 
-_NON_FINITE = re.compile(r"[-+]?(1\.#|nan\()")  # Windows builds print "-1.#J" and "-nan(ind)".
+_NON_FINITE = re.compile(r"\s*[-+]?(1\.#|nan\()")  # Windows prints "-1.#J" and "-nan(ind)".
 _ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t])[ "]*\d\d?:\d\d')
 
 

@@ -3,11 +3,11 @@
 import { followEvents, getJson } from "./api.js";
 import { createOriginLink, createRegionField, FREQUENCY_COLUMNS } from "./columns.js";
 import { createBadge, createElement, createError, createItemTable, createPanel } from "./dom.js";
-import { convertToIso, formatInterval, formatTime } from "./format.js";
+import { convertToIso, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { followIncidents } from "./incidents.js";
 import { createNoLicencesNote } from "./licences.js";
-import { renderPagedList } from "./paging.js";
+import { loadListPanel } from "./paging.js";
 import { updateChildren } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
@@ -41,15 +41,8 @@ export function showAlerts(context) {
       region: values.region,
       limit: MAX_ROW_COUNT,
     };
-    const page = await getJson("v1/alerts", parameters);
-    pinTimes(forms.formatIntervalFields(page.interval));
-    const elements = renderPagedList(
-      "alerts",
-      parameters,
-      page,
-      renderAlerts.bind(null, live.band),
-    );
-    return [createPanel(`Alerts, ${formatInterval(page.interval)}`, ...elements)];
+    const renderItems = renderAlerts.bind(null, live.band);
+    return [await loadListPanel("Alerts", "alerts", parameters, pinTimes, renderItems)];
   });
 }
 

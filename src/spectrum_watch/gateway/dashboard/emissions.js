@@ -13,7 +13,6 @@ import {
 import {
   convertToIso,
   formatCount,
-  formatInterval,
   formatMegahertz,
   formatPercent,
   formatTime,
@@ -21,7 +20,7 @@ import {
 import * as forms from "./forms.js";
 import { renderLicences } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
-import { renderPagedList } from "./paging.js";
+import { loadListPanel } from "./paging.js";
 import { parseBandFrequency, parseDuration, parseFrequency, parseSavedTime } from "./parsing.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
@@ -143,15 +142,8 @@ export function showEmissions(context) {
       region: values.region,
       limit: PAGE_SIZE,
     };
-    const page = await getJson("v1/emissions", parameters);
-    pinTimes(forms.formatIntervalFields(page.interval));
-    const elements = renderPagedList(
-      "emissions",
-      parameters,
-      page,
-      renderEmissions.bind(null, context.live.band),
-    );
-    return [createPanel(`Emissions, ${formatInterval(page.interval)}`, ...elements)];
+    const renderItems = renderEmissions.bind(null, context.live.band);
+    return [await loadListPanel("Emissions", "emissions", parameters, pinTimes, renderItems)];
   });
 }
 

@@ -1,10 +1,10 @@
 // Lists that the API returns in pages.
 
 import { getJson } from "./api.js";
-import { createElement } from "./dom.js";
+import { createElement, createPanel } from "./dom.js";
 import { createReportActions } from "./downloads.js";
-import { formatCount } from "./format.js";
-import { createActionForm } from "./forms.js";
+import { formatCount, formatInterval } from "./format.js";
+import { createActionForm, formatIntervalFields } from "./forms.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
 import { updateChildren } from "./refresh.js";
 
@@ -16,6 +16,14 @@ function getNextPage(name, parameters, { interval, next_cursor }) {
   const { from_frame, to_frame } = interval;
   const position = { from_frame, to_frame, from_time: null, to_time: null, cursor: next_cursor };
   return getJson(`v1/${name}`, { ...parameters, ...position });
+}
+
+/** Request the list `v1/NAME`, put its absolute times in the URL, and return its panel. */
+export async function loadListPanel(title, name, parameters, pinTimes, renderItems) {
+  const page = await getJson(`v1/${name}`, parameters);
+  pinTimes(formatIntervalFields(page.interval));
+  const elements = renderPagedList(name, parameters, page, renderItems);
+  return createPanel(`${title}, ${formatInterval(page.interval)}`, ...elements);
 }
 
 /** Return the elements of the list `v1/NAME` from its first `page`, with a button for the next. */
