@@ -155,3 +155,12 @@ refuse a saved map. Maps and streams therefore use a day, and no horizon applies
 - One 200-receiver run had p99 of 0.1–1.1 s in every phase on both gateways, and 134 straggler
   timeouts at the coordinator. The same code and directory gave 39–49 ms four minutes later. The
   cause was not found.
+
+## Streams at a cold start
+
+A benchmark's plain HTTP client got 503 from the map stream just after a start. The gateway refused
+streams, and ended open ones, whenever no holder had served it for 1 s. The first fix waited 10 s. A
+fresh installation showed that to be wrong: holders stay `recovering` until a coordinator has compiled
+its kernels, over a minute later. A refusal only helps a client that can find a better gateway, so the
+10 s now run only while the gateway reaches under half of the holders. Answering 200 at once was
+rejected, because `Subscriber` would then never raise `GatewayUnavailableError`.

@@ -130,7 +130,7 @@ class MockPeer(StateMachine):
         self.log, self.role = log, role
         self.peers, self.sent_counts, self.changes = set(), {}, []
         self.status_time = 0
-        self.is_frozen = False
+        self.is_frozen = self.is_recovering = False
 
     def handle_connect(self, peer, now):
         self.peers.add(peer)
@@ -154,12 +154,14 @@ class MockPeer(StateMachine):
     def advance(self, now):
         count = len(self.log.records)
         for peer, sent_count in self.sent_counts.items():
-            if sent_count < count:
+            if sent_count < count and not self.is_recovering:
                 self.send(peer, self.log.get_segment(sent_count, count))
                 self.sent_counts[peer] = count
         if now >= self.status_time:
             self.status_time = now + 0.25
-            status = HolderStatus(False, self.log.end_frame, 1000, 10**9, None, {"commits": 7})
+            status = HolderStatus(
+                self.is_recovering, self.log.end_frame, 1000, 10**9, None, {"commits": 7}
+            )
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"receiver_refusals": 2}
                 status = CoordinatorStatus(

@@ -8,6 +8,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.client.subscriber import ChainChangedError, Subscriber
+from spectrum_watch.gateway.log import ISOLATION_TIMEOUT_S
 from spectrum_watch.gateway.replay import CHUNK_FRAME_COUNT, MAX_JOB_COUNT
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import FIRST_FRAME, MemoryLog, MockCluster, wait_until
@@ -81,20 +82,23 @@ def test_event_source_learns_its_position_and_is_told_to_retry(mock, client):
         assert response.text == ": this gateway reaches no serving holder\nretry: 1000\n\n"
 
 
-def test_streams_outlast_a_short_absence_of_the_holders(mock, client):
+@pytest.mark.parametrize(
+    ("state", "duration_s"), [("is_frozen", 0.5), ("is_recovering", ISOLATION_TIMEOUT_S + 1)]
+)
+def test_streams_outlast_a_stall_and_a_start(mock, client, state, duration_s):
     frame = mock.log.append([3]).frame
     mock.start_gateways(0)
     path = f"/v1/maps/stream?from_frame={frame + 1}"
     with ThreadPoolExecutor() as pool, client.stream("GET", path) as open_stream:
         for holder in mock.holders:
-            holder.is_frozen = True
+            setattr(holder, state, True)
         wait_until(lambda: client.get("/readyz").status_code == 503)
         paths = path, "/v1/alerts/stream", "/v1/recovered-maps/stream"
         requests = [client.build_request("GET", item) for item in paths]
         futures = [pool.submit(client.send, request, stream=True) for request in requests]
-        assert not wait(futures, timeout=0.5).done
+        assert not wait(futures, timeout=duration_s).done
         for holder in mock.holders:
-            holder.is_frozen = False
+            setattr(holder, state, False)
         mock.log.append([4])
         assert [future.result().status_code for future in futures] == [200] * 3
         for response in (open_stream, futures[0].result()):

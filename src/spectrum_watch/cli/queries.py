@@ -150,7 +150,7 @@ def print_list(
 ) -> None:
     """Print the items of `/v1/NAME`, or why there are none, and then what limits the answer."""
     limit = _resolve_limit(limit)
-    pages = _iterate_pages(subscriber, f"/v1/{name}", page_type, parameters, limit)
+    pages = iterate_pages(subscriber, f"/v1/{name}", page_type, parameters, limit)
     first_page = next(pages)
     items = (item for page in chain([first_page], pages) for item in getattr(page, name))
     if as_json:
@@ -162,7 +162,7 @@ def print_list(
     print_caveats(first_page.observation)
 
 
-def _iterate_pages(
+def iterate_pages(
     subscriber: Subscriber,
     path: str,
     page_type: type[Page],

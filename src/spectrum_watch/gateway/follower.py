@@ -21,6 +21,7 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
 from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.replication.quorum import compute_majority
 
 STATUS_TIMEOUT_S = 1.0
 """A peer without a status message for this long counts as unreachable."""
@@ -81,6 +82,13 @@ class Follower(StateMachine):
 
     def is_serving(self, now: float) -> bool:
         return any(holder.is_serving(now) for holder in self.holders)
+
+    def is_isolated(self, now: float) -> bool:
+        """Return whether no holder serves this gateway, and most do not even reach it."""
+        if self.is_serving(now):
+            return False
+        reachable_count = sum(holder.is_reachable(now) for holder in self.holders)
+        return reachable_count < compute_majority(len(self.holders))
 
     def get_coordinators(self, now: float) -> dict[int, CoordinatorStatus]:
         """Return the statuses of the reachable coordinators, the most recently heard first."""

@@ -17,8 +17,8 @@ from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
 LAG_TIMEOUT_S = 2.0
-HOLDER_TIMEOUT_S = 10.0
-"""How long streams outlast the absence of every holder, as during a start or a stall."""
+ISOLATION_TIMEOUT_S = 10.0
+"""How long streams wait at a gateway that the holders do not reach, or that was paused."""
 SEGMENT_RECORD_COUNT = 1024
 
 
@@ -51,8 +51,8 @@ class MapLog:
         self._futures: dict[int, asyncio.Future[Result]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._notified_at = 0.0
-        self._unserved_since: float | None = None
-        """The first of the latest consecutive steps that found no serving holder."""
+        self._isolated_since: float | None = None
+        """The first of the latest consecutive steps that found the gateway isolated."""
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
@@ -62,10 +62,13 @@ class MapLog:
         if not self.follower.is_serving(time.monotonic()):
             raise UnavailableError("this gateway reaches no serving holder")
 
-    async def wait_for_holder(self) -> None:
-        """Like `require_holder`, but fail only once none has served for `HOLDER_TIMEOUT_S`."""
+    async def wait_for_holder(self, is_abandoned: Callable[[], bool] = bool) -> None:
+        """Like `require_holder`, but fail only if another gateway may do better.
+
+        While most holders are reachable but recovering, as at a start, no gateway can serve.
+        """
         while not self.follower.is_serving(now := time.monotonic()):
-            if self._unserved_since is not None and now > self._unserved_since + HOLDER_TIMEOUT_S:
+            if is_abandoned() or now > (self._isolated_since or now) + ISOLATION_TIMEOUT_S:
                 self.require_holder()
             await self.changed.wait()
 
@@ -123,8 +126,8 @@ class MapLog:
             if not future.cancelled():
                 future.set_result(result)
         self.follower.results.clear()
-        is_serving = self.follower.is_serving(now)
-        self._unserved_since = None if is_serving else self._unserved_since or now
+        is_isolated = self.follower.is_isolated(now)
+        self._isolated_since = (self._isolated_since or now) if is_isolated else None
         has_grown = self.tail.end_frame > previous_end_frame
         if has_grown and was_current and previous_end_frame in self.tail:
             self._record_latencies(previous_end_frame)

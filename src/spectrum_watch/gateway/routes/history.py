@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Depends, Path, Query, Response
+from fastapi import APIRouter, Depends, Path, Query, Request, Response
 from pydantic import Field
 
 from spectrum_watch import api
@@ -204,6 +204,7 @@ async def get_alerts(
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))
 async def stream_alerts(
     gateway: CurrentGateway,
+    request: Request,
     query: Annotated[StreamParameters, Query()],
     last_event_id: LastEventId = None,
 ) -> Response:
@@ -211,7 +212,7 @@ async def stream_alerts(
 
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next frame that is saved.
     """
-    return await open_feed(gateway, gateway.alerts, query.from_frame, last_event_id)
+    return await open_feed(gateway, request, gateway.alerts, query.from_frame, last_event_id)
 
 
 @router.get("/v1/recovered-maps", responses=describe_responses(api.RecoveredMapPage))
@@ -233,6 +234,7 @@ async def get_recovered_maps(
 )
 async def stream_recovered_maps(
     gateway: CurrentGateway,
+    request: Request,
     query: Annotated[StreamParameters, Query()],
     last_event_id: LastEventId = None,
 ) -> Response:
@@ -240,7 +242,9 @@ async def stream_recovered_maps(
 
     Starts after `Last-Event-ID`, else at log position `from_frame`, else at the log's end.
     """
-    return await open_feed(gateway, gateway.recovered_maps, query.from_frame, last_event_id)
+    return await open_feed(
+        gateway, request, gateway.recovered_maps, query.from_frame, last_event_id
+    )
 
 
 @router.get(

@@ -63,7 +63,7 @@ async def stream_maps(
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next map that is saved.
     """
     log = gateway.log
-    await log.wait_for_holder()
+    await log.wait_for_holder(request.state.stream.transport.is_closing)
     from_frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
     if last_event_id is not None:
         from_frame = last_event_id + 1

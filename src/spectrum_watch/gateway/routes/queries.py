@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Annotated, Concatenate, ParamSpec
 
-from fastapi import Header, Response
+from fastapi import Header, Request, Response
 
 from spectrum_watch.api import FROM_FRAME_HEADER
 from spectrum_watch.gateway.gateway import Gateway
@@ -53,10 +53,14 @@ async def run_query(
 
 
 async def open_feed(
-    gateway: Gateway, feed: IndexFeed, from_frame: int | None, last_event_id: str | None
+    gateway: Gateway,
+    request: Request,
+    feed: IndexFeed,
+    from_frame: int | None,
+    last_event_id: str | None,
 ) -> Response:
     log = gateway.log
-    await log.wait_for_holder()
+    await log.wait_for_holder(request.state.stream.transport.is_closing)
     cursor = log.follower.saved_end_frame if from_frame is None else from_frame, 0
     if last_event_id:
         frame, number = parse_key(last_event_id)
