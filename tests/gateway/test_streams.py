@@ -102,7 +102,8 @@ def test_streams_outlast_a_stall_and_a_start(mock, client, state, duration_s):
         mock.log.append([4])
         assert [future.result().status_code for future in futures] == [200] * 3
         for response in (open_stream, futures[0].result()):
-            assert next(response.iter_lines()) == f"id: {frame + 1}"
+            ids = (line for line in response.iter_lines() if line.startswith("id"))
+            assert next(ids) == f"id: {frame + 1}"
 
 
 def test_subscriber_reports_a_restored_log(mock):
