@@ -22,7 +22,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.fusion import Fleet
 from benchmarks.tables import FRAMES_PER_SECOND, format_table
-from spectrum_watch.cluster.provisioning import RECEIVERS_PER_AGGREGATOR
+from spectrum_watch.cluster.provisioning import choose_aggregator_count
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 
 MESSAGE = bytes(256)
@@ -42,7 +42,7 @@ def measure_median_s(operation: Callable[[], object], count: int, period_s: floa
 
 def measure_tree(receiver_count: int) -> tuple[float, float]:
     """Return the round trip and the CPU seconds of a tick through processes that only echo."""
-    fan_outs = [max(receiver_count // RECEIVERS_PER_AGGREGATOR, 1)]
+    fan_outs = [choose_aggregator_count(receiver_count)]
     fan_outs.append(receiver_count // fan_outs[0])
     context = multiprocessing.get_context("fork")
     cpu_s = context.Value("d")

@@ -53,7 +53,7 @@ def init_cluster(
     band_start_hz: Annotated[float, typer.Option(help="The lower edge of channel 0.")] = 0,
     band_width_hz: Annotated[float, typer.Option(help="The width of all channels together.")] = 2e9,
     aggregators: Annotated[
-        int | None, typer.Option(min=1, help="Default: one per 100 receivers.")
+        int | None, typer.Option(min=1, help="Default: 8 for 800 receivers, 20 for 4,000.")
     ] = None,
     coordinators: Annotated[int, typer.Option(min=1, max=9, help="One is active at a time.")] = 3,
     holders: Annotated[

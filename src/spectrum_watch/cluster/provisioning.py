@@ -32,6 +32,8 @@ from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 
 LOOPBACK = ("127.0.0.1",)
 RECEIVERS_PER_AGGREGATOR = 100
+AGGREGATOR_COST = 10
+"""A coordinator spends as much on one aggregator as an aggregator does on this many receivers."""
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 """An outgoing connection can take any port in this range, also that of a stopped node."""
 
@@ -90,6 +92,12 @@ def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
     return _save(extended, document.as_string().encode())
 
 
+def choose_aggregator_count(receiver_count: int) -> int:
+    """Beyond 1,000 receivers, load the coordinator and each aggregator equally."""
+    balanced_count = math.sqrt(receiver_count / AGGREGATOR_COST)
+    return max(2, math.ceil(min(receiver_count / RECEIVERS_PER_AGGREGATOR, balanced_count)))
+
+
 def _save(cluster: Cluster, content: bytes) -> Cluster:
     write_file(cluster.directory / "cluster.toml", content)
     return cluster
@@ -103,8 +111,7 @@ def _create_configuration(layout: Layout) -> Configuration:
             f"the roster has {receiver_count} receivers; it needs {minimum} (so that one alone "
             f"cannot create a channel) to {MAX_RECEIVER_COUNT}"
         )
-    default_aggregator_count = max(2, math.ceil(receiver_count / RECEIVERS_PER_AGGREGATOR))
-    aggregator_count = layout.aggregator_count or default_aggregator_count
+    aggregator_count = layout.aggregator_count or choose_aggregator_count(receiver_count)
     hosts_by_role = [
         _spread_hosts(layout.hosts[::-1], layout.gateway_count),
         _spread_hosts(layout.hosts, layout.coordinator_count),

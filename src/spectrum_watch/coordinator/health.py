@@ -1,18 +1,19 @@
 """What the receivers say about themselves, and whether more of them are still arriving. No I/O."""
 
 from collections import Counter, deque
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
-from spectrum_watch.coordinator.radio_faults import find_radio_faults
+from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_faults
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.coordinator.similarity import SimilarityIndex
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
-from spectrum_watch.protocol.versions import group_versions
+from spectrum_watch.protocol.versions import VersionGroups, group_versions
 
 STABILITY_PERIOD_S = 1.0
 """Longer than the longest delay between a running node's attempts to connect."""
@@ -34,6 +35,11 @@ class FleetHealth:
         self._map_count = 0
         self._similarity = SimilarityIndex()
         self._compared: int | None = None
+        self._diagnosed: int | None = None
+        """The receivers that the next three attributes describe, or None if those are stale."""
+        self._connected_receivers: dict[int, Health] = {}
+        self._faults: dict[int, RadioFault] = {}
+        self._versions: VersionGroups = {}
         self._link_counts: deque[tuple[float, int]] = deque()
         self.sending = 0
         """The receivers whose radios were sending at their last report."""
@@ -56,11 +62,19 @@ class FleetHealth:
                 continue
             previous = self._receivers.get(receiver_id, Health(None, None, {}))
             self._receivers[receiver_id] = health
+            if receiver_id in self._connected_receivers:
+                self._connected_receivers[receiver_id] = health
             for name in health.counters.keys() | previous.counters.keys():
                 change = health.counters.get(name, 0) - previous.counters.get(name, 0)
                 self._receiver_counters[f"receiver_{name}"] += change
             self.sending &= ~(1 << receiver_id)
             self.sending |= health.is_radio_sending << receiver_id
+            if (
+                previous.fingerprint is None
+                or previous.radio_condition != health.radio_condition
+                or previous.package_version != health.package_version
+            ):
+                self._diagnosed = None
             if previous.fingerprint != health.fingerprint:
                 self._similarity.add_fingerprint(receiver_id, health.fingerprint)
                 self._compared = None
@@ -91,30 +105,43 @@ class FleetHealth:
             self._late_shares = {key: round(count / self._map_count, 3) for key, count in counts}
             self._late_counts, self._map_count = Counter(), 0
 
-    def add_reports(self, status: CoordinatorStatus, connected: int) -> CoordinatorStatus:
+    def add_reports(
+        self, status: CoordinatorStatus, connected: int, peer_versions: Mapping[NodeId, str]
+    ) -> CoordinatorStatus:
         """Return `status` with what the `connected` receivers and the aggregators report."""
         counters = Counter(status.counters) + self._receiver_counters
         for totals in self._aggregator_counters.values():
             counters.update({f"aggregator_{name}": count for name, count in totals.items()})
-        receivers = {key: item for key, item in self._receivers.items() if connected >> key & 1}
-        conditions = {key: item.radio_condition for key, item in receivers.items()}
-        faults = find_radio_faults(self._sites, conditions)
-        kinds: dict[int, str] = {key: fault.kind for key, fault in faults.items()}
-        problems = {key: fault.description for key, fault in faults.items()}
+        if connected != self._diagnosed:
+            self._diagnose_receivers(connected)
+        receivers = self._connected_receivers
+        kinds = {key: fault.kind for key, fault in self._faults.items()}
+        problems = {key: fault.description for key, fault in self._faults.items()}
         problems |= {key: item.problem for key, item in receivers.items() if item.problem}
         for receiver_id in iterate_bits(self.duplicates):
             problems[receiver_id] = "another receiver has the same matrix, or nearly the same"
             kinds[receiver_id] = "duplicate_matrix"
-        offsets_ms = {key: item.clock_offset_ms for key, item in receivers.items()}
-        versions = {
-            NodeId(Role.RECEIVER, key): item.package_version for key, item in receivers.items()
-        }
         return replace(
             status,
-            versions=group_versions(versions, status.versions),
+            versions=group_versions(peer_versions, self._versions),
             problems=problems,
             counters=dict(counters),
             late_shares=self._late_shares,
             radio_faults=kinds,
-            clock_offsets_ms={key: value for key, value in offsets_ms.items() if value is not None},
+            clock_offsets_ms={
+                key: item.clock_offset_ms
+                for key, item in receivers.items()
+                if item.clock_offset_ms is not None
+            },
         )
+
+    def _diagnose_receivers(self, connected: int) -> None:
+        """At 4,000 receivers this outlasts a tick, so it runs only after a change."""
+        receivers = {key: item for key, item in self._receivers.items() if connected >> key & 1}
+        conditions = {key: item.radio_condition for key, item in receivers.items()}
+        versions = {
+            NodeId(Role.RECEIVER, key): item.package_version for key, item in receivers.items()
+        }
+        self._diagnosed, self._connected_receivers = connected, receivers
+        self._faults = find_radio_faults(self._sites, conditions)
+        self._versions = group_versions(versions, {})

@@ -23,7 +23,6 @@ from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.replication import Epoch
-from spectrum_watch.protocol.versions import group_versions
 from spectrum_watch.replication.proposer import Proposer
 
 POLLS_PER_TIMEOUT = 6
@@ -190,10 +189,9 @@ class Coordinator(StateMachine):
             connected=convert_to_ranges(routing.connected),
             lagging=convert_to_ranges(routing.lagging),
             problems={},
-            versions=group_versions(self.peer_versions, {}),
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
             slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
         )
-        status = self._health.add_reports(status, routing.connected)
+        status = self._health.add_reports(status, routing.connected, self.peer_versions)
         self.outbox += [(gateway, status) for gateway in self._gateways]
