@@ -56,7 +56,7 @@ class Schedule(StrEnum):
     SHRINKING = "shrinking"
     """5% of the contributors leave before each iteration after the first."""
     EARLY = "early"
-    """The next query is planned from 85% of the answers, and 1% miss the last deadline."""
+    """The next query is planned from 78% of the answers, and 1% miss the last deadline."""
 
 
 @dataclass
@@ -150,7 +150,7 @@ class Fleet:
         """Append `query`'s iteration to `iterations`. Return the result or the next query."""
         shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
         is_early = self.schedule is Schedule.EARLY
-        early_count = round(0.85 * len(arrivals)) if is_early else len(arrivals)
+        early_count = round(0.78 * len(arrivals)) if is_early else len(arrivals)
         timely_count = round(0.99 * len(arrivals)) if is_early else len(arrivals)
 
         def merge_answers(part: list[tuple[int, bytes]]) -> None:

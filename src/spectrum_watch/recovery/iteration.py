@@ -12,9 +12,8 @@ from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.votes import build_width
 
-SHORTCUT_SIGMAS = ((3.5, 2.5), (3.5, 2.5), (3.5, 1.5), (1.5, 0.3), (0.6, 0.0), (0.0, 0.0))
-"""The near and distant margins by iteration. A band whose whole path is close to the threshold can
-never meet the first, and following it exactly would take an iteration for every few channels."""
+REORDERING_RISKS = (0.01, 0.01, 0.02, 0.05, 0.1)
+"""The highest accepted risk of a reordering, by iteration. The last holds for all later ones."""
 
 
 class Evidence(NamedTuple):
@@ -47,7 +46,7 @@ class Iteration:
 @lru_cache(maxsize=8192)
 def create_criterion(shape: Shape, contributor_count: int, iteration_number: int = 1) -> Criterion:
     threshold = compute_threshold(shape, contributor_count) / contributor_count
-    sigmas = SHORTCUT_SIGMAS[min(iteration_number, len(SHORTCUT_SIGMAS)) - 1]
+    risk = REORDERING_RISKS[min(iteration_number, len(REORDERING_RISKS)) - 1]
     return Criterion(
-        shape.projection_count, shape.max_support_size, contributor_count, threshold, *sigmas
+        shape.projection_count, shape.max_support_size, contributor_count, threshold, risk
     )

@@ -7,17 +7,18 @@ that can affect a map is to mark a query as the last; the map may then be flagge
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import compress
 
 import numpy as np
 
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Flags, Integers
-from spectrum_watch.recovery.kernels.forecast import forecast_paths
-from spectrum_watch.recovery.kernels.observations import HISTORY_LENGTH, build_model
+from spectrum_watch.recovery.kernels.forecast import Effort, forecast_paths
+from spectrum_watch.recovery.kernels.observations import HISTORY_LENGTH, Priors, build_model
 from spectrum_watch.recovery.kernels.path import REPORT_ORDERED, verify_path
 from spectrum_watch.recovery.kernels.queries import assemble_query
+from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
@@ -35,7 +36,9 @@ from spectrum_watch.recovery.verifier import (
 )
 from spectrum_watch.recovery.votes import ProposalWidth
 
-MAX_ITERATION_COUNT = 8
+MAX_ITERATION_COUNT = 16
+_STATE_BYTE_COUNT = 25
+"""About the least that one more state adds to an answer."""
 _MIN_CONTESTED_COUNT = 8
 """With this many recent channels outside the base, terms at the full fit do not predict a path."""
 _FALLBACK_STATE = State(0, REPORT_MEMBERS)
@@ -43,6 +46,11 @@ _FALLBACK_STATE = State(0, REPORT_MEMBERS)
 _MIN_FIRST_PROPOSALS_PER_CHANNEL = 6
 _MAX_EARLY_PLAN_COUNT = 2
 """Later plans must predict close contests, which a partial sum cannot."""
+_RETURN_ODDS = 0.2
+"""That a recurring channel which the newest map lacks is occupied again at its earlier power."""
+_FADING_GAIN = 1.1
+"""The mean ratio of noise to residual power, over the ratio of their mean levels in dB."""
+_NO_PRIORS = Priors(np.zeros(0), np.zeros(0), 0.0, 0.0)
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 # Common random numbers make a plan a pure function of the iterations.
 _NORMALS = np.random.default_rng(0).standard_normal(2039)
@@ -55,16 +63,15 @@ class Budget:
     max_state_byte_count: int
     first_fraction: float
     """The fraction of the channels that the first scan proposes."""
-    base_sigma: float
-    """The prediction error that the first skip must tolerate."""
+    min_vote_sigma: float
+    """A channel whose vote stands out by this much is a candidate."""
     turnover: float
     """The fraction of the contributors that is assumed to change between iterations."""
-    sample_count: int
-    """The number of paths to sample."""
+    effort: Effort
 
 
-CHEAP_ROUND_TRIP_BUDGET = Budget(400, 600, 1 / 128, 2.5, 0.005, 32)
-COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 1000, 1 / 11, 3.0, 0.01, 128)
+CHEAP_ROUND_TRIP_BUDGET = Budget(400, 600, 1 / 128, 3.1, 0.005, Effort(2.5, 24, 200, 32))
+COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 1000, 1 / 11, 3.0, 0.01, Effort(3.0, 128, 800, 96))
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,6 +83,16 @@ class Policy:
     @property
     def budget(self) -> Budget:
         return COSTLY_ROUND_TRIP_BUDGET if self.is_round_trip_costly else CHEAP_ROUND_TRIP_BUDGET
+
+
+@dataclass(frozen=True)
+class _FirstQuery(Query):
+    """Carries what the recent frames showed to the frame's second plan. It is not encoded."""
+
+    odds: tuple[float, ...] = field(default=(), compare=False)
+    scores: tuple[float, ...] = field(default=(), compare=False)
+    min_score: float = field(default=0.0, compare=False)
+    noise_level_db: float | None = field(default=None, compare=False)
 
 
 def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) -> Query:
@@ -104,7 +121,28 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
     ):
         hint.sort(key=base.__contains__, reverse=True)
         states.append(State((1 << len(base)) - 1, REPORT_NON_MEMBERS))
-    return Query(tuple(hint), (), tuple(states), width.threshold_code, width.rice_bits)
+    latest = set(recent[-1].channels if recent else ())
+    return _FirstQuery(
+        tuple(hint), (), tuple(states), width.threshold_code, width.rice_bits,
+        odds=tuple([counts[c] / 2 if c in latest else _RETURN_ODDS for c in hint]),
+        scores=tuple([scores[channel] for channel in hint]),
+        min_score=max(min(scores.values(), default=0.0), 0.0),
+        noise_level_db=recent[-1].residual_level_db if recent else None,
+    )  # fmt: skip
+
+
+def _list_priors(iterations: Sequence[Iteration], table: TermTable) -> Priors:
+    """Return the priors for the next plan. Later iterations measure what they only suggest."""
+    query = iterations[-1].query
+    if not isinstance(query, _FirstQuery) or query.noise_level_db is None:
+        return _NO_PRIORS
+    share = _FADING_GAIN * 10 ** (min(query.noise_level_db - table.levels_db.item(0), 0) / 10)
+    return Priors(
+        np.array(query.odds, float),
+        np.array(query.scores),
+        min(max(share, 0.01), 1.0),
+        query.min_score,
+    )
 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
@@ -119,14 +157,15 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     criterion = create_criterion(shape, count, len(iterations) + 1)
     history += history[-1:] * (HISTORY_LENGTH - length)  # A kernel has one signature.
     columns = zip(*history, strict=True)
-    model = build_model(criterion, *columns, length, channel_count, budget.turnover)
-    # If the first skip fails, the query measures nothing of the path, so it keeps full margins.
-    candidates, paths = forecast_paths(
-        criterion, create_criterion(shape, count), model, _NORMALS, budget.base_sigma,
-        budget.sample_count,
-    )  # fmt: skip
-    is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
+    priors = _list_priors(iterations, history[-1].table)
+    model = build_model(
+        criterion, *columns, length, channel_count, budget.turnover, priors, budget.min_vote_sigma
+    )
     price = float(budget.iteration_price * 3 ** min(len(iterations) - 1, 3))
+    candidates, paths = forecast_paths(
+        criterion, model, _NORMALS, budget.effort, _STATE_BYTE_COUNT / price
+    )
+    is_last = len(iterations) + 1 >= MAX_ITERATION_COUNT
     widths, width_table = get_widths(shape, count)
     channels, states, reports, width_index = assemble_query(
         criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,

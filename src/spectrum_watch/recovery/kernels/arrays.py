@@ -24,6 +24,15 @@ def count_flags(flags: Flags) -> int:
 
 
 @compile_leaf
+def count_extra(flags: Flags, others: Flags) -> int:
+    """Return how many of `flags` are set where `others` is not."""
+    count = 0
+    for index in range(len(flags)):
+        count += flags[index] > others[index]
+    return count
+
+
+@compile_leaf
 def is_equal(left: Flags, right: Flags) -> bool:
     difference = False
     for index in range(len(left)):
@@ -63,6 +72,15 @@ def take_rows(matrix: NDArray[Any], rows: Integers) -> NDArray[Any]:
         for column in range(matrix.shape[1]):
             taken[index, column] = matrix[row, column]
     return taken
+
+
+@compile_leaf
+def find_value(values: Integers, value: int) -> int:
+    """Return the last index of `value`, or -1, by a reduction that vectorises."""
+    found = -1
+    for index in range(len(values)):
+        found = max(found, index if values[index] == value else -1)
+    return found
 
 
 @compile_leaf

@@ -9,7 +9,7 @@ noise.
 import math
 from typing import NamedTuple
 
-from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers, compile_leaf
+from spectrum_watch.recovery.kernels.algebra import Flags, Floats, compile_leaf
 from spectrum_watch.recovery.kernels.arrays import count_flags
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
@@ -22,6 +22,10 @@ MIN_CEILING_FRACTION = 0.8
 """Of the threshold's excess over 1. Votes could not rule out channels under a lower ceiling."""
 
 _MAX_NEAR_COUNT = 4
+_NEAR_SIGMA = 3.5
+"""The margin of a skip's last _MAX_NEAR_COUNT steps, in standard deviations."""
+_DISTANT_SIGMA = 2.5
+"""The margin of its earlier steps, where a lost contest rarely changes the result."""
 
 
 class Criterion(NamedTuple):
@@ -32,10 +36,8 @@ class Criterion(NamedTuple):
     contributor_count: int
     threshold: float
     """As a mean term."""
-    near_sigma: float
-    """The margin of a shortcut's last _MAX_NEAR_COUNT steps, in standard deviations."""
-    distant_sigma: float
-    """The margin of its earlier steps, where a lost contest rarely changes the result."""
+    max_risk: float
+    """The highest probability of failure at which a reordering is accepted."""
 
 
 @compile_leaf
@@ -51,39 +53,8 @@ def compute_margin(criterion: Criterion, term: float, dimension: int, missing_co
     A contest has one drift per step between the states, and all missing channels must lose it.
     """
     variance = compute_drift_variance(criterion, term, dimension)
-    sigma = criterion.near_sigma if missing_count <= _MAX_NEAR_COUNT else criterion.distant_sigma
+    sigma = _NEAR_SIGMA if missing_count <= _MAX_NEAR_COUNT else _DISTANT_SIGMA
     return sigma * math.sqrt(variance * (2 * missing_count - 1) / missing_count)
-
-
-@compile_leaf
-def find_reordering_end(
-    criterion: Criterion, members: Flags, terms: Floats, errors: Floats, chain: Integers
-) -> int:
-    """Return the last index in `chain` whose state SOMP reaches from the first, in some order.
-
-    `chain` holds rows of the arrays, each with one more member. At every step, the added channel
-    must beat the threshold and all channels outside the end state by a margin, which makes the
-    order among the added channels irrelevant. Each term may be wrong by its entry in `errors`.
-    """
-    for end in range(len(chain) - 1, 1, -1):
-        target, is_clear = chain[end], True
-        dimension = criterion.projection_count - count_flags(members[target])
-        for step in range(end, -1, -1):
-            row, rival, lowest = chain[step], criterion.threshold, math.inf
-            # At the end state, any of the added channels may have been the last.
-            before, after = (chain[0], target) if step == end else (row, chain[step + 1])
-            for column in range(members.shape[1]):
-                term, error = terms[row, column], errors[row, column]
-                if not members[target, column] and term + error > rival:
-                    rival = term + error
-                if members[after, column] and not members[before, column]:
-                    lowest = min(lowest, 0.0 if math.isnan(term) else term - error)
-            is_clear = lowest > rival + compute_margin(criterion, rival, dimension, end - step + 1)
-            if not is_clear:
-                break
-        if is_clear:
-            return end
-    return 0
 
 
 @compile_leaf
@@ -113,20 +84,25 @@ def compute_skip_ceiling(
         if not target[column] and target_terms[column] > rival:
             rival = target_terms[column]
     level = max(rival, criterion.threshold)
-    remaining_count = start_dimension - target_dimension
-    ceiling = math.inf if remaining_count else 0.0
-    is_prefix = True
-    for column in range(len(prefix_terms)):
-        is_prefix &= target[column]
+    ceiling = math.inf if start_dimension > target_dimension else 0.0
+    max_margin = compute_margin(criterion, level, target_dimension + 1, _MAX_NEAR_COUNT)
+    prefix_count = remaining_count = 0
+    while prefix_count < len(prefix_terms) and target[prefix_count]:
+        prefix_count += 1
+    for column in range(len(prefix_terms) - 1, -1, -1):  # The weakest channels come last.
         if start[column] or not target[column]:
             continue
+        remaining_count += 1
         subset_share = 0.0
         if start_terms[column] > 1:
             subset_share = (start_terms[column] - 1) / start_dimension
-        if is_prefix and prefix_terms[column] > 1:
+        if column < prefix_count and prefix_terms[column] > 1:
             prefix_dimension = criterion.projection_count - column - 1
             subset_share = max(subset_share, (prefix_terms[column] - 1) / prefix_dimension)
         target_share = (target_terms[column] - 1) / (target_dimension + 1)
+        lowest = 1 + min(subset_share, target_share) * target_dimension - max_margin
+        if lowest >= max(ceiling, criterion.threshold):
+            continue
         for missing_count in range(1, remaining_count + 1):
             dimension = target_dimension + missing_count
             share = max(subset_share, target_share / (1 + (missing_count - 1) * maskings[column]))
@@ -135,7 +111,6 @@ def compute_skip_ceiling(
             ceiling = min(ceiling, 1 + excess * target_dimension / dimension)
             if 1 + excess < criterion.threshold or ceiling <= rival:
                 return 0.0
-        remaining_count -= 1
     return ceiling
 
 
@@ -176,6 +151,12 @@ def compute_term_floor(
     criterion: Criterion, state: Flags, ceiling: float, maskings: Floats, fitted: Flags
 ) -> float:
     """Return the least 8-bit term at `fitted` of a channel that reaches `ceiling` at `state`."""
-    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
     offset = measure_offset(criterion, state, ceiling, maskings, fitted, count_flags(fitted))
-    return float(compute_floor(offset, variance / criterion.contributor_count, TERM_SIGMA))
+    return float(compute_floor(offset, compute_rounding_variance(criterion), TERM_SIGMA))
+
+
+@compile_leaf
+def compute_rounding_variance(criterion: Criterion) -> float:
+    """Return the variance that 8-bit codes add to a mean term near the threshold."""
+    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
+    return variance / criterion.contributor_count

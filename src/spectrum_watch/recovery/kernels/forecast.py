@@ -1,4 +1,8 @@
-"""Samples SOMP's paths from the planner's model, and lists the states that would verify them."""
+"""Samples SOMP's paths from the planner's model, and lists the states that would verify them.
+
+Two things are uncertain. Which candidates are occupied is enumerated, as *hypotheses*. The error of
+each predicted term is sampled, unless a hypothesis leaves no close contest.
+"""
 
 import math
 from typing import NamedTuple
@@ -14,39 +18,41 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
+from spectrum_watch.recovery.kernels.arrays import count_flags, find_value
 from spectrum_watch.recovery.kernels.bounds import (
     Criterion,
+    compute_drift_variance,
     compute_skip_ceiling,
-    find_reordering_end,
 )
 from spectrum_watch.recovery.kernels.model import (
     Model,
+    Workspace,
     create_workspace,
     predict_terms,
     reorder_model,
 )
+from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
+from spectrum_watch.recovery.kernels.trunk import Trunk, plan_trunk, predict_order
 
+_MAX_HYPOTHESIS_COUNT = 48
 _MAX_PREDICTED_ENTRY_COUNT = 400_000  # The model entries that sampling may read.
-_MAX_SAMPLED_STATE_COUNT = 96
-_MAX_SAMPLED_STEP_COUNT = 500
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
+_TAIL_LENGTH = 4  # The steps that decide the result if the earlier ones can be reordered.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
-_REORDERING_SIGMA = 0.7
+_NOISE_SCALES = (1.0, 1.0, 1.8)  # A mixture, so that few samples reach rare states.
+_NOISE_WEIGHTS = (1.25, 1.25, 0.5)
+_CEILING_DRIFT_COUNT = 2.0  # How far under its prediction a state's ceiling is planned.
 _GOLDEN_RATIO = 0.6180339887498949
 
 
-class Trunk(NamedTuple):
-    """The verifier's shortcuts between prefixes of the predicted order."""
-
-    base_size: int
-    """The end of the first skip."""
-    base_ceiling: float
-    reordering_ends: Integers
-    """By prefix length, the length at which a reordering from there ends, or the same length."""
-    prefix_terms: Floats
-    """Lower bounds."""
-    terms: Floats
-    deviations: Floats
+class Effort(NamedTuple):
+    base_sigma: float
+    """The prediction error that the first skip must tolerate."""
+    sample_count: int
+    step_count: int
+    """The most steps over all paths. Sampling a long one hardly ever finds the true path."""
+    state_count: int
+    """The most states off the trunk to predict."""
 
 
 class Paths(NamedTuple):
@@ -58,249 +64,315 @@ class Paths(NamedTuple):
     """The standard deviation of each predicted term."""
     visit_probabilities: Floats
     stop_probabilities: Floats
-    """That the state ends a skip or the path, so that it must report its members."""
+    """That the state ends a shortcut or the path, so that it must report its members."""
     ceilings: Floats
+    is_trunk: Flags
+    """The verifier needs the state if the predictions are exact."""
     last_row: int
-    """The end of the path without noise."""
+    """The end of the trunk, whose states are the first rows."""
+
+
+class _Sampler(NamedTuple):
+    """The states that were predicted so far, and the latest path through them."""
+
+    members: Flags
+    terms: Floats
+    deviations: Floats
+    keys: Integers
+    totals: Integers
+    """The number of states, and of steps."""
+    rows: Integers
+    path_members: Flags
+    """The last row stays empty."""
+    path_terms: Floats
+    """With noise, and 0 for an absent channel."""
+    noise: Floats
+    normals: Floats
+    scratch: Floats
 
 
 @compile_entry_point
 def forecast_paths(
-    criterion: Criterion,
-    base_criterion: Criterion,
-    model: Model,
-    normals: Floats,
-    base_sigma: float,
-    max_sample_count: int,
+    criterion: Criterion, model: Model, normals: Floats, effort: Effort, min_probability: float
 ) -> tuple[NDArray[np.void], Paths]:
     """Return the model's candidates in the predicted order of selection, and the sampled paths,
-    which have them as columns."""
-    order, terms, deviations = _predict_order(criterion, model)
-    model = reorder_model(model, order)
-    presences, maskings = np.empty(len(order)), np.empty(len(order))
+    which have them as columns. Noise is taken from `normals`. A hypothesis under `min_probability`
+    is ignored."""
+    order, terms, deviations = predict_order(criterion, model)
+    model, column_count = reorder_model(model, order), len(order)
+    presences, maskings = np.empty(column_count), np.empty(column_count)
     for column, candidate in enumerate(model.candidates):
         presences[column], maskings[column] = candidate["presence"], candidate["masking"]
-    trunk = _plan_trunk(
-        criterion, base_criterion, terms, deviations, presences, maskings, base_sigma
-    )
-    paths = _sample_paths(criterion, model, trunk, presences, maskings, normals, max_sample_count)
-    return model.candidates, paths
-
-
-@compile_subroutine
-def _predict_order(criterion: Criterion, model: Model) -> tuple[Integers, Floats, Floats]:
-    """Return the columns in the order of their selection, and the terms and deviations
-    [prefix length, index in that order] until SOMP stops."""
-    column_count = len(model.candidates)
-    terms = np.empty((2, min(column_count, criterion.max_support_size) + 1, column_count))
-    state, workspace = np.zeros(column_count, np.bool_), create_workspace(model)
-    order, length, has_stopped = np.empty(column_count, np.int64), 0, False
-    for size in range(column_count + 1):
-        if not has_stopped:
-            predict_terms(criterion, model, workspace, state, terms[0, size], terms[1, size])
-            length += 1
-        best, best_term = -1, -math.inf
-        for column, candidate in enumerate(model.candidates):
-            presence = candidate["presence"]
-            term = terms[0, length - 1, column] if presence > 0.5 else presence
-            if not state[column] and term > best_term:
-                best, best_term = column, term
-        has_stopped |= best_term < criterion.threshold or size == criterion.max_support_size
-        if best >= 0:
-            order[size], state[best] = best, True
-    ordered = np.empty((2, length, column_count))
-    for size in range(length):
-        for index in range(column_count):
-            ordered[0, size, index] = terms[0, size, order[index]]
-            ordered[1, size, index] = terms[1, size, order[index]]
-    return order, ordered[0], ordered[1]
-
-
-@compile_subroutine
-def _plan_trunk(
-    criterion: Criterion,
-    base_criterion: Criterion,
-    terms: Floats,
-    deviations: Floats,
-    presences: Floats,
-    maskings: Floats,
-    sigma: float,
-) -> Trunk:
-    """Return the shortcuts along the predicted order that hold if predictions err by `sigma`.
-
-    `terms` and `deviations` have one row per prefix length.
-    """
-    risk = math.erfc(sigma / math.sqrt(2)) / 2
-    length, column_count = terms.shape
-    members, likely_terms = np.zeros(terms.shape, np.bool_), np.zeros(terms.shape)
-    errors = np.zeros(terms.shape)
-    no_terms, prefix_terms = np.zeros(column_count), np.zeros(column_count)
-    target_terms = np.zeros(column_count)
-    base_size, base_ceiling, is_certain = 0, math.inf, True
-    for size in range(length):
-        for column, presence in enumerate(presences):
-            term, deviation = terms[size, column], deviations[size, column]
-            members[size, column] = column < size
-            if presence > 0.5:
-                likely_terms[size, column] = term
-                errors[size, column] = _REORDERING_SIGMA * deviation
-            if column < size:
-                target_terms[column] = term - sigma * deviation
-            else:
-                target_terms[column] = term + deviation if presence > 0.1 else 0.0
-        if size:
-            last = size - 1
-            is_certain &= presences[last] > 1 - risk
-            prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
-            ceiling = compute_skip_ceiling(
-                base_criterion,
-                members[0],
-                no_terms,
-                members[size],
-                target_terms,
-                prefix_terms,
-                maskings,
-            )
-            if ceiling and is_certain:
-                base_size, base_ceiling = size, ceiling
-    ends = np.empty(length, np.int64)
-    for size in range(length):
-        ends[size] = size
-    size = base_size
-    while size < length:
-        ends[size] += find_reordering_end(criterion, members, likely_terms, errors, ends[size:])
-        size = max(ends[size], size + 1)
-    return Trunk(base_size, base_ceiling, ends, prefix_terms, terms, deviations)
-
-
-@compile_subroutine
-def _sample_paths(
-    criterion: Criterion,
-    model: Model,
-    trunk: Trunk,
-    presences: Floats,
-    maskings: Floats,
-    normals: Floats,
-    max_sample_count: int,
-) -> Paths:
-    """Run SOMP from the base on predictions with noise, which is taken from `normals`."""
-    column_count, max_length = len(presences), criterion.max_support_size - trunk.base_size + 1
+    trunk = plan_trunk(criterion, terms, deviations, presences, maskings, effort.base_sigma)
+    hypotheses, weights = _list_hypotheses(criterion, trunk, presences, min_probability)
     affordable_count = _MAX_PREDICTED_ENTRY_COUNT // (model.members.size + 1) + 1
-    max_row_count = (
-        len(trunk.terms) + min(affordable_count, _MAX_SAMPLED_STATE_COUNT) - trunk.base_size
-    )
-    capacity = max_row_count + max_length
-    members = np.empty((capacity, column_count), np.bool_)
-    terms, deviations = np.empty(members.shape), np.empty(members.shape)
-    counts, keys = np.zeros((3, capacity)), np.empty(capacity, np.int64)
-    rows, noisy_terms = np.empty(max_length, np.int64), np.empty((max_length, column_count))
-    noise, is_present = np.empty(column_count), np.empty(column_count, np.bool_)
-    state, column_keys = np.empty(column_count, np.bool_), normals.view(np.int64)
-    workspace = create_workspace(model)
-    row_count = step_count = sample_count = last_row = 0
-    while (
-        sample_count < max_sample_count
-        and row_count < max_row_count
-        and step_count < _MAX_SAMPLED_STEP_COUNT
-    ):
-        for column in range(column_count):
-            uniform = sample_count * _GOLDEN_RATIO + normals[column] if sample_count else 0.5
-            is_present[column] = presences[column] > uniform - math.floor(uniform)
-            state[column], noise[column] = column < trunk.base_size, 0
-        key = length = best = reordering_end = 0
-        while best >= 0 and length < max_length:
-            row, size = _find_key(keys[:row_count], key), trunk.base_size + length
-            if row == row_count:
-                keys[row], row_count = key, row_count + 1
-                for column in range(column_count):
-                    members[row, column] = state[column]
-                if sample_count or size >= len(trunk.terms):
-                    predict_terms(criterion, model, workspace, state, terms[row], deviations[row])
-                else:
-                    for column in range(column_count):
-                        terms[row, column] = trunk.terms[size, column]
-                        deviations[row, column] = trunk.deviations[size, column]
-            # The first sample follows the order, so its rows are the prefixes.
-            is_forced = size < reordering_end
-            if row == length and size < len(trunk.reordering_ends):
-                reordering_end = max(reordering_end, trunk.reordering_ends[size])
-            if not is_forced:
-                fresh = normals[step_count * column_count % (len(normals) - column_count) :]
-                _advance_noise(noise, fresh, _NOISE_PERSISTENCE if length else 0.0)
-                step_count += 1
-            best, best_term = -1, criterion.threshold
-            for column in range(column_count):
-                term = (
-                    terms[row, column]
-                    + (sample_count > 0) * noise[column] * deviations[row, column]
+    max_row_count = len(terms) - trunk.base_size + min(affordable_count, effort.state_count)
+    sampler = _create_sampler(criterion, trunk, max_row_count, normals)
+    workspace, scratch = create_workspace(model), np.empty((2, column_count + 1))
+    counts, chain = np.zeros((3, 3, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
+    for step in range(len(chain)):
+        chain[step] = step
+
+    # Each hypothesis is first followed without noise. Samples then share the weight that is left.
+    sampled_weight = left_weight = 0.0
+    for index in range(len(weights) + effort.sample_count):
+        is_sample, kind = index >= len(weights), index % len(_NOISE_SCALES)
+        if sampler.totals[0] >= max_row_count or sampler.totals[1] >= effort.step_count:
+            break
+        if is_sample and not left_weight:
+            break
+        chosen = _draw_index(weights, left_weight, index) if is_sample else index
+        is_present, scale = hypotheses[chosen], _NOISE_SCALES[kind] * is_sample
+        weight = _NOISE_WEIGHTS[kind] if is_sample else weights[index]
+        forced_size = 0
+        while forced_size < len(terms) - 1 - _TAIL_LENGTH and is_present[forced_size]:
+            forced_size += 1
+        length = _follow_path(
+            criterion, model, workspace, trunk, sampler, is_present, scale, forced_size
+        )
+        if not is_sample:
+            sigma = effort.base_sigma
+            if _find_first_skip(criterion, trunk, sampler, length, maskings, sigma)[0] < length - 1:
+                weight = min(weight, 2 / effort.sample_count)
+            weights[index] -= weight
+            left_weight += weights[index]
+        sampled_weight += weight * is_sample
+        tally = counts[2 if is_sample else min(index, 1)]
+        step, ceiling = _find_first_skip(criterion, trunk, sampler, length, maskings, 0.0)
+        if step >= 0:
+            _count_visits(criterion, trunk, sampler, step, ceiling, length, maskings, weight, tally)
+        elif forced_size > trunk.base_size and criterion.max_risk >= estimate_reordering_risk(
+            criterion, sampler.path_members, sampler.path_terms, maskings, chain[:length], 0.0,
+            scratch[0], scratch[1],
+        ):  # fmt: skip
+            scratch[0, length - 1] = criterion.threshold
+            for step in range(length):
+                is_stop = step == length - 1 or (step == 0 and trunk.base_size > 0)
+                _add_visit(tally, sampler.rows[step], weight, is_stop, scratch[0, step])
+        else:
+            is_affordable = sampler.totals[0] < max_row_count - effort.state_count // 3
+            if forced_size > trunk.base_size and is_sample and is_affordable:
+                length = _follow_path(
+                    criterion, model, workspace, trunk, sampler, is_present, scale, 0
                 )
-                term = noisy_terms[length, column] = term * is_present[column]
-                if not state[column] and term > best_term:
-                    best, best_term = column, term
-            best = size if size < reordering_end else best
-            rows[length], length = row, length + 1
-            if best >= 0:
-                state[best], key = True, key ^ column_keys[best]
-        _count_visits(criterion, members, rows[:length], noisy_terms, trunk, maskings, counts)
-        last_row = last_row if sample_count else rows[length - 1]
-        sample_count += 1
+            _count_visits(
+                criterion, trunk, sampler, 0, trunk.base_ceiling, length, maskings, weight, tally
+            )
+
+    row_count, totals = sampler.totals[0], counts[1]
+    is_trunk = np.empty(row_count, np.bool_)
     for row in range(row_count):
-        counts[2, row] /= max(counts[0, row], 1)
-        counts[0, row] /= sample_count
-        counts[1, row] /= sample_count
-    return Paths(
-        members[:row_count], terms[:row_count], deviations[:row_count], counts[0][:row_count],
-        counts[1][:row_count], counts[2][:row_count], last_row,
+        is_trunk[row] = counts[0, 0, row] > 0
+        for kind in range(3):
+            sampled = counts[2, kind, row] * left_weight / max(sampled_weight, 1e-9)
+            totals[kind, row] += counts[0, kind, row] + sampled
+        ceiling = totals[2, row] / max(totals[0, row], 1e-30)
+        dimension = criterion.projection_count - count_flags(sampler.members[row])
+        drift = math.sqrt(compute_drift_variance(criterion, ceiling, dimension))
+        totals[2, row] = max(ceiling - _CEILING_DRIFT_COUNT * drift, criterion.threshold)
+    return model.candidates, Paths(
+        sampler.members[:row_count], sampler.terms[:row_count], sampler.deviations[:row_count],
+        totals[0][:row_count], totals[1][:row_count], totals[2][:row_count],
+        is_trunk, len(terms) - 1 - trunk.base_size,
     )  # fmt: skip
 
 
-@compile_leaf
-def _advance_noise(noise: Floats, normals: Floats, persistence: float) -> None:
-    scale = math.sqrt(1 - persistence * persistence)
-    for column in range(len(noise)):
-        noise[column] = persistence * noise[column] + scale * normals[column]
+@compile_subroutine
+def _list_hypotheses(
+    criterion: Criterion, trunk: Trunk, presences: Floats, min_probability: float
+) -> tuple[Flags, Floats]:
+    """Return which candidates are occupied under each likely hypothesis, and its probability."""
+    hypotheses = np.empty((_MAX_HYPOTHESIS_COUNT, len(presences)), np.bool_)
+    weights, odds = np.ones(len(hypotheses)), np.zeros(len(presences))
+    likeliest_probability = 1.0
+    for column, presence in enumerate(presences):
+        hypotheses[0, column] = presence > 0.5
+        upper_term = trunk.terms[-1, column] + 2 * trunk.deviations[-1, column]
+        if column >= trunk.base_size and upper_term > criterion.threshold:
+            odds[column] = min(presence, 1 - presence) / max(presence, 1 - presence)
+            likeliest_probability *= max(presence, 1 - presence)
+    min_weight, count = min_probability / max(likeliest_probability, 0.2), 0
+    while not 0 < count < len(weights):
+        count = 1
+        for column, factor in enumerate(odds):
+            for index in range(count if factor >= min_weight else 0):
+                if weights[index] * factor >= min_weight and count < len(weights):
+                    for other in range(len(presences)):
+                        hypotheses[count, other] = hypotheses[index, other] ^ (other == column)
+                    weights[count], count = weights[index] * factor, count + 1
+        min_weight *= 1.5
+    total = 0.0
+    for index in range(count):
+        total += weights[index]
+    for index in range(count):
+        weights[index] /= total
+    return hypotheses[:count], weights[:count]
 
 
 @compile_leaf
-def _find_key(keys: Integers, key: int) -> int:
-    """Return the index of `key`, or the length of `keys`, by a reduction that vectorises."""
-    found = len(keys)
-    for index in range(len(keys)):
-        found = min(found, index if keys[index] == key else len(keys))
-    return found
+def _draw_index(weights: Floats, total: float, sample: int) -> int:
+    remainder = total * (sample * _GOLDEN_RATIO % 1)
+    for index, weight in enumerate(weights):
+        remainder -= weight
+        if remainder < 0:
+            return index
+    return 0
+
+
+@compile_subroutine
+def _create_sampler(
+    criterion: Criterion, trunk: Trunk, max_row_count: int, normals: Floats
+) -> _Sampler:
+    """Return a sampler that holds the trunk's states from the base on."""
+    column_count, max_length = trunk.terms.shape[1], criterion.max_support_size + 1
+    size = max_row_count + 2 * max_length, column_count
+    sampler = _Sampler(
+        np.empty(size, np.bool_), np.empty(size), np.empty(size), np.empty(size[0], np.int64),
+        np.zeros(2, np.int64), np.empty(max_length - trunk.base_size, np.int64),
+        np.zeros((max_length + 1, column_count), np.bool_), np.empty((max_length, column_count)),
+        np.empty(column_count), normals, np.zeros((3, column_count)),
+    )  # fmt: skip
+    key, sampler.totals[0] = 0, len(trunk.terms) - trunk.base_size
+    for row in range(sampler.totals[0]):
+        for column in range(column_count):
+            sampler.members[row, column] = column < trunk.base_size + row
+            sampler.terms[row, column] = trunk.terms[trunk.base_size + row, column]
+            sampler.deviations[row, column] = trunk.deviations[trunk.base_size + row, column]
+        sampler.keys[row] = key
+        key ^= _hash_column(trunk.base_size + row)
+    return sampler
+
+
+@compile_leaf
+def _hash_column(column: int) -> int:
+    bits = (column + 1) * 0x1E3779B97F4A7C15
+    return (bits ^ bits >> 29) * 0x3F58476D1CE4E5B9
+
+
+@compile_leaf
+def _follow_path(
+    criterion: Criterion,
+    model: Model,
+    workspace: Workspace,
+    trunk: Trunk,
+    sampler: _Sampler,
+    is_present: Flags,
+    scale: float,
+    forced_size: int,
+) -> int:
+    """Run SOMP from the base with `scale` times the predictions' noise, but keep to the trunk up
+    to `forced_size` and within its reorderings. Return the number of states."""
+    noise, totals, column_count = sampler.noise, sampler.totals, len(is_present)
+    key = length = best = 0
+    while best >= 0 and length < len(sampler.rows):
+        state, size = sampler.path_members[length], trunk.base_size + length
+        row = find_value(sampler.keys[: totals[0]], key)
+        for column in range(column_count):
+            if row < 0:
+                state[column] = sampler.path_members[length - 1, column] or column == best
+                sampler.members[totals[0], column] = state[column]
+            else:
+                state[column] = sampler.members[row, column]
+        if row < 0:
+            row, totals[0] = totals[0], totals[0] + 1
+            sampler.keys[row] = key
+            predict_terms(
+                criterion, model, workspace, state, sampler.terms[row], sampler.deviations[row]
+            )
+        if size >= forced_size or not length:
+            persistence = _NOISE_PERSISTENCE if length else 0.0
+            innovation = scale * math.sqrt(1 - persistence * persistence)
+            offset = (totals[1] + length) * 67 % (len(sampler.normals) - column_count)
+            for column in range(column_count):
+                kept = persistence * noise[column] if length else 0.0
+                noise[column] = kept + innovation * sampler.normals[offset + column]
+        if row == length and size < len(trunk.reordering_ends):
+            forced_size = max(forced_size, trunk.reordering_ends[size])
+        best, best_term = -1, criterion.threshold
+        for column in range(column_count):
+            term = sampler.terms[row, column] + noise[column] * sampler.deviations[row, column]
+            term = sampler.path_terms[length, column] = term * is_present[column]
+            if not state[column] and term > best_term:
+                best, best_term = column, term
+        best = size if size < forced_size else best
+        sampler.rows[length], length = row, length + 1
+        key ^= _hash_column(best)
+    totals[1] += length
+    return length
+
+
+@compile_leaf
+def _find_first_skip(
+    criterion: Criterion,
+    trunk: Trunk,
+    sampler: _Sampler,
+    length: int,
+    maskings: Floats,
+    sigma: float,
+) -> tuple[int, float]:
+    """Return the last of the path's final steps that one skip from the empty state reaches, or -1,
+    and the skip's ceiling. With a positive `sigma`, every term is that much less favourable, and
+    the skip must end where SOMP stops."""
+    no_terms, terms, prefix_terms = sampler.scratch[0], sampler.scratch[1], sampler.scratch[2]
+    for column in range(len(trunk.terms) - 1):
+        error = (sampler.noise[column] - max(sigma, 1.0)) * trunk.deviations[column, column]
+        prefix_terms[column] = trunk.terms[column, column] + error
+    for step in range(length - 1, max(length - 1 - (1 if sigma else _MAX_TARGET_COUNT), -1), -1):
+        target = sampler.path_members[step]
+        for column, is_member in enumerate(target):
+            term = sampler.path_terms[step, column]
+            error = sigma * sampler.deviations[sampler.rows[step], column] * (term > 0)
+            terms[column] = term - error if is_member else term + error
+            if sigma and terms[column] > criterion.threshold and not is_member:
+                return -1, 0.0
+        ceiling = compute_skip_ceiling(
+            criterion, sampler.path_members[-1], no_terms, target, terms, prefix_terms, maskings
+        )
+        if ceiling:
+            return step, ceiling
+    return -1, 0.0
+
+
+@compile_leaf
+def _add_visit(counts: Floats, row: int, weight: float, is_stop: bool, ceiling: float) -> None:
+    counts[0, row] += weight
+    counts[1, row] += weight * is_stop
+    counts[2, row] += weight * ceiling
 
 
 @compile_leaf
 def _count_visits(
     criterion: Criterion,
-    members: Flags,
-    rows: Integers,
-    terms: Floats,
     trunk: Trunk,
+    sampler: _Sampler,
+    step: int,
+    ceiling: float,
+    length: int,
     maskings: Floats,
+    weight: float,
     counts: Floats,
 ) -> None:
-    """Add the visits, stops and ceilings of the verifier on one sampled path to `counts`."""
-    step, ceiling, is_target, reordering_end = 0, trunk.base_ceiling, trunk.base_size > 0, -1
-    while step < len(rows):
-        row, best_term = rows[step], criterion.threshold
+    """Add the states that the verifier's steps and skips need on the latest path to `counts`,
+    after a first skip to `step` with `ceiling`."""
+    members, terms = sampler.path_members, sampler.path_terms
+    is_target, reordering_end = trunk.base_size + step > 0, -1
+    while step < length:
+        row, best_term = sampler.rows[step], criterion.threshold
         for column in range(members.shape[1]):
-            best_term = max(best_term, 0.0 if members[row, column] else terms[step, column])
+            best_term = max(best_term, 0.0 if members[step, column] else terms[step, column])
         size, is_inside = trunk.base_size + step, step < reordering_end
-        is_stop = is_target or step in (reordering_end, len(rows) - 1)
+        is_stop = is_target or step in (reordering_end, length - 1)
         if row == step and size < len(trunk.reordering_ends) and trunk.reordering_ends[size] > size:
             reordering_end = trunk.reordering_ends[size] - trunk.base_size
-        target, skip_ceiling = len(rows), 0.0
-        first_target = max(step + 2, len(rows) - _MAX_TARGET_COUNT)
+        target, skip_ceiling = length, 0.0
+        first_target = max(step + 2, length - _MAX_TARGET_COUNT)
         while target > first_target and not (skip_ceiling or is_inside):
             target -= 1
             skip_ceiling = compute_skip_ceiling(
-                criterion, members[row], terms[step], members[rows[target]], terms[target],
+                criterion, members[step], terms[step], members[target], terms[target],
                 trunk.prefix_terms, maskings,
             )  # fmt: skip
         if size or not skip_ceiling:  # A skip from the empty state needs no terms there.
-            counts[0, row] += 1
-            counts[1, row] += is_stop
-            counts[2, row] += min(ceiling, best_term)
+            _add_visit(counts, row, weight, is_stop, min(ceiling, best_term))
         is_target = skip_ceiling > 0
         step, ceiling = (target, skip_ceiling) if is_target else (step + 1, math.inf)

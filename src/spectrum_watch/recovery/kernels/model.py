@@ -139,6 +139,8 @@ def predict_terms(
             powers += cube * precision * model.row_powers[column, row]
         uncertainty, power = cubes / weights, powers / weights if weights > 1e-29 else 0.0
         excess = power / (power + workspace.interferences[column]) * (dimension + is_member)
-        variance = 4 * (1 + excess) * min(uncertainty, 1.5) / criterion.contributor_count
+        masking = model.candidates[column]["masking"]
+        spread = 1 + excess + excess * max(masking * dimension - excess, 0) / (1 + excess)
+        variance = 4 * spread * min(uncertainty, 1.5) / criterion.contributor_count
         terms[column] = 1 + excess
         deviations[column] = math.sqrt(variance + (excess * min(0.1 * uncertainty, 0.2)) ** 2)

@@ -1,18 +1,19 @@
 """Builds the planner's `Model` of a frame from its latest exact terms and votes."""
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
     Flags,
+    Floats,
     Integers,
     compile_entry_point,
     compile_leaf,
 )
-from spectrum_watch.recovery.kernels.arrays import count_flags, list_flagged
+from spectrum_watch.recovery.kernels.arrays import count_flags, find_value, list_flagged
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.model import (
     CHANNEL_TYPE,
@@ -34,12 +35,29 @@ from spectrum_watch.recovery.kernels.votes import (
 HISTORY_LENGTH = 3
 
 _MAX_SHARE = 0.9
-_MIN_VOTE_SIGMA = 3.1
 _MIN_TERM_FRACTION = 0.42  # Of the threshold's excess over 1.
-_NEW_CHANNEL_ODDS = 0.5
+_NEW_CHANNEL_ODDS = 0.7
 """Times exp(sigma^2 / 2) / N, the odds that a channel that stands out by sigma is occupied."""
-_RECENT_CHANNEL_ODDS = 0.001
-"""The same, without the division by N, for a channel of recent frames."""
+_MIN_WEAK_WEIGHT = 0.03
+"""The least factor on those odds, for a channel that is weaker than any in the recent maps."""
+_VOTE_EFFICIENCY = 0.75
+"""The sigma of a vote over that of the exact score, with the gain of the local steps."""
+_RECENT_CHANNEL_ODDS = 0.002
+"""The same, without the division by N, for a channel of recent frames whose power has changed."""
+_ODDS_EXPONENT = 0.7
+
+
+class Priors(NamedTuple):
+    """What recent frames say about the first iteration's ordered candidates, and the noise."""
+
+    odds: Floats
+    """That the channel is still occupied, at the same power."""
+    scores: Floats
+    """In standard deviations above an idle channel."""
+    noise_share: float
+    """Of the first iteration's residual, or 0 if it is unknown."""
+    min_score: float
+    """The lowest in the recent maps. A new channel is rarely weaker."""
 
 
 @compile_entry_point
@@ -51,6 +69,8 @@ def build_model(
     length: int,
     channel_count: int,
     turnover: float,
+    priors: Priors,
+    min_vote_sigma: float,
 ) -> Model:
     """Model the first `length` of HISTORY_LENGTH iterations, each with `counts` contributors.
 
@@ -59,10 +79,11 @@ def build_model(
     is_candidate, row_count = np.zeros(channel_count, np.bool_), 0
     for index in range(length):
         table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
-        _flag_candidates(criterion, table, scans, is_candidate)
+        _flag_candidates(criterion, table, scans, min_vote_sigma, is_candidate)
         row_count += len(table.reports) + len(table.prefix_terms) + len(scans)
     channels = list_flagged(is_candidate)
-    size = len(channels), row_count + 15 & ~15  # Whole vectors.
+    padding = 15 if row_count <= 48 else 63  # A remainder loop costs more than padded rows.
+    size = len(channels), row_count + padding & ~padding
     model = Model(
         np.zeros(len(channels), CHANNEL_TYPE),
         np.zeros(size, np.float32),
@@ -71,56 +92,65 @@ def build_model(
     )
     for column, candidate in enumerate(model.candidates):
         candidate["channel"] = channels[column]
-        candidate["prior_odds"] = _NEW_CHANNEL_ODDS / channel_count
-    for channel in tables[0].channels[: len(tables[0].prefix_terms) if length == 1 else 0]:
-        model.candidates[_find_column(channels, channel)]["prior_odds"] = _RECENT_CHANNEL_ODDS
     row = 0
     for index in range(length):
         table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
         changed = turnover + abs(1 - counts[index] / criterion.contributor_count)
         # Later observations replace the powers, and the scan that fitted most comes first.
         for scan_index in range(len(scans) - 1, -1, -1):
-            _add_votes(criterion, model, channels, row, scans[scan_index], changed)
+            _add_votes(criterion, model, channels, row, scans[scan_index], min_vote_sigma, changed)
             row += 1
         columns = np.empty((2, len(table.channels)), np.int64)
         for column, channel in enumerate(table.channels):
-            columns[0, column], columns[1, column] = _find_column(channels, channel), -1
+            columns[0, column], columns[1, column] = find_value(channels, channel), -1
         row = _add_table(criterion, model, row, table, columns, counts[index], changed)
+    unit = priors.noise_share * math.sqrt(2 / criterion.contributor_count)
+    weakest = _VOTE_EFFICIENCY * _convert_to_sigma(1 + priors.min_score * unit, counts[0])
+    for candidate in model.candidates:
+        weight = math.erfc((weakest - candidate["sigma"]) / math.sqrt(2)) / 2
+        candidate["prior_odds"] = _NEW_CHANNEL_ODDS * max(weight, _MIN_WEAK_WEIGHT) / channel_count
+    for index, odds in enumerate(priors.odds):
+        candidate = model.candidates[find_value(channels, tables[0].channels[index])]
+        expected = _convert_to_sigma(1 + max(priors.scores[index], 0) * unit, counts[0])
+        variance = 1 + (0.2 * expected) ** 2
+        density = math.exp(-((candidate["sigma"] - expected) ** 2) / (2 * variance))
+        candidate["prior_odds"] = _RECENT_CHANNEL_ODDS + odds * density / math.sqrt(variance)
     scratch = np.empty((2, len(channels)))
     state = is_candidate[: len(channels)]
     workspace = Workspace(state, np.empty(0, np.float32), scratch[0], scratch[1])
-    _fit_model(criterion, model, workspace, row_count)
+    _fit_model(criterion, model, workspace, row_count, priors.noise_share)
     return model
 
 
 @compile_leaf
-def _find_column(channels: Integers, channel: int) -> int:
-    """Return the index of `channel`, or -1."""
-    found = -1
-    for column in range(len(channels)):
-        found = max(found, column if channels[column] == channel else -1)
-    return found
+def _convert_to_sigma(term: float, contributor_count: int) -> float:
+    """The cube root makes the gamma law of an idle score normal."""
+    return float((term ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count))
 
 
 @compile_leaf
 def _flag_candidates(
-    criterion: Criterion, table: TermTable, scans: NDArray[Any], is_candidate: Flags
+    criterion: Criterion,
+    table: TermTable,
+    scans: NDArray[Any],
+    min_vote_sigma: float,
+    is_candidate: Flags,
 ) -> None:
     min_term = 1 + _MIN_TERM_FRACTION * (criterion.threshold - 1)
     for column, channel in enumerate(table.channels):
         is_ordered = column < len(table.prefix_terms)
         is_candidate[channel] |= is_ordered or table.peak_terms[column] > min_term
     for scan in scans:
-        min_vote = _choose_min_vote(criterion, scan)
+        min_vote = _choose_min_vote(criterion, scan, min_vote_sigma)
         for index in range(scan.listed_count):
             is_candidate[scan.channels[index]] |= scan.votes[index] >= min_vote
 
 
 @compile_leaf
-def _choose_min_vote(criterion: Criterion, scan: Scan) -> int:
+def _choose_min_vote(criterion: Criterion, scan: Scan, min_vote_sigma: float) -> int:
     """Return the lowest vote that stands out, such that at most M channels have it."""
     skewness = scan.law.idle_skewness / math.sqrt(scan.voter_count)
-    deviation = _MIN_VOTE_SIGMA + skewness * (_MIN_VOTE_SIGMA**2 - 1) / 6  # Cornish-Fisher.
+    deviation = min_vote_sigma + skewness * (min_vote_sigma**2 - 1) / 6  # Cornish-Fisher.
     min_vote: int = compute_vote(scan, deviation, scan.voter_count)
     while True:
         count, lowest = 0, 1 << 32
@@ -134,18 +164,24 @@ def _choose_min_vote(criterion: Criterion, scan: Scan) -> int:
 
 @compile_leaf
 def _add_votes(
-    criterion: Criterion, model: Model, channels: Integers, row: int, scan: Scan, changed: float
+    criterion: Criterion,
+    model: Model,
+    channels: Integers,
+    row: int,
+    scan: Scan,
+    min_vote_sigma: float,
+    changed: float,
 ) -> None:
     """Write the terms that a scan's highest votes imply to `row`."""
     for channel in scan.fitted[: scan.fitted_count]:
-        model.members[_find_column(channels, channel + 0), row] = 1
+        model.members[find_value(channels, channel + 0), row] = 1
     dimension = criterion.projection_count - scan.fitted_count - 1
     variance = compute_noise_variance(scan.law, criterion, scan.voter_count)
-    min_vote = _choose_min_vote(criterion, scan)
+    min_vote = _choose_min_vote(criterion, scan, min_vote_sigma)
     for index in range(scan.listed_count):
         if scan.votes[index] < min_vote:
             continue
-        column = _find_column(channels, scan.channels[index] + 0)
+        column = find_value(channels, scan.channels[index] + 0)
         share = _add_term(model, row, column, estimate_term(scan, index), dimension, changed)
         uncertainty = variance * criterion.contributor_count / (4 * criterion.threshold)
         model.uncertainties[column, row] += uncertainty
@@ -173,8 +209,7 @@ def _add_table(
     for index, column in enumerate(columns):
         if column >= 0:
             candidate = model.candidates[column]
-            # The cube root makes the gamma law of an idle score normal.
-            sigma = (table.peak_terms[index] ** (1 / 3) - 1) * math.sqrt(4.65 * contributor_count)
+            sigma = _convert_to_sigma(table.peak_terms[index], contributor_count)
             # Local steps can show a channel in the votes that is masked in every measured state.
             candidate["sigma"] = max(sigma, candidate["sigma"] - 1)
             candidate["masking"] = max(table.maskings[index], 1e-9)
@@ -216,17 +251,26 @@ def _add_term(
 
 
 @compile_leaf
-def _fit_model(criterion: Criterion, model: Model, workspace: Workspace, row_count: int) -> None:
+def _fit_model(
+    criterion: Criterion,
+    model: Model,
+    workspace: Workspace,
+    row_count: int,
+    known_noise_share: float,
+) -> None:
     noise_share, occupied_count = 1.0, 0.0
     for candidate in model.candidates:
         likelihood = math.exp(-(max(candidate["sigma"], 0) ** 2) / 2)
-        presence = candidate["presence"] = 1 / (1 + likelihood / candidate["prior_odds"])
+        odds = candidate["prior_odds"] / max(likelihood, 1e-30)
+        # Large odds rest on tails that the priors only approximate.
+        presence = candidate["presence"] = 1 - 1 / (1 + min(odds, odds**_ODDS_EXPONENT))
         noise_share -= presence * candidate["unfitted_power"]
         occupied_count += presence
+    noise_share = known_noise_share or max(noise_share, 1 - _MAX_SHARE)
     dimension = criterion.projection_count - min(occupied_count, criterion.max_support_size)
     for candidate in model.candidates:
         power = candidate["fitted_power"] + candidate["unfitted_power"]
-        power *= candidate["presence"] / max(noise_share, 1 - _MAX_SHARE)
+        power *= candidate["presence"] / noise_share
         candidate["power"], candidate["distance"] = power, 1 / dimension + power / (1 + power)
     _estimate_sites(model)
     for row in range(row_count):

@@ -12,20 +12,28 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.arrays import count_flags, count_members, is_equal, take_rows
+from spectrum_watch.recovery.kernels.arrays import (
+    count_extra,
+    count_flags,
+    count_members,
+    is_equal,
+    take_rows,
+)
 from spectrum_watch.recovery.kernels.bounds import (
     VOTE_SIGMA,
     Criterion,
     compute_skip_ceiling,
     compute_term_floor,
-    find_reordering_end,
 )
+from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, compute_vote_floors, flag_suspects
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS, REPORT_UNORDERED
 
 REPORT_ORDERED = REPORT_MEMBERS | REPORT_NON_MEMBERS
 """What the target of a skip, and SOMP's last state, must report."""
+_MAX_EXCHANGE_COUNT = 3
+"""The members of a reordering's first state that one of its later states may lack."""
 
 
 @compile_entry_point
@@ -93,15 +101,12 @@ def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Fl
             return rows[:count], ceilings[:count], False
         state[best] = True
         if _find_row(table, state) < 0:
-            chain, step_terms = _follow_measured_steps(criterion, table, sizes, row)
-            end = find_reordering_end(
-                criterion, table.members, table.terms, np.zeros(table.terms.shape), chain
-            )
-            for step in range(1, end):
-                rows[count], ceilings[count] = chain[step], step_terms[step]
+            chain, step_ceilings = _find_reordering(criterion, table, sizes, row, best)
+            for step in range(1, len(chain) - 1):
+                rows[count], ceilings[count] = chain[step], step_ceilings[step]
                 count += 1
-            if end:
-                state = table.members[chain[end]].copy()
+            if len(chain):
+                state = table.members[chain[-1]].copy()
 
 
 @compile_leaf
@@ -124,25 +129,53 @@ def _find_skip(
 
 
 @compile_subroutine
-def _follow_measured_steps(
-    criterion: Criterion, table: TermTable, sizes: Integers, row: int
+def _find_reordering(
+    criterion: Criterion, table: TermTable, sizes: Integers, row: int, best: int
 ) -> tuple[Integers, Floats]:
-    """Return the rows from `row` on when each step adds the best channel that leads to a measured
-    state, and those channels' terms."""
+    """Return the rows of a reordering from `row` to the largest state that holds `best` and is
+    within the risk limit, one per size, and their ceilings. There may be no such rows."""
     chain = np.empty(criterion.max_support_size + 1 - sizes[row], np.int64)
-    step_terms, length = np.zeros(len(chain)), 0
-    while row >= 0 and length < len(chain):
-        chain[length], following = row, -1
-        for other, size in enumerate(sizes):
-            if size == sizes[row] + 1 and table.reports[other] & REPORT_NON_MEMBERS:
-                added_count, term = 0, 0.0
-                for column in range(len(table.prefix_terms)):
-                    if table.members[other, column] and not table.members[row, column]:
-                        added_count, term = added_count + 1, table.terms[row, column]
-                if added_count == 1 and term > step_terms[length]:
-                    following, step_terms[length] = other, term
-        row, length = following, length + 1
-    return chain[:length], step_terms
+    ceilings, scratch = np.empty(len(chain)), np.empty(len(table.channels))
+    for length in range(len(chain), 2, -1):
+        for target, size in enumerate(sizes):
+            is_eligible = size == sizes[row] + length - 1 and table.members[target, best]
+            if not (is_eligible and table.reports[target] & REPORT_ORDERED == REPORT_ORDERED):
+                continue
+            chain[0], chain[length - 1] = row, target
+            if _fill_chain(table, sizes, chain[:length], ceilings) and (
+                criterion.max_risk >= estimate_reordering_risk(
+                    criterion, table.members, table.terms, table.maskings, chain[:length], 0.0,
+                    ceilings, scratch,
+                )
+            ):  # fmt: skip
+                return chain[:length], ceilings
+    return chain[:0], ceilings
+
+
+@compile_leaf
+def _fill_chain(table: TermTable, sizes: Integers, chain: Integers, totals: Floats) -> bool:
+    """Choose a subset of `chain[-1]` for each size after `chain[0]`'s: the one whose missing
+    channels are weakest. Return whether all exist."""
+    start, target = table.members[chain[0]], table.members[chain[-1]]
+    if count_extra(start, target):
+        return False
+    for step in range(1, len(chain) - 1):
+        totals[step] = math.inf
+    for row, size in enumerate(sizes):
+        step, state = size - sizes[chain[0]], table.members[row]
+        if not (0 < step < len(chain) - 1 and table.reports[row] & REPORT_NON_MEMBERS):
+            continue
+        if count_extra(state, target) or count_extra(start, state) > _MAX_EXCHANGE_COUNT:
+            continue
+        total = 0.0
+        for column in range(len(table.prefix_terms)):
+            total += table.terms[row, column] if target[column] and not state[column] else 0.0
+        if total < totals[step]:
+            chain[step], totals[step] = row, total
+    is_complete = True
+    for step in range(1, len(chain) - 1):
+        is_complete &= totals[step] < math.inf
+    return is_complete
 
 
 @compile_leaf

@@ -12,6 +12,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_subroutine,
 )
 from spectrum_watch.recovery.kernels.arrays import (
+    count_extra,
     count_flags,
     count_members,
     find_maximum,
@@ -59,10 +60,13 @@ def select_states(
     sizes, is_ordered = count_members(paths.members), np.zeros(len(candidates), np.bool_)
     member_count = 0
     for column in range(len(candidates)):
-        member_count += count_flags(paths.members[:, column]) > 0
+        presence = 0.0
+        for row, probability in enumerate(paths.visit_probabilities):
+            presence += probability * paths.members[row, column]
+        member_count += presence * price > 2 * sizes[paths.last_row]
     priorities = paths.visit_probabilities.copy()
     for row in range(paths.last_row):
-        priorities[row] += priorities[row] > 0.3
+        priorities[row] += paths.is_trunk[row]
     priorities[paths.last_row] = 3  # The next plan needs its terms in any case.
     rows, reports = np.empty(len(sizes), np.int64), np.empty(len(sizes), np.int64)
     count, weighted_size, total_size = 0, 0.0, 0
@@ -70,14 +74,13 @@ def select_states(
         row = find_maximum(priorities)
         priority, priorities[row] = priorities[row], -1
         is_stop = not count or paths.stop_probabilities[row] * price >= sizes[row] + 2
-        size = 2 * (member_count - sizes[row] + 1) + is_stop * sizes[row]
-        if priority * price < size and count:
+        size = 2 * max(member_count - sizes[row], 0) + 2 + is_stop * sizes[row]
+        added_count = count_extra(paths.members[row], is_ordered)
+        if priority * price < size + added_count * 2 * count and count:
             continue
         weighted_size += size * (trunk_weight if priority > 1 else 1.0)
         total_size += size
-        ordered_count = 0
-        for column in range(len(candidates)):
-            ordered_count += is_ordered[column] | paths.members[row, column]
+        ordered_count = count_flags(is_ordered) + added_count
         is_too_large = weighted_size > max_byte_count or total_size > MAX_TERM_BYTE_COUNT // 4
         if count and (is_too_large or ordered_count > max_ordered_count):
             break
