@@ -175,11 +175,31 @@ def test_election_prefers_the_healthy_standby(seed):
 @pytest.mark.parametrize(("cpu_share", "is_slow"), [(1, False), (0.4, True)])
 def test_lateness_from_own_work_is_no_stall(cpu_share, is_slow):
     now = 0
-    monitor = StallMonitor(lambda: cpu_share * now)
+    monitor = StallMonitor(lambda time: cpu_share * time)
     for _ in range(20):
         now += 0.1
         monitor.add_sample(now - 0.075, now, is_leader=True)
     assert is_much_slower(monitor.fraction, 0) == is_slow
+
+
+def test_sleep_before_a_wait_in_the_run_queue_is_no_stall():
+    monitor = StallMonitor(lambda time: 0.6 * time)
+    for index in range(1, 20):
+        monitor.add_sample(index / 10 - 0.06, index / 10, is_leader=True)
+    assert monitor.fraction == 0
+
+
+def test_standby_that_is_slow_itself_outwaits_an_equal_gap_of_the_leader():
+    cluster = LogCluster()
+    epoch, leader, standbys = cluster.get_epoch(), cluster.get_leader(), cluster.list_standbys()
+    leader.pause(0.35)
+    for process in standbys:
+        process.pause(0.2)
+    cluster.world.run_for(1)
+    assert cluster.get_epoch() == epoch
+    leader.pause(2)
+    cluster.world.run_for(3 * 0.35)
+    assert any(process.machine.proposer.epoch for process in standbys)
 
 
 def test_leadership_settles_when_every_leader_often_loses_the_receivers():

@@ -112,6 +112,16 @@ class Injector:
                 self._send_signal(node, signal.SIGCONT)
 
     @contextmanager
+    def limit_cores(self, core_count: int) -> Iterator[None]:
+        """Make the main threads of all nodes share `core_count` cores."""
+        cores = sorted(os.sched_getaffinity(0))
+        try:
+            self._set_affinity(cores[-core_count:])
+            yield
+        finally:
+            self._set_affinity(cores)
+
+    @contextmanager
     def step_clock(self, node: NodeId, offset_s: float) -> Iterator[None]:
         with self._set_control([node], "clock_offset_s", offset_s):
             yield
@@ -200,6 +210,12 @@ class Injector:
                 os.kill(pid, number)
                 return True
         return False
+
+    def _set_affinity(self, cores: list[int]) -> None:
+        for control in self._controls.values():
+            if pid := int(control["pid"]):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(pid, cores)
 
     def _limit_file_size(self, node: NodeId, limits: tuple[int, int]) -> None:
         if pid := int(self._controls[node]["pid"]):

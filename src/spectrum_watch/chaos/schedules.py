@@ -408,6 +408,7 @@ SCHEDULES: dict[str, Callable[[Testbed], None]] = {
     "pauses-and-churn": run_pauses_and_churn,
     "co-sited": stragglers.run_co_sited_traffic,
     "slow-nodes": stragglers.run_slow_nodes,
+    "overload": stragglers.run_overload,
     "server-loss": outages.run_server_loss,
     "mass-restart": outages.run_mass_restart,
     "partition": outages.run_partition,

@@ -1,21 +1,24 @@
 """Schedules in which nothing fails, but nodes or frames are slow."""
 
+import math
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
 from spectrum_watch.chaos.requirements import (
+    Figure,
     Requirement,
     require_no_backlog,
     require_no_insufficient,
     require_p99,
     require_participation,
 )
-from spectrum_watch.chaos.testbed import Testbed
+from spectrum_watch.chaos.testbed import Testbed, wait_until
 from spectrum_watch.configuration import NodeId, Role
 
 SUSPENDED_S, RUNNING_S = 0.06, 0.04
 CO_SITED_LIMIT_MS = 400
+OVERLOAD_RECEIVERS_PER_CORE = 100
 
 
 def run_slow_nodes(testbed: Testbed) -> None:
@@ -31,6 +34,26 @@ def run_slow_nodes(testbed: Testbed) -> None:
         nodes = choose_nodes()
         with testbed.record_phase(name, require_p99, *_list_limits(testbed, nodes)):
             _throttle_nodes(testbed, nodes, testbed.get_duration(10))
+
+
+def run_overload(testbed: Testbed) -> None:
+    """No peer is faster than another, so neither the leadership nor any receiver may move."""
+    core_count = math.ceil(len(testbed.list_nodes(Role.RECEIVER)) / OVERLOAD_RECEIVERS_PER_CORE)
+    election_count = testbed.read_counters()["coordinator_elections"]
+    demoted: set[int] = set()
+    with (
+        testbed.record_phase(f"core limit {core_count}", require_no_insufficient) as phase,
+        testbed.injector.limit_cores(core_count),
+    ):
+        wait_until(
+            lambda: demoted.update(testbed.client.get_status().slow_aggregators),
+            testbed.get_duration(10),
+        )
+    election_count = testbed.read_counters()["coordinator_elections"] - election_count
+    phase.figures += [
+        Figure("elections", election_count, maximum=0, is_timing=True),
+        Figure("aggregators bypassed", len(demoted), maximum=0, is_timing=True),
+    ]
 
 
 def run_co_sited_traffic(testbed: Testbed) -> None:

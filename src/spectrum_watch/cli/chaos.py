@@ -23,9 +23,9 @@ FaultOption = Annotated[
     typer.Option(
         help="all, or a comma-separated list of: none, pauses, receivers, servers, coordinator, "
         "quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, bad-peers, "
-        "holder-disks, receiver-restart, pauses-and-churn, co-sited, slow-nodes, server-loss, "
-        "mass-restart, partition, backlog-partition, late-receivers, long-stall, clocks-ahead, "
-        "random."
+        "holder-disks, receiver-restart, pauses-and-churn, co-sited, slow-nodes, overload, "
+        "server-loss, mass-restart, partition, backlog-partition, late-receivers, long-stall, "
+        "clocks-ahead, random."
     ),
 ]
 DirectoryOption = Annotated[

@@ -35,13 +35,13 @@ class Coordinator(StateMachine):
         configuration: Configuration,
         node: NodeId,
         random: Random,
-        read_cpu_time: Callable[[], float] = float,
+        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
     ) -> None:
         super().__init__()
         self._configuration = configuration
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._poll_period_s = configuration.timing.election_timeout_ms / 1000 / POLLS_PER_TIMEOUT
-        self._proposer = Proposer(configuration, node, random, read_cpu_time)
+        self._proposer = Proposer(configuration, node, random, read_runnable_time)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
         self._routing = Routing(configuration)
         self._levels = LevelCollector(

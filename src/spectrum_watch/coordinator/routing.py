@@ -18,6 +18,8 @@ QUEUEING_WEIGHT = 1 / 8
 SLOW_FACTOR = 3
 SLOW_BUDGET_FRACTION = 1 / 25
 """An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
+OVERLOAD_BUDGET_FRACTION = 1 / 5
+"""Peers whose polls wait this long have no capacity for its receivers."""
 MAX_DEMOTED_FRACTION = 1 / 4
 """Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
@@ -70,9 +72,13 @@ class Routing:
     def start_poll(self, now: float) -> list[NodeId]:
         """Judge the aggregators by their earlier polls, and return those to poll again."""
         usual_s = SLOW_FACTOR * median_low([v.queueing_s for v in self._views.values()] or [0])
-        limit_s = usual_s + SLOW_BUDGET_FRACTION * self._budget_s
+        # When an overload begins, the first late answer arrives while the peers' are outstanding.
+        delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
+        delay_s = median_low(delays_s or [0])
+        limit_s = SLOW_FACTOR * delay_s + SLOW_BUDGET_FRACTION * self._budget_s
         timeout_s = self._timeout_s + 2 * usual_s
-        free_count = math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
+        is_overloaded = delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
+        free_count = 0 if is_overloaded else math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
         free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:

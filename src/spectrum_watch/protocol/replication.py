@@ -39,6 +39,8 @@ class Probe(Message, frozen=True, tag=30):
     holder_count: int
     stall_fraction: Fraction = 0.0
     """The sender's `StallMonitor.peak_fraction`."""
+    min_lease_s: Seconds = 0.0
+    """The sender is this slow itself, so a leader that is silent for less time has not failed."""
 
 
 class PreVote(Message, frozen=True, tag=31):

@@ -38,13 +38,14 @@ class Lease:
     def evaluate_probe(self, peer: NodeId, probe: Probe, now: float) -> bool:
         """Return whether `peer` gets a pre-vote."""
         self._probes[peer] = now, probe
-        if now < self._expires_at:
-            leader = self._renewal
+        leader = self._renewal
+        extension_s = max(probe.min_lease_s - leader.lease_s, 0) if self._owner else 0
+        if now < self._expires_at + extension_s:
             yields = leader.yields or is_much_slower(leader.stall_fraction, probe.stall_fraction)
             return peer == self._owner or (yields and probe.preempts)
         # A healthier standby has priority for one timeout only: it may be unable to win.
         oldest_time = now - self._election_timeout_s
-        return self._expires_at < oldest_time or not any(
+        return self._expires_at + extension_s < oldest_time or not any(
             other.preempts and is_much_slower(probe.stall_fraction, other.stall_fraction)
             for received_at, other in self._probes.values()
             if received_at > oldest_time

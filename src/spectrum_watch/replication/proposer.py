@@ -10,6 +10,7 @@ import math
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 from random import Random
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -37,7 +38,7 @@ from spectrum_watch.protocol.replication import (
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
-from spectrum_watch.replication.stalls import StallMonitor
+from spectrum_watch.replication.stalls import MAX_LATENESS_S, StallMonitor
 
 HEARTBEATS_PER_TIMEOUT = 6
 RESIGNATION_TIMEOUTS = 4
@@ -87,7 +88,7 @@ class Proposer(StateMachine):
         configuration: Configuration,
         node: NodeId,
         random: Random,
-        read_cpu_time: Callable[[], float] = lambda: 0.0,
+        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
     ) -> None:
         super().__init__()
         self.eligible = False
@@ -100,7 +101,7 @@ class Proposer(StateMachine):
         self._holders = configuration.list_nodes(Role.HOLDER)
         self._majority = compute_majority(len(self._holders))
         self._checkpoints = CheckpointCollector(self._majority)
-        self._stalls = StallMonitor(read_cpu_time)
+        self._stalls = StallMonitor(read_runnable_time)
         self._deadline = math.inf
         self._clock = ClusterClock(len(self._holders))
         self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
@@ -110,6 +111,7 @@ class Proposer(StateMachine):
         self._ineligible_at = math.inf
         self._round_trip_s = 0.0
         self._pre_votes: dict[NodeId, PreVote] = {}
+        self._probe_delays_s: dict[NodeId, float] = {}
         self._highest_epoch = NO_EPOCH
         self._term: Term | None = None
         self._log: LogWindow | None = None
@@ -148,6 +150,7 @@ class Proposer(StateMachine):
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._pre_votes.pop(peer, None)
+        self._probe_delays_s.pop(peer, None)
         if self._term:
             self._term.followers.pop(peer, None)
 
@@ -157,8 +160,11 @@ class Proposer(StateMachine):
             if message.sent_at > now:
                 raise ProtocolError(f"a pre-vote has sent_at {message.sent_at}, later than {now}")
             self._clock.add_sample(peer.number, message.sent_at, message.unix_time, now)
-            self._highest_epoch = max(self._highest_epoch, message.promise)
+            if message.promise > self._highest_epoch:  # Earlier votes predate that candidacy.
+                self._highest_epoch = message.promise
+                self._pre_votes.clear()
             self._pre_votes[peer] = message
+            self._probe_delays_s[peer] = min(now - message.sent_at, MAX_LATENESS_S)
         elif type(message) is SignedPosition:
             self._checkpoints.add_signature(peer, message)
         elif term is None:
@@ -198,10 +204,12 @@ class Proposer(StateMachine):
 
     def _get_lease_s(self) -> float:
         """Return the election timeout. A candidate adds the round trips of its election."""
-        timeout_s = max(
-            self._backoff * self._base_timeout_s, LEASE_PER_LATENESS * self._stalls.peak_lateness_s
-        )
+        timeout_s = max(self._backoff * self._base_timeout_s, self._get_min_lease_s())
         return timeout_s + (0 if self._log else 3 * self._round_trip_s)
+
+    def _get_min_lease_s(self) -> float:
+        probe_delay_s = median_low(self._probe_delays_s.values() or [0.0])
+        return LEASE_PER_LATENESS * max(self._stalls.peak_lateness_s, probe_delay_s)
 
     def _update_timers(self, now: float) -> None:
         if self.eligible:
@@ -228,7 +236,8 @@ class Proposer(StateMachine):
             )
             self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
-        self._broadcast(Probe(now, preempts, len(self._holders), self._stalls.peak_fraction))
+        load = self._stalls.peak_fraction, self._get_min_lease_s()
+        self._broadcast(Probe(now, preempts, len(self._holders), *load))
 
     def _check_pre_votes(self, now: float) -> None:
         oldest = max(self._resigned_at, now - MAX_BACKOFF * self._base_timeout_s)

@@ -26,14 +26,14 @@ def is_much_slower(stall_fraction: float, other_stall_fraction: float) -> bool:
 
 
 class StallMonitor:
-    def __init__(self, read_cpu_time: Callable[[], float]) -> None:
+    def __init__(self, read_runnable_time: Callable[[float], float]) -> None:
         self.fraction = 0.0
         """The exponential moving average of the stalled fraction of the time."""
         self.peak_lateness_s = 0.0
         """Of any cause. The lease must outlast it."""
         self._peak = self._leader_peak = 0.0
-        self._read_cpu_time = read_cpu_time
-        self._cpu_time = read_cpu_time()
+        self._read_runnable_time = read_runnable_time
+        self._runnable_s = 0.0
         self._updated_at = math.inf
 
     @property
@@ -48,10 +48,10 @@ class StallMonitor:
     def add_sample(self, deadline: float, now: float, *, is_leader: bool) -> None:
         if now < deadline and 0 <= now - self._updated_at < MIN_SAMPLE_INTERVAL_S:
             return
-        elapsed_s, cpu_time = max(now - self._updated_at, 0), self._read_cpu_time()
-        idle_s = elapsed_s - (cpu_time - self._cpu_time)
-        self._updated_at, self._cpu_time = now, cpu_time
-        stall_s = max(min(now - deadline - TIMER_TOLERANCE_S, idle_s, MAX_STALL_S), 0)
+        elapsed_s, runnable_s = max(now - self._updated_at, 0), self._read_runnable_time(now)
+        busy_s = max(runnable_s - self._runnable_s, 0)
+        self._updated_at, self._runnable_s = now, runnable_s
+        stall_s = max(min(now - deadline - TIMER_TOLERANCE_S - busy_s, elapsed_s, MAX_STALL_S), 0)
         self.fraction *= math.exp((stall_s - elapsed_s) / AVERAGE_DECAY_S)
         self.fraction = 1 - (1 - self.fraction) * math.exp(-stall_s / AVERAGE_DECAY_S)
         self._peak = max(self.fraction, self._peak * math.exp(-elapsed_s / PEAK_DECAY_S))
