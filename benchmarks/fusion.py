@@ -23,10 +23,12 @@ from threadpoolctl import threadpool_limits
 
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.crowding import CrowdingMonitor
+from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
+    get_prediction,
     plan_first_query,
     plan_query,
     requires_all_replies,
@@ -38,15 +40,16 @@ from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArray, Scenario
 
-RECENT_FRAME_COUNT = 8
-RECENT_LAG = {False: 3, True: 10}
+RESULT_LAG = {False: 3, True: 12}
 """The age in frames of the newest solved frame, without and with costly round trips."""
+PREDICTION_LAG = {False: 2, True: 7}
+"""The same for the newest frame whose second query has been planned."""
 RUN_LENGTH = 100
 RUN_STRIDE = 10007
 """Runs of consecutive frames start this far apart, so that long-lived emitters differ."""
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Unverified | Mean iterations | p99 | Max | Bytes "
-    "| Receiver µs | Coordinator ms |\n" + "|---" * 10 + "|"
+    "| Scenario | Match | Saturated (reference) | Unverified | Mean iterations | Over 2 | p99 "
+    "| Max | Bytes | Receiver µs | Coordinator ms |\n" + "|---" * 11 + "|"
 )
 
 
@@ -69,6 +72,7 @@ class Solution:
     coordinator_s: float = 0.0
     """Verifying and planning, without decoding and merging sums."""
     excluded: list[int] = field(default_factory=list)
+    prediction: Occupancy | None = None
 
 
 class Fleet:
@@ -124,6 +128,7 @@ class Fleet:
             self._receiver_s / len(measurements),
             self._coordinator_s,
             [receiver for receiver in measurements if not contributors >> receiver & 1],
+            get_prediction(iterations[1].query) if len(iterations) > 1 else None,
         )
 
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
@@ -131,9 +136,13 @@ class Fleet:
         solutions: list[Solution] = []
         monitor = CrowdingMonitor()
         for index, frame in enumerate(frames):
-            end = max(index - RECENT_LAG[self.is_round_trip_costly] + 1, 0)
-            recent = [solution.occupancy for solution in solutions[:end][-RECENT_FRAME_COUNT:]]
-            solution = self.solve(frame, recent)
+            result_end, prediction_end = (
+                max(index - lags[self.is_round_trip_costly] + 1, 0)
+                for lags in (RESULT_LAG, PREDICTION_LAG)
+            )
+            recent = [item.occupancy for item in solutions[:result_end]]
+            recent += [s.prediction or s.occupancy for s in solutions[result_end:prediction_end]]
+            solution = self.solve(frame, recent[-RECENT_FRAME_COUNT:])
             occupancy = monitor.classify_frame(solution.occupancy)
             solutions.append(replace(solution, occupancy=occupancy))
         return solutions
@@ -179,7 +188,7 @@ def encode_measurements(frame: NDArray[np.float32]) -> dict[int, bytes]:
 
 
 Solver = Callable[[NDArray[np.float32]], list[Solution]]
-WARM_UP_COUNT = max(RECENT_LAG.values()) + RECENT_FRAME_COUNT
+WARM_UP_COUNT = max(RESULT_LAG.values()) + 6
 """The frames at the start of each run that only provide recent results."""
 _job: tuple[Solver, Sequence[NDArray[np.float32]]]
 
@@ -235,7 +244,7 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
         f"| {name} | {match_rate:.2%} | {np.mean([s.occupancy.saturated for s in solutions]):.1%} "
         f"({np.mean([e.saturated for e in expected]):.1%}) | "
         f"{np.mean([not s.occupancy.is_verified for s in solutions]):.1%} | "
-        f"{np.mean(iteration_counts):.3f} | "
+        f"{np.mean(iteration_counts):.3f} | {np.mean(np.greater(iteration_counts, 2)):.1%} | "
         f"{np.percentile(iteration_counts, 99, method='higher')} | {max(iteration_counts)} | "
         f"{np.mean([s.byte_count for s in solutions]):,.0f} | "
         f"{1e6 * np.mean([s.receiver_s for s in solutions]):.0f} | "

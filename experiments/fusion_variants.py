@@ -23,9 +23,11 @@ def change_budgets(**changes: float) -> list[tuple[object, str, object]]:
     return [(planner, name, replace(getattr(planner, name), **changes)) for name in names]
 
 
+NEVER = {False: sys.maxsize, True: sys.maxsize}
 VARIANTS = {
     "as shipped": [],
-    "without hints": [(benchmark, "RECENT_LAG", {False: sys.maxsize, True: sys.maxsize})],
+    "without hints": [(benchmark, name, NEVER) for name in ("RESULT_LAG", "PREDICTION_LAG")],
+    "without predictions": [(benchmark, "PREDICTION_LAG", NEVER)],
     **{f"at {n} B an iteration": change_budgets(iteration_price=n) for n in (300, 3000, 30000)},
     **{f"with a first scan of N/{n}": change_budgets(first_fraction=1 / n) for n in (8, 32, 128)},
 }

@@ -68,6 +68,10 @@ class Crowding(NamedTuple):
     """The frame's input to `CrowdingMonitor`."""
 
 
+OVERFULL = Crowding(True, _MAX_LEVEL)
+"""For a frame whose exact scores show more occupied channels than SOMP can list."""
+
+
 def assess_crowding(
     shape: Shape,
     contributor_count: int,

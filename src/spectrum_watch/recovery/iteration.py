@@ -44,9 +44,11 @@ class Iteration:
 
 
 @lru_cache(maxsize=8192)
-def create_criterion(shape: Shape, contributor_count: int, iteration_number: int = 1) -> Criterion:
+def create_criterion(
+    shape: Shape, contributor_count: int, iteration_number: int = 1, risk_fraction: float = 1.0
+) -> Criterion:
     threshold = compute_threshold(shape, contributor_count) / contributor_count
-    risk = REORDERING_RISKS[min(iteration_number, len(REORDERING_RISKS)) - 1]
+    risk = risk_fraction * REORDERING_RISKS[min(iteration_number, len(REORDERING_RISKS)) - 1]
     return Criterion(
         shape.projection_count, shape.max_support_size, contributor_count, threshold, risk
     )

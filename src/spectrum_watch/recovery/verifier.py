@@ -12,7 +12,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from spectrum_watch.recovery.crowding import Crowding, assess_crowding, estimate_unexplained_share
+from spectrum_watch.recovery.crowding import (
+    OVERFULL,
+    Crowding,
+    assess_crowding,
+    estimate_unexplained_share,
+)
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
@@ -40,9 +45,10 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
         rows = _choose_unverified_state(shape, criterion, iterations)
     if not len(rows):
         return None
-    crowding = _assess_state(shape, iterations, int(rows[-1]))
     if not is_verified and is_overfull(shape, iterations[:-1]):
-        crowding = crowding._replace(is_saturated=True)
+        crowding = OVERFULL
+    else:
+        crowding = _assess_state(shape, iterations, int(rows[-1]))
     return build_occupancy(shape, criterion, evidence.table, rows, crowding, is_verified)
 
 

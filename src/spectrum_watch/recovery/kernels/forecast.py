@@ -65,6 +65,8 @@ class Paths(NamedTuple):
     visit_probabilities: Floats
     stop_probabilities: Floats
     """That the state ends a shortcut or the path, so that it must report its members."""
+    contest_probabilities: Floats
+    """That another candidate is near the threshold, so that the state must report those too."""
     ceilings: Floats
     is_trunk: Flags
     """The verifier needs the state if the predictions are exact."""
@@ -109,7 +111,7 @@ def forecast_paths(
     max_row_count = len(terms) - trunk.base_size + min(affordable_count, effort.state_count)
     sampler = _create_sampler(criterion, trunk, max_row_count, normals)
     workspace, scratch = create_workspace(model), np.empty((2, column_count + 1))
-    counts, chain = np.zeros((3, 3, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
+    counts, chain = np.zeros((3, 4, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
     for step in range(len(chain)):
         chain[step] = step
 
@@ -148,7 +150,7 @@ def forecast_paths(
             scratch[0, length - 1] = criterion.threshold
             for step in range(length):
                 is_stop = step == length - 1 or (step == 0 and trunk.base_size > 0)
-                _add_visit(tally, sampler.rows[step], weight, is_stop, scratch[0, step])
+                _add_visit(tally, sampler.rows[step], weight, is_stop, True, scratch[0, step])
         else:
             is_affordable = sampler.totals[0] < max_row_count - effort.state_count // 3
             if forced_size > trunk.base_size and is_sample and is_affordable:
@@ -163,7 +165,7 @@ def forecast_paths(
     is_trunk = np.empty(row_count, np.bool_)
     for row in range(row_count):
         is_trunk[row] = counts[0, 0, row] > 0
-        for kind in range(3):
+        for kind in range(4):
             sampled = counts[2, kind, row] * left_weight / max(sampled_weight, 1e-9)
             totals[kind, row] += counts[0, kind, row] + sampled
         ceiling = totals[2, row] / max(totals[0, row], 1e-30)
@@ -172,9 +174,20 @@ def forecast_paths(
         totals[2, row] = max(ceiling - _CEILING_DRIFT_COUNT * drift, criterion.threshold)
     return model.candidates, Paths(
         sampler.members[:row_count], sampler.terms[:row_count], sampler.deviations[:row_count],
-        totals[0][:row_count], totals[1][:row_count], totals[2][:row_count],
+        totals[0][:row_count], totals[1][:row_count], totals[3][:row_count], totals[2][:row_count],
         is_trunk, len(terms) - 1 - trunk.base_size,
     )  # fmt: skip
+
+
+@compile_entry_point
+def predict_members(candidates: NDArray[np.void], paths: Paths, contributor_count: int) -> Floats:
+    """Return the channels at the end of the trunk, and their scores."""
+    members = np.empty((2, count_flags(paths.members[paths.last_row])))
+    for column in range(members.shape[1]):
+        members[0, column] = candidates[column]["channel"]
+        excess = paths.terms[paths.last_row, column] - 1
+        members[1, column] = excess * math.sqrt(contributor_count / 2)
+    return members
 
 
 @compile_subroutine
@@ -334,7 +347,10 @@ def _find_first_skip(
 
 
 @compile_leaf
-def _add_visit(counts: Floats, row: int, weight: float, is_stop: bool, ceiling: float) -> None:
+def _add_visit(
+    counts: Floats, row: int, weight: float, is_stop: bool, is_contested: bool, ceiling: float
+) -> None:
+    counts[3, row] += weight * is_contested
     counts[0, row] += weight
     counts[1, row] += weight * is_stop
     counts[2, row] += weight * ceiling
@@ -357,7 +373,7 @@ def _count_visits(
     members, terms = sampler.path_members, sampler.path_terms
     is_target, reordering_end = trunk.base_size + step > 0, -1
     while step < length:
-        row, best_term = sampler.rows[step], criterion.threshold
+        row, best_term = sampler.rows[step], 0.0
         for column in range(members.shape[1]):
             best_term = max(best_term, 0.0 if members[step, column] else terms[step, column])
         size, is_inside = trunk.base_size + step, step < reordering_end
@@ -373,6 +389,10 @@ def _count_visits(
                 trunk.prefix_terms, maskings,
             )  # fmt: skip
         if size or not skip_ceiling:  # A skip from the empty state needs no terms there.
-            _add_visit(counts, row, weight, is_stop, min(ceiling, best_term))
+            is_contested = best_term - 1 > (criterion.threshold - 1) / 2
+            ceiling = min(ceiling, max(best_term, criterion.threshold))
+            _add_visit(
+                counts, row, weight, is_stop, is_contested or step == reordering_end, ceiling
+            )
         is_target = skip_ceiling > 0
         step, ceiling = (target, skip_ceiling) if is_target else (step + 1, math.inf)

@@ -27,11 +27,16 @@ from spectrum_watch.recovery.kernels.bounds import (
 )
 from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
 from spectrum_watch.recovery.kernels.terms import TermTable
-from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, compute_vote_floors, flag_suspects
-from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS, REPORT_UNORDERED
+from spectrum_watch.recovery.kernels.votes import (
+    SCAN_TYPE,
+    Scans,
+    compute_vote_floors,
+    flag_suspects,
+)
+from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS
 
 REPORT_ORDERED = REPORT_MEMBERS | REPORT_NON_MEMBERS
-"""What the target of a skip, and SOMP's last state, must report."""
+"""What the target of a reordering must report."""
 _MAX_EXCHANGE_COUNT = 3
 """The members of a reordering's first state that one of its later states may lack."""
 
@@ -42,36 +47,72 @@ def verify_path(
 ) -> Integers:
     """Return the rows of `table` that SOMP visits, or none if its path is not certain.
 
-    The path holds if no channel but the ordered candidates reaches the ceiling of a visited state.
+    The path holds if no channel that was left out of it reaches the ceiling of a visited state.
     """
     rows: Integers
-    rows, ceilings, has_stopped = _follow_states(criterion, table)
     scans = np.frombuffer(scan_records, SCAN_TYPE)
-    if not (has_stopped and len(scans)):
-        return rows[:0]
+    # A skip needs fewer states than steps do, but its ceiling may be too low to rule out the rest.
+    for prefers_skips in (True, False):
+        rows, ceilings, has_stopped = _follow_states(criterion, table, prefers_skips)
+        if not (has_stopped and len(scans)):
+            break
+        if _rule_out_others(criterion, table, scans, channel_count, rows, ceilings):
+            return rows
+    return rows[:0]
+
+
+@compile_subroutine
+def _rule_out_others(
+    criterion: Criterion,
+    table: TermTable,
+    scans: Scans,
+    channel_count: int,
+    rows: Integers,
+    ceilings: Floats,
+) -> bool:
+    """Return whether, in each state of `rows`, only the ordered candidates that it reports can
+    reach its ceiling."""
     states = take_rows(table.members, rows)
     floors = compute_vote_floors(
         criterion, scans, table.channels, states, ceilings, table.maskings, VOTE_SIGMA
     )
     is_suspect = np.zeros(channel_count, np.bool_)
     if not flag_suspects(scans, floors, criterion.contributor_count, is_suspect):
-        return rows[:0]
-    is_open = np.ones(states.shape, np.bool_)
-    for row, reports in enumerate(table.reports):
-        for index in range(len(rows) if reports & REPORT_UNORDERED else 0):
-            floor = compute_term_floor(
-                criterion, states[index], ceilings[index], table.maskings, table.members[row]
+        return False
+    floors = np.empty(len(table.reports))
+    is_open = np.zeros(len(table.channels), np.bool_)
+    for index, visited in enumerate(rows):
+        for row in range(len(floors)):
+            floors[row] = math.nan
+        for column, channel in enumerate(table.channels):
+            is_exact = column < len(table.prefix_terms) and not math.isnan(
+                table.terms[visited, column]
             )
-            for column in range(len(table.channels)):
-                is_open[index, column] &= not table.terms[row, column] < floor
+            is_cleared = is_exact or states[index, column] or not is_suspect[channel]
+            for row in range(len(floors)):
+                if is_cleared or is_open[column]:
+                    break
+                if math.isnan(table.terms[row, column]):
+                    continue
+                if math.isnan(floors[row]):
+                    floors[row] = compute_term_floor(
+                        criterion,
+                        states[index],
+                        ceilings[index],
+                        table.maskings,
+                        table.members[row],
+                    )
+                is_cleared = table.terms[row, column] < floors[row]
+            is_open[column] |= not is_cleared
     for column, channel in enumerate(table.channels):
-        if column < len(table.prefix_terms) or not count_flags(is_open[:, column]):
-            is_suspect[channel] = False
-    return rows[:0] if count_flags(is_suspect) else rows
+        is_suspect[channel] &= is_open[column]
+    return not count_flags(is_suspect)
 
 
 @compile_subroutine
-def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Floats, bool]:
+def _follow_states(
+    criterion: Criterion, table: TermTable, prefers_skips: bool
+) -> tuple[Integers, Floats, bool]:
     """Return the rows that SOMP visits, a ceiling for each, and whether it stops at the last."""
     sizes = count_members(table.members)
     rows = np.empty(criterion.max_support_size + 1, np.int64)
@@ -93,6 +134,11 @@ def _follow_states(criterion: Criterion, table: TermTable) -> tuple[Integers, Fl
             if is_full or best < 0:
                 return rows[:count], ceilings[:count], bool(table.reports[row] & REPORT_MEMBERS)
 
+        if row >= 0 and not prefers_skips:
+            state[best], ceiling = True, math.inf
+            if _find_row(table, state) >= 0:
+                continue
+            state[best] = False
         target, ceiling = _find_skip(criterion, table, sizes, state, terms, best)
         if target >= 0:
             state = table.members[target].copy()
@@ -116,7 +162,7 @@ def _find_skip(
     """Return the row of the largest state that a skip from `state` reaches, and its ceiling."""
     target, target_size, ceiling = -1, count_flags(state) + (best >= 0), math.inf
     for row, size in enumerate(sizes):
-        is_eligible = table.reports[row] & REPORT_ORDERED == REPORT_ORDERED
+        is_eligible = bool(table.reports[row] & REPORT_MEMBERS)
         is_eligible &= best < 0 or table.members[row, best]
         if is_eligible and target_size < size <= criterion.max_support_size:
             skip_ceiling = compute_skip_ceiling(
@@ -180,9 +226,9 @@ def _fill_chain(table: TermTable, sizes: Integers, chain: Integers, totals: Floa
 
 @compile_leaf
 def _find_row(table: TermTable, state: Flags) -> int:
-    """Return the row that reports the non-members of `state`, or -1."""
+    """Return the row that reports terms of `state`, or -1."""
     for row, reports in enumerate(table.reports):
-        if reports & REPORT_NON_MEMBERS and is_equal(table.members[row], state):
+        if reports & REPORT_ORDERED and is_equal(table.members[row], state):
             return row
     return -1
 

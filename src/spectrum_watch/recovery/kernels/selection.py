@@ -69,14 +69,16 @@ def select_states(
         priorities[row] += paths.is_trunk[row]
     priorities[paths.last_row] = 3  # The next plan needs its terms in any case.
     rows, reports = np.empty(len(sizes), np.int64), np.empty(len(sizes), np.int64)
-    count, weighted_size, total_size = 0, 0.0, 0
+    count, contested_count, weighted_size, total_size = 0, 0, 0.0, 0
     for _ in range(len(sizes)):
         row = find_maximum(priorities)
         priority, priorities[row] = priorities[row], -1
         is_stop = not count or paths.stop_probabilities[row] * price >= sizes[row] + 2
-        size = 2 * max(member_count - sizes[row], 0) + 2 + is_stop * sizes[row]
+        size = 2 * max(member_count - sizes[row], 0) + 2
+        is_contested = not (count and is_stop) or paths.contest_probabilities[row] * price >= size
+        size = is_contested * size + is_stop * (sizes[row] + 2)
         added_count = count_extra(paths.members[row], is_ordered)
-        if priority * price < size + added_count * 2 * count and count:
+        if priority * price < size + added_count * (2 * contested_count + 1) and count:
             continue
         weighted_size += size * (trunk_weight if priority > 1 else 1.0)
         total_size += size
@@ -84,7 +86,8 @@ def select_states(
         is_too_large = weighted_size > max_byte_count or total_size > MAX_TERM_BYTE_COUNT // 4
         if count and (is_too_large or ordered_count > max_ordered_count):
             break
-        rows[count], reports[count] = row, REPORT_NON_MEMBERS | is_stop * REPORT_MEMBERS
+        rows[count], contested_count = row, contested_count + is_contested
+        reports[count] = is_contested * REPORT_NON_MEMBERS | is_stop * REPORT_MEMBERS
         for column in range(len(candidates)):
             is_ordered[column] |= paths.members[row, column]
         count += 1
@@ -105,24 +108,29 @@ def select_states(
             is_close |= upper_term + (criterion.threshold - 1) / 6 >= paths.ceilings[chosen]
         if is_close and candidate["presence"] > 0.5 and rival_count > 0 and not is_ordered[column]:
             is_ordered[column], rival_count = True, rival_count - 1
-    _request_unordered_terms(criterion, paths, maskings, rows, selection)
+    _request_unordered_terms(criterion, paths, candidates, maskings, rows, selection)
     return selection
 
 
 @compile_subroutine
 def _request_unordered_terms(
-    criterion: Criterion, paths: Paths, maskings: Floats, rows: Integers, selection: Selection
+    criterion: Criterion,
+    paths: Paths,
+    candidates: NDArray[np.void],
+    maskings: Floats,
+    rows: Integers,
+    selection: Selection,
 ) -> None:
     """Flag few states whose terms bound the unordered candidates in all the others."""
     states, is_bounded, count = selection.states, np.zeros(len(rows), np.bool_), 0
     for index, row in enumerate(rows):
         if is_bounded[index] or count == _MAX_UNORDERED_ROW_COUNT:
             continue
-        selection.reports[index] |= REPORT_UNORDERED
+        selection.reports[index] |= REPORT_UNORDERED | REPORT_NON_MEMBERS
         count += 1
         peak = (1 + criterion.threshold) / 2  # About the best of the idle channels.
         for column, is_ordered in enumerate(selection.is_ordered):
-            if not is_ordered:
+            if not is_ordered and candidates[column]["presence"] > 0.5:
                 peak = max(peak, paths.terms[row, column] + paths.deviations[row, column])
         for other, ceiling in enumerate(selection.ceilings):
             is_bounded[other] = is_bounded[other] or peak < compute_term_floor(
