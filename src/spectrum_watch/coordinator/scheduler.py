@@ -78,13 +78,15 @@ class Scheduler:
     def evaluate_jobs(self, now: float, is_tick: bool) -> bool:
         """Act on the answers so far. Return whether another call would do more at once."""
         updated_jobs = self.solver.updated_jobs
+        # A live frame's answer or query waits for at most one recovery job.
+        recovery_limit = self.solver.evaluation_count + (not is_tick)
         is_tick = self._is_tick_pending = is_tick or self._is_tick_pending
         if not (is_tick or updated_jobs):
             return False
         limit = self.solver.evaluation_count + MAX_EVALUATION_COUNT
         is_oldest = True
         for job in self._list_unfinished_jobs():
-            if self.solver.evaluation_count >= limit:
+            if self.solver.evaluation_count >= (recovery_limit if job.is_recovery else limit):
                 return True
             if job.needs_task or not (is_tick or job in updated_jobs):
                 pass
@@ -169,9 +171,10 @@ class Scheduler:
 
     def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
         roster = self._changes.get_roster(self.next_frame)
+        usual_latency_s = max(self._budget_s, 4 * self._routing.deadlines.iteration_s)
         if (
             self.next_frame < end_frame
-            or len(self._jobs) > MAX_UNFINISHED_COUNT // 2
+            or len(self._jobs) > self._band.get_frame(usual_latency_s) + 1
             or not self._health.is_membership_stable
             or (self._routing.connected & roster.enabled).bit_count() < roster.quorum
         ):
