@@ -14,6 +14,8 @@ PROMPT_FACTOR = 1.3
 
 SAMPLE_WEIGHT = 1 / 8
 QUEUEING_GAIN = 3.0
+ALLOWANCE_DECAY = 1 / 200
+"""Per tick. Following the queue down as fast as up would make it oscillate."""
 IDLE_QUEUEING_TICKS = 0.5
 """The median answer is this late without congestion, through jitter and the aggregator's steps."""
 
@@ -38,7 +40,8 @@ class Pacing:
         if samples_s := self.queueing_samples_s:
             samples_s.sort()
             self._queueing_s += SAMPLE_WEIGHT * (samples_s[len(samples_s) // 2] - self._queueing_s)
-            self._allowance_s = QUEUEING_GAIN * max(self._queueing_s - self._idle_queueing_s, 0)
+            needed_s = QUEUEING_GAIN * (self._queueing_s - self._idle_queueing_s)
+            self._allowance_s = max(needed_s, (1 - ALLOWANCE_DECAY) * self._allowance_s)
             samples_s.clear()
 
     def get_hold_s(self, round_trip_s: float) -> float:
