@@ -79,7 +79,7 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
     insufficient_timeout_ms: Milliseconds = 500
     election_timeout_ms: Milliseconds = 150
     link_timeout_ms: Milliseconds = 2000
-    group_commit_ms: Milliseconds = 500
+    group_commit_ms: Milliseconds = 1000
     clock_tolerance_ms: Milliseconds = 50
 
     def __post_init__(self) -> None:

@@ -1,14 +1,15 @@
 """An aggregator's state machine: forwards tasks within each link's credits. No durable state."""
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from functools import lru_cache
+from statistics import median_low
 
 from msgspec.structs import replace
 
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
-from spectrum_watch.aggregation.pacing import Pacing
+from spectrum_watch.aggregation.pacing import LinkPacing
 from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.aggregator.tasks import OpenTask, TaskTable
 from spectrum_watch.configuration import Configuration, NodeId, Role
@@ -33,8 +34,7 @@ from spectrum_watch.recovery.statistics import Shape
 
 REPORT_PHASE = 0.75
 """Overdue answers are reported once per tick, this far into it: just in time for the next."""
-MAX_HOLD_FRACTION = 0.2
-"""Of the latency budget."""
+QUEUEING_SAMPLE_COUNT = 256
 
 
 @dataclass(slots=True, eq=False)
@@ -43,7 +43,7 @@ class _ReceiverLink:
     health: Health
     next_task_id: int
     """The tasks from this one on have not been sent."""
-    due_time: float = 0.0
+    sent_tick: int = 0
     window: CreditWindow = field(default_factory=CreditWindow)
 
 
@@ -74,7 +74,9 @@ class Aggregator(StateMachine):
         self._coordinator: NodeId | None = None
         self._epoch = NO_EPOCH
         self._sequence = 0
-        self._pacing = Pacing(self._tick_period_s, MAX_HOLD_FRACTION * self._latency_budget_s)
+        self._pacing = LinkPacing(self._tick_period_s)
+        self._request_period = 1
+        self._queueing_samples_s: deque[float] = deque(maxlen=QUEUEING_SAMPLE_COUNT)
         self._has_new_round_trips = False
         self._progress: Progress | None = None
         """That of the last tick, until it is forwarded. The ticks of one step share a request."""
@@ -108,7 +110,7 @@ class Aggregator(StateMachine):
             if (link := self._links.get(peer.number)) is None:
                 raise ProtocolError(f"{peer} sent an answer before its health")
             if (queueing_s := link.window.return_credits(message.sequence, now)) is not None:
-                self._pacing.queueing_samples_s.append(queueing_s)
+                self._queueing_samples_s.append(queueing_s)
             if link.window.is_updated:
                 self._record_round_trip(link)
             self._table.add_answer(peer.number, message)
@@ -154,6 +156,7 @@ class Aggregator(StateMachine):
 
     def _open_tasks(self, tick: Tick, now: float) -> None:
         self._progress = progress = tick.progress
+        self._request_period = tick.request_period
         assigned = _decode_ids(tick.assigned) & self._links.keys()
         lagging = _decode_ids(tick.lagging)
         self._partly_asked |= self._assigned ^ assigned
@@ -170,16 +173,17 @@ class Aggregator(StateMachine):
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
-        self._pacing.start_tick()
-        sent, get_hold_s = (self._sequence, now), self._pacing.get_hold_s
+        sent, get_period = (self._sequence, now), self._pacing.get_period
+        tick = int(progress.clock_time_ms / 1000 / self._tick_period_s)
         groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
         for receiver_id in self._unsent & self._links.keys():
             link = self._links[receiver_id]
-            window = link.window
-            if now < link.due_time or len(window.unanswered) >= CREDIT_COUNT:
+            window, period = link.window, get_period(receiver_id, self._request_period)
+            is_held = period > 1 and tick // period == link.sent_tick // period
+            if is_held or len(window.unanswered) >= CREDIT_COUNT:
                 continue
             window.unanswered.append(sent)
-            link.due_time = now + get_hold_s(window.round_trip_s)
+            link.sent_tick = tick
             self._unsent.remove(receiver_id)
             if receiver_id in self._partly_asked:
                 self._partly_asked.remove(receiver_id)
@@ -209,9 +213,8 @@ class Aggregator(StateMachine):
     def _record_round_trip(self, link: _ReceiverLink) -> None:
         """Coordinators get the time from a tick to its answer, which includes skipped ticks."""
         link.window.is_updated, self._has_new_round_trips = False, True
-        round_trip_s = link.window.round_trip_s
-        hold_s = max(self._pacing.get_hold_s(round_trip_s), 0)
-        round_trip_s += hold_s - hold_s % self._tick_period_s
+        period = self._pacing.get_period(link.node.number, self._request_period)
+        round_trip_s = link.window.round_trip_s + (period - 1) * self._tick_period_s
         for unreported in self._unreported.values():
             unreported.round_trips_ms[link.node.number] = round(1000 * round_trip_s)
 
@@ -234,7 +237,13 @@ class Aggregator(StateMachine):
             for receiver_id in receivers
             if self._links[receiver_id].window.is_stalled(self._latency_budget_s, now)
         )
+        samples_s = self._queueing_samples_s
         membership = Membership(
-            news.changes, dict(self.counters), news.round_trips_ms, encode_bitmap(stalled), sent_at
+            news.changes,
+            dict(self.counters),
+            news.round_trips_ms,
+            encode_bitmap(stalled),
+            sent_at,
+            median_low(samples_s) if samples_s and coordinator == self._coordinator else None,
         )
         self.send(coordinator, membership)

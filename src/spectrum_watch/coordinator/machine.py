@@ -171,8 +171,8 @@ class Coordinator(StateMachine):
         progress = Progress(round(1000 * cluster_time), saved_end_frame, unclosed_count)
         for aggregator, assigned in routing.assignments.items():
             bitmaps = encode_bitmap(assigned), encode_bitmap(assigned & routing.lagging)
-            tick = Tick(self._epoch, progress, tasks, *bitmaps, routing.deadlines.iteration_s)
-            self.send(aggregator, tick)
+            timing = routing.deadlines.iteration_s, routing.request_period
+            self.send(aggregator, Tick(self._epoch, progress, tasks, *bitmaps, *timing))
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)

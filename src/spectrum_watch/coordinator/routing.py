@@ -57,6 +57,7 @@ class Routing:
         self.lagging = 0
         """The receivers that no live frame waits for. Their answers count if they are in time."""
         self.stalled = 0
+        self.request_period = 1
         self.round_trips_ms: dict[int, int] = {}
         self.deadlines = Deadlines(self._budget_s)
 

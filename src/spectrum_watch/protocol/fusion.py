@@ -79,6 +79,8 @@ class Tick(Message, frozen=True, tag=20):
     """The receivers that no live frame waits for."""
     deadline_s: Annotated[float, Meta(ge=0)]
     """How long the aggregator may hold answers to these tasks."""
+    request_period: Annotated[int, Meta(ge=1, le=64)] = 1
+    """In ticks, for a link of the usual round trip."""
 
 
 class Request(Message, frozen=True, tag=21):
@@ -142,6 +144,8 @@ class Membership(Message, frozen=True, tag=26):
     """The receivers whose answers are long overdue."""
     poll_sent_at: float | None
     """That of the `Poll` which this message answers, if any."""
+    queueing_s: Annotated[float, Meta(ge=0)] | None = None
+    """By how much the median recent answer exceeded its link's shortest round trip."""
 
 
 CoordinatorToAggregator = Tick | Poll | LevelQuery
