@@ -150,6 +150,16 @@ def test_tick_of_a_deposed_coordinator_is_dropped():
     assert driver.machine.counters["stale_ticks"] == 1
 
 
+def test_ticks_within_a_request_period_share_the_next_request():
+    driver, requests = Driver(), []
+    for index, task in enumerate(create_request([7, 8, 9]).tasks):
+        progress = replace(REQUEST.progress, clock_time_ms=1000 + 10 * index)
+        tick = Tick((5, 0), progress, [(task, b"")], b"\1", b"", DEADLINE_S, request_period=2)
+        requests.append([request for _, request in driver.deliver(COORDINATOR, tick)])
+    offsets = [[task.frame_offset for item in items for task in item.tasks] for items in requests]
+    assert offsets == [[7], [], [8, 9]]
+
+
 def test_range_with_a_query_is_refused():
     with pytest.raises(ProtocolError, match="one frame and query"):
         Driver().start_tick(tasks=[replace(REQUEST.tasks[0], frame_count=2)])

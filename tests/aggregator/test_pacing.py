@@ -3,33 +3,29 @@
 import pytest
 
 from spectrum_watch.aggregation.credits import SAMPLE_COUNT, CreditWindow
-from spectrum_watch.aggregation.pacing import Pacing
+from spectrum_watch.aggregation.pacing import MAX_PERIOD, FleetPacing, LinkPacing
 
-TICK_S, MAX_HOLD_S = 0.01, 0.04
-FIBRE_S, DSL_S, CELLULAR_S = 0.012, 0.025, 0.045
-
-
-def create_pacing(queueing_s):
-    pacing = Pacing(TICK_S, MAX_HOLD_S)
-    pacing.set_round_trips(dict(enumerate([FIBRE_S] * 5 + [DSL_S] * 4 + [CELLULAR_S])))
-    for _ in range(50):
-        pacing.queueing_samples_s += [queueing_s, queueing_s, 1.0]
-        pacing.start_tick()
-    return pacing
+TICK_S = 0.01
+FIBRE, DSL, CELLULAR, UNMEASURED = 0, 5, 9, 10
 
 
-def test_only_links_with_slack_skip_ticks_without_congestion():
-    pacing = create_pacing(0.002)
-    assert pacing.get_hold_s(FIBRE_S) == pytest.approx(DSL_S - FIBRE_S)
-    assert pacing.get_hold_s(CELLULAR_S) < pacing.get_hold_s(DSL_S) == pacing.get_hold_s(0) == 0
-    assert pacing.tardy == {9}
+@pytest.mark.parametrize(
+    ("fleet_period", "expected"), [(1, [2, 1, 1, 1]), (2, [2, 2, 1, 2]), (4, [4, 4, 2, 4])]
+)
+def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected):
+    pacing = LinkPacing(TICK_S)
+    pacing.set_round_trips(dict(enumerate([0.012] * 5 + [0.025] * 4 + [0.045])))
+    links = FIBRE, DSL, CELLULAR, UNMEASURED
+    assert [pacing.get_period(link, fleet_period) for link in links] == expected
+    assert pacing.tardy == {CELLULAR}
 
 
-def test_congestion_holds_the_slowest_links_last_and_within_the_limit():
-    assert (
-        create_pacing(0.01).get_hold_s(CELLULAR_S) < TICK_S < create_pacing(0.01).get_hold_s(DSL_S)
-    )
-    assert create_pacing(1).get_hold_s(CELLULAR_S) == MAX_HOLD_S
+def test_period_rises_with_queueing_at_once_and_falls_slowly():
+    pacing, periods = FleetPacing(TICK_S), []
+    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (6, 0)]:
+        pacing.add_sample(queueing_s, now)
+        periods.append(pacing.period)
+    assert periods == [1, 2, MAX_PERIOD, MAX_PERIOD, 1]
 
 
 def measure_round_trip(samples_s):

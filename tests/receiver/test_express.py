@@ -67,6 +67,15 @@ def test_steady_frames_are_answered_and_acknowledged_without_the_state_machine()
     assert driver.commit()[0].frames == [FIRST_FRAME - 1, *frames]
 
 
+def test_task_far_ahead_of_the_radio_is_reported_once_and_answered_later():
+    driver = ExpressDriver()
+    assert driver.get_outcome(FIRST_FRAME + 15) is Outcome.DELAYED
+    assert driver.deliver(AGGREGATOR, create_request([]))[0].outcomes is None
+    driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 16))
+    assert [list(answer.payloads) for answer in driver.take_answers()] == [[FIRST_FRAME + 15]]
+    assert max(driver.statuses) < INTERRUPTED
+
+
 def test_measurement_that_ingest_refuses_is_never_answered():
     driver = ExpressDriver(measurement_log_frames=3)
     replies = driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 3))

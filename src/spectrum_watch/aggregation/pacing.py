@@ -6,12 +6,18 @@ too. Links with the same period send in the same ticks, so an iteration waits fo
 for the latest of many phases.
 """
 
+import math
 from collections.abc import Mapping
 
 REFERENCE_QUANTILE = 0.7
 """The next query is planned from a little more than this share of the answers."""
 PROMPT_FACTOR = 1.3
 """A link is prompt if its round trip is at most this multiple of the reference."""
+
+QUEUEING_TICKS_PER_STEP = 0.6
+"""Each multiple of this much queueing adds a tick to the period. Jitter alone stays below one."""
+MAX_PERIOD = 5
+RELEASE_TIME_S = 2.0
 
 
 class LinkPacing:
@@ -39,3 +45,21 @@ class LinkPacing:
         if slack > 0:
             return max(fleet_period, 2)
         return max(fleet_period + slack, 1) if receiver_id in self.tardy else fleet_period
+
+
+class FleetPacing:
+    """The period for a link of the usual round trip, from how long answers queue."""
+
+    def __init__(self, tick_period_s: float) -> None:
+        self._step_s = QUEUEING_TICKS_PER_STEP * tick_period_s
+        self._queueing_s = self._sampled_at = 0.0
+
+    @property
+    def period(self) -> int:
+        return 1 + int(self._queueing_s / self._step_s)
+
+    def add_sample(self, queueing_s: float, now: float) -> None:
+        """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
+        decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
+        limit_s = (MAX_PERIOD - 0.5) * self._step_s
+        self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now

@@ -231,12 +231,10 @@ class Aggregator(StateMachine):
 
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
         news, self._unreported[coordinator] = self._unreported[coordinator], _Unreported()
-        receivers = (self._assigned | self._unsent) & self._links.keys()
-        stalled = sum(
-            1 << receiver_id
-            for receiver_id in receivers
-            if self._links[receiver_id].window.is_stalled(self._latency_budget_s, now)
-        )
+        stalled, is_leader = 0, coordinator == self._coordinator
+        for receiver_id, link in self._links.items() if is_leader else ():
+            if link.window.unanswered and link.window.is_stalled(self._latency_budget_s, now):
+                stalled |= 1 << receiver_id
         samples_s = self._queueing_samples_s
         membership = Membership(
             news.changes,
@@ -244,6 +242,6 @@ class Aggregator(StateMachine):
             news.round_trips_ms,
             encode_bitmap(stalled),
             sent_at,
-            median_low(samples_s) if samples_s and coordinator == self._coordinator else None,
+            median_low(samples_s) if is_leader and samples_s and self._assigned else None,
         )
         self.send(coordinator, membership)

@@ -165,7 +165,8 @@ class Radio:
             raise InputError(f"frame must be between 0 and 2**48, got {frame}")
         self._machine.submit(Measurement(int(frame), array.tobytes()))
         now = time.monotonic()
-        self._server.advance(now)
+        self._machine.advance(now)
+        self._server.send_outbox(now)
         if now >= self._poll_time or not self._machine.is_ready:
             self.poll()
 

@@ -171,7 +171,7 @@ class Coordinator(StateMachine):
         progress = Progress(round(1000 * cluster_time), saved_end_frame, unclosed_count)
         for aggregator, assigned in routing.assignments.items():
             bitmaps = encode_bitmap(assigned), encode_bitmap(assigned & routing.lagging)
-            timing = routing.deadlines.iteration_s, routing.request_period
+            timing = routing.deadlines.iteration_s, routing.pacing.period
             self.send(aggregator, Tick(self._epoch, progress, tasks, *bitmaps, *timing))
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:

@@ -36,7 +36,7 @@ class OutageTimer:
 
     def __init__(self, configuration: Configuration) -> None:
         self._band = configuration.band
-        self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
+        self.timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._tick_count = 0
         """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
@@ -55,7 +55,7 @@ class OutageTimer:
         """Count this tick. The timer stays expired until `reset`, so frames keep pace."""
         self._tick_count += now != self._tick_time
         self._tick_time = now
-        return self._tick_count * self._tick_period_s > self._timeout_s + 2 * round_trip_s
+        return self._tick_count * self._tick_period_s > self.timeout_s + 2 * round_trip_s
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed."""

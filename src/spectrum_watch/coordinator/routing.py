@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from statistics import median_low
 
 from spectrum_watch.aggregation.deadline import Deadlines
+from spectrum_watch.aggregation.pacing import FleetPacing
 from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
 from spectrum_watch.protocol.fusion import Membership
@@ -37,6 +38,7 @@ class _AggregatorView:
     is_responsive: bool = True
     min_round_trip_s: float = math.inf
     queueing_s: float = 0.0
+    receiver_queueing_s: float | None = None
     demoted_until: float | None = None
 
 
@@ -57,7 +59,7 @@ class Routing:
         self.lagging = 0
         """The receivers that no live frame waits for. Their answers count if they are in time."""
         self.stalled = 0
-        self.request_period = 1
+        self.pacing = FleetPacing(configuration.timing.tick_period_ms / 1000)
         self.round_trips_ms: dict[int, int] = {}
         self.deadlines = Deadlines(self._budget_s)
 
@@ -92,6 +94,8 @@ class Routing:
             elif view.demoted_until is not None and now >= view.demoted_until:
                 view.demoted_until, self._is_stale = None, True
             view.unanswered_since = min(view.unanswered_since, now)
+        samples_s = [v.receiver_queueing_s for v in self._views.values() if v.receiver_queueing_s]
+        self.pacing.add_sample(median_low(samples_s or [0]), now)
         if self._has_new_round_trips:
             self._has_new_round_trips = False
             self.deadlines.set_round_trips(self.round_trips_ms)
@@ -108,6 +112,7 @@ class Routing:
         self.note_answer(aggregator)
         view = self._views[aggregator]
         view.stalled = decode_bitmap(membership.stalled)
+        view.receiver_queueing_s = membership.queueing_s
         self._is_stale |= aggregator not in self.assignments
         if membership.poll_sent_at is not None and 0 <= membership.poll_sent_at <= now:
             round_trip_s = now - membership.poll_sent_at

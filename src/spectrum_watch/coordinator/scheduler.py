@@ -223,6 +223,11 @@ class Scheduler:
                 self._expire_job(job, usable, now)
 
     def _expire_job(self, job: Job, usable: int, now: float) -> None:
+        if job.is_quorum(usable & self._health.sending & ~self._routing.stalled):
+            # This is no outage, so each frame gets a whole timeout.
+            if now < job.exchanges[0].asked_at + self._outage_timer.timeout_s:
+                return
+            self._outage_timer.reset()
         end_frame = self._outage_timer.limit_end_frame(job.end_frame, now)
         if end_frame <= job.frame:
             self.solver.abandon_attempt(job)
@@ -230,8 +235,6 @@ class Scheduler:
         if end_frame < job.end_frame:
             self._jobs.insert(self._jobs.index(job) + 1, Job(end_frame, job.end_frame, job.roster))
             job.end_frame = end_frame
-        if job.is_quorum(usable & self._health.sending & ~self._routing.stalled):
-            self._outage_timer.reset()  # This is no outage, so the next frame gets a whole timeout.
         self._close_job(job, is_recoverable=True)
 
     def _close_job(self, job: Job, *, is_recoverable: bool) -> None:

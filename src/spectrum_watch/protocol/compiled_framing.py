@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 Bytes = NDArray[np.uint8]
 
-FIXED_MAP, FIXED_ARRAY, BIN_16, MAP_16 = 0x80, 0x90, 0xC5, 0xDE
+FIXED_MAP, FIXED_ARRAY, NIL, BIN_16, MAP_16 = 0x80, 0x90, 0xC0, 0xC5, 0xDE
 _BIN_8, _UINT_8, _ARRAY_16 = 0xC4, 0xCC, 0xDC
 
 _compile = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)

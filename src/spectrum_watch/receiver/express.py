@@ -3,8 +3,8 @@
 A receiver that shares a machine wakes with cold caches, where the interpreter costs more than the
 sockets and the arithmetic together. Between its timers the state machine therefore lends this class
 its recent measurements, its waiting tasks and the window of frames that `Ingest` would admit. It
-takes them back before it handles any other event. Nothing is refused, acknowledged or classified
-here.
+takes them back before it handles any other event. Nothing is refused or acknowledged here, and no
+outcome is final.
 """
 
 import math

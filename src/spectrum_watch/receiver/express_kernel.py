@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.protocol import compiled_framing as framing
 from spectrum_watch.protocol.framing import HEADER_BYTES
-from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, NUMBER_LIMIT, Answer, Request
+from spectrum_watch.protocol.fusion import NUMBER_LIMIT, Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.recovery.kernels.algebra import (
@@ -25,6 +25,7 @@ from spectrum_watch.recovery.kernels.algebra import (
 from spectrum_watch.recovery.kernels.answers import write_answer
 from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES
 
+QUEUE_TASK_COUNT = 256
 ANSWER_BUFFER_BYTES = OUTPUT_HEADROOM_BYTES // 2
 """No further task is answered once a message has this size."""
 
@@ -45,8 +46,8 @@ STATE_TYPE = np.dtype(
         ("radio_offset", np.int64),  # How much of each input the last call consumed.
         ("request_offset", np.int64),
         ("task_count", np.int64),
-        ("tasks", np.int64, (MAX_TASK_COUNT, 4)),  # Id, frame, and start and end in `queries`.
-        ("queries", np.uint8, 1 << 15),
+        ("tasks", np.int64, (QUEUE_TASK_COUNT, 4)),  # Id, frame, and start and end in `queries`.
+        ("queries", np.uint8, 1 << 16),
     ],
     align=True,
 )
@@ -57,6 +58,7 @@ IDLE, WAITING_FOR_RADIO, INTERRUPTED, BLOCKED = range(4)
 `respond` is its status plus STATUS_COUNT times the size of its answer."""
 STATUS_COUNT = 4
 
+_DELAYED = int(Outcome.DELAYED)
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
     cast(int, kind.__struct_config__.tag) for kind in (Measurement, Request, Answer)
 )
@@ -80,7 +82,7 @@ def respond(
     state: State = states[0]
     radio, requests = np.frombuffer(radio_data, np.uint8), np.frombuffer(request_data, np.uint8)
     state.radio_offset = state.request_offset = 0
-    sequence, size = state.sequence, 1
+    sequence, old_task_count, size = state.sequence, state.task_count, 1
     while size:
         size = _accept_measurement(state, measurements, radio[state.radio_offset :], now)
         state.radio_offset += size
@@ -90,15 +92,15 @@ def respond(
         state.request_offset += size
     is_consumed = state.radio_offset == len(radio) and state.request_offset == len(requests)
 
-    output[HEADER_BYTES], output[HEADER_BYTES + 1] = framing.FIXED_ARRAY + 3, _ANSWER_TAG
+    output[HEADER_BYTES], output[HEADER_BYTES + 1] = framing.FIXED_ARRAY + 4, _ANSWER_TAG
     map_offset = framing.write_integer(output, HEADER_BYTES + 2, state.sequence)
     size, payload_count, kept_count, is_blocked, is_overdue = map_offset + 3, 0, 0, False, False
+    old_kept_count = 0
     for index in range(state.task_count):
         task_id, frame, start, end = state.tasks[index]
         if frame < state.saved_end_frame:
             continue
         if frame >= state.end_frame:
-            is_blocked |= frame >= state.end_frame + state.imminent_frame_count
             is_overdue |= (frame + 1) * state.frame_period_ms <= state.clock_time_ms
         elif not is_blocked and frame >= state.first_frame and size < ANSWER_BUFFER_BYTES:
             offset = framing.write_integer(output, size, task_id)
@@ -107,7 +109,7 @@ def respond(
                 measurements[frame - state.first_frame].view(np.float32),
                 columns, packed, packed_norm, whitening, step_count, output[offset + 3 :],
             )  # fmt: skip
-            if 0 <= payload_size < 1 << 16:
+            if 0 <= payload_size < ANSWER_BUFFER_BYTES // 2:
                 output[offset] = framing.BIN_16
                 size = framing.write_big_endian(output, offset + 1, 2, payload_size) + payload_size
                 payload_count += 1
@@ -117,14 +119,29 @@ def respond(
             is_blocked = True
         _keep_task(state, kept_count, task_id, frame, state.queries[start:end])
         kept_count += 1
+        old_kept_count += index < old_task_count
     state.task_count = kept_count
     output[map_offset] = framing.MAP_16
     framing.write_big_endian(output, map_offset + 1, 2, payload_count)
+    size = _write_outcomes(state, old_kept_count, output, size)
     framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
     status = WAITING_FOR_RADIO if is_overdue else IDLE
     status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return int(status + STATUS_COUNT * size * has_answer)
+
+
+@compile_subroutine
+def _write_outcomes(state: State, first_index: int, output: Bytes, offset: int) -> int:
+    """Report the queued tasks from `first_index` on that are too far ahead to be waited for."""
+    size, count = offset + 3, 0
+    for index in range(first_index, state.task_count):
+        if state.tasks[index, 1] >= state.end_frame + state.imminent_frame_count:
+            size = framing.write_integer(output, size, state.tasks[index, 0]) + 1
+            output[size - 1], count = _DELAYED, count + 1
+    output[offset] = framing.MAP_16 if count else framing.NIL
+    framing.write_big_endian(output, offset + 1, 2, count)
+    return size if count else offset + 1
 
 
 @compile_subroutine
@@ -210,7 +227,7 @@ def _keep_task(state: State, index: int, task_id: int, frame: int, query: Bytes)
     """Write entry `index` of the queue. `query` may be that of the same or a later entry."""
     start = state.tasks[index - 1, 3] if index else 0
     end = start + len(query)
-    if index >= MAX_TASK_COUNT or end > len(state.queries) or len(query) % 2 or not len(query):
+    if index >= QUEUE_TASK_COUNT or end > len(state.queries) or len(query) % 2 or not len(query):
         return False
     for offset in range(len(query)):
         state.queries[start + offset] = query[offset]

@@ -22,7 +22,7 @@ from spectrum_watch.receiver.storage import Files, Write
 MAX_HELD_COUNT = 1024
 """The oldest held tasks beyond this are dropped, and count as late."""
 
-COMMIT_SLACK_S = 0.025
+COMMIT_SLACK_S = 0.05
 """A group commit may wait this long for a request to wake the process."""
 
 SETUP_DELAY_S = 1.5
@@ -41,7 +41,7 @@ class Receiver(StateMachine):
     """The driver takes `writes`, performs them in order, and then calls `finish_commit`.
 
     After `advance` it may call `start_express`, and pass the radio's and that aggregator's data to
-    `express` until it calls any other method.
+    `express` until it calls any method but `finish_commit`.
     """
 
     def __init__(
@@ -75,7 +75,7 @@ class Receiver(StateMachine):
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
         """When the next group commit is due."""
-        self._is_committing = False
+        self.is_committing = False
         self._tasks: list[_OpenTask] = []
         """New tasks, and those of frames that had not ended."""
         self._held: list[_OpenTask] = []
@@ -132,6 +132,8 @@ class Receiver(StateMachine):
         if type(message) is LevelRequest:
             if self.ingest.pursuit:
                 self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
+            if now >= self.commit_time - self._commit_period_s / 2:  # Share this wake-up.
+                self.commit_time, self.phase = now, now / self._commit_period_s % 1
             return
         self.ingest.handle_message(message, now)
         self._has_radio_data, self._radio_active_at = True, now
@@ -182,7 +184,7 @@ class Receiver(StateMachine):
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
-        self._is_committing = False
+        self.is_committing = False
         self.ingest.finish_commit(writes, error)
 
     def has_latest_frame(self) -> bool:
@@ -218,16 +220,16 @@ class Receiver(StateMachine):
         self.is_waiting_for_radio = (
             bool(self._held) or self.ingest.pursuit is None or self._setup_deadline is not None
         )
-        if now >= self.commit_time and not self._is_committing:
+        if now >= self.commit_time and not self.is_committing:
             period = self._commit_period_s
-            self.commit_time = now + period - (now - self.phase * period) % period
+            self.commit_time = now + period - (now - self.phase * period + 1e-6) % period
             saved_end_frame = self.ingest.saved_end_frame
             held = self._held[-MAX_HELD_COUNT:]
             self._held = [item for item in held if item[1] >= saved_end_frame]
             self._report_health()
             self.writes = self.ingest.start_commit(now)
-            self._is_committing = bool(self.writes)
-        deadline = (now if self._is_committing else self.commit_time) + COMMIT_SLACK_S
+            self.is_committing = bool(self.writes)
+        deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
 
     def _add_level_sample(self, frame: int) -> None:

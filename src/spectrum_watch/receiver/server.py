@@ -16,6 +16,8 @@ from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 from spectrum_watch.transport.sockets import get_min_round_trip_s
 
+DISK_POLL_S = 0.025
+
 
 class _ReceiverServer(Server):
     """Reads the radio's link only when a request arrives, which halves the number of wake-ups."""
@@ -66,14 +68,15 @@ class _ReceiverServer(Server):
 
     def advance(self, now: float) -> float:
         receiver, peers = self._receiver, self.peers
-        if receiver.express and now < self._deadline and not self._disk.results:
+        if self._disk.results:
+            receiver.finish_commit(*self._disk.results.pop())
+            self.send_outbox(now)
+        if receiver.express and now < self._deadline:
             return self._deadline
         receiver.stop_express(now)
         radio = peers.get(receiver.radio)
         if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)
-        if self._disk.results:
-            receiver.finish_commit(*self._disk.results.pop())
         self._deadline = receiver.advance(now)
         self.send_outbox(now)
         if receiver.writes:
@@ -84,7 +87,8 @@ class _ReceiverServer(Server):
                 self._toggle_deferral(radio)
             if now >= self._express_time:
                 self._start_express(radio, now)
-        return self._deadline
+        # The disk thread cannot wake this one.
+        return min(self._deadline, now + DISK_POLL_S) if receiver.is_committing else self._deadline
 
     def _start_express(self, radio: Link, now: float) -> None:
         """It reads only whole messages, so no link may be in the middle of one."""
