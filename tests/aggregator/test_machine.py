@@ -153,7 +153,9 @@ def test_tick_of_a_deposed_coordinator_is_dropped():
 def test_ticks_within_a_request_period_share_the_next_request():
     driver, requests = Driver(), []
     for index, task in enumerate(create_request([7, 8, 9]).tasks):
-        progress = replace(REQUEST.progress, clock_time_ms=1000 + 10 * index)
+        progress = replace(
+            REQUEST.progress, clock_time_ms=(100 + index) * CONFIGURATION.timing.tick_period_ms
+        )
         tick = Tick((5, 0), progress, [(task, b"")], b"\1", b"", DEADLINE_S, request_period=2)
         requests.append([request for _, request in driver.deliver(COORDINATOR, tick)])
     offsets = [[task.frame_offset for item in items for task in item.tasks] for items in requests]

@@ -14,9 +14,6 @@ CHANGE_PERIOD_S = 0.05
 """A link has changed if its answers take twice the typical time for this long. Those behind a
 retransmission or a pause arrive together."""
 
-PATH_DRIFT_S = 0.001
-"""How much the path's delay may be taken to grow in `SAMPLE_COUNT` samples."""
-
 
 class CreditWindow:
     __slots__ = (
@@ -35,6 +32,7 @@ class CreditWindow:
         self.is_updated = False
         """Set when `round_trip_s` is new. The owner clears it."""
         self.path_delay_s = math.inf
+        """The shortest round trip since the start of the previous batch of samples."""
         self._samples_s: list[float] = []
         self._slow_since = math.inf
 
@@ -51,17 +49,19 @@ class CreditWindow:
         if sample_s < self.path_delay_s:
             self.path_delay_s = sample_s
         if len(samples_s) == SAMPLE_COUNT:
-            self.round_trip_s, self.is_updated = sorted(samples_s)[TYPICAL_RANK], True
-            self.path_delay_s += PATH_DRIFT_S
+            samples_s.sort()
+            self.round_trip_s, self.is_updated = samples_s[TYPICAL_RANK], True
+            self.path_delay_s = samples_s[0]
             samples_s.clear()
         if sample_s <= 2 * self.round_trip_s:
             self._slow_since = math.inf
         elif now >= self._slow_since + CHANGE_PERIOD_S:
             self.round_trip_s, self.is_updated, self._slow_since = sample_s, True, math.inf
+            self.path_delay_s = sample_s
             samples_s.clear()
         else:
             self._slow_since = min(self._slow_since, now)
-        return max(sample_s - self.path_delay_s, 0)
+        return sample_s - self.path_delay_s
 
     def is_stalled(self, latency_budget_s: float, now: float) -> bool:
         """Return whether an answer is overdue by a whole budget, for this link's round trip."""

@@ -13,6 +13,13 @@ for the commit and the delivery."""
 DEADLINE_QUANTILE = 0.98
 QUORUM_QUANTILE = 0.6
 
+BULK_AGE_BUDGETS = 4
+
+
+def is_bulk_frame(age_s: float, latency_budget_s: float) -> bool:
+    """Return whether a frame is so late that throughput matters more than its own latency."""
+    return age_s > BULK_AGE_BUDGETS * latency_budget_s
+
 
 class Deadlines:
     def __init__(self, latency_budget_s: float) -> None:

@@ -9,6 +9,7 @@ from statistics import median_low
 from msgspec.structs import replace
 
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
+from spectrum_watch.aggregation.deadline import is_bulk_frame
 from spectrum_watch.aggregation.pacing import LinkPacing
 from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.aggregator.tasks import OpenTask, TaskTable
@@ -156,7 +157,11 @@ class Aggregator(StateMachine):
 
     def _open_tasks(self, tick: Tick, now: float) -> None:
         self._progress = progress = tick.progress
-        self._request_period = tick.request_period
+        if tick.request_period != self._request_period:
+            self._request_period = tick.request_period
+            for link in self._links.values():
+                if link.node.number in self._assigned and link.window.round_trip_s:
+                    self._record_round_trip(link)
         assigned = _decode_ids(tick.assigned) & self._links.keys()
         lagging = _decode_ids(tick.lagging)
         self._partly_asked |= self._assigned ^ assigned
@@ -166,15 +171,16 @@ class Aggregator(StateMachine):
             frame, excluded = progress.saved_end_frame + task.frame_offset, _decode_ids(bitmap)
             lead_s = self._band.get_start_time(frame + 1) - progress.clock_time_ms / 1000
             deadline = now + max(lead_s, 0) + tick.deadline_s
-            asked = assigned - excluded
-            self._table.open_task(task, frame, asked, lagging, self._pacing.tardy, deadline)
+            is_bulk = is_bulk_frame(-lead_s, self._latency_budget_s) or task.frame_offset < 0
+            tardy = None if is_bulk else self._pacing.tardy
+            self._table.open_task(task, frame, assigned - excluded, lagging, tardy, deadline)
             self._partly_asked |= excluded & assigned
 
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
         sent, get_period = (self._sequence, now), self._pacing.get_period
-        tick = int(progress.clock_time_ms / 1000 / self._tick_period_s)
+        tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
         groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
         for receiver_id in self._unsent & self._links.keys():
             link = self._links[receiver_id]

@@ -58,13 +58,15 @@ class TaskTable:
         frame: int,
         receivers: set[int],
         lagging: set[int],
-        tardy: set[int],
+        tardy: set[int] | None,
         deadline: float,
     ) -> None:
-        awaited = receivers - lagging
-        prompt_count = len(awaited) - len(tardy & awaited)
-        reply_count = min(MIN_REPLY_FRACTION * len(awaited), MIN_PROMPT_FRACTION * prompt_count)
-        report_count = len(awaited) - math.ceil(reply_count)
+        """Without `tardy`, nothing is planned from part of the answers, so none is reported."""
+        awaited, report_count = receivers - lagging, 0
+        if tardy is not None:
+            prompt_count = len(awaited) - len(tardy & awaited)
+            reply_count = min(MIN_REPLY_FRACTION * len(awaited), MIN_PROMPT_FRACTION * prompt_count)
+            report_count = len(awaited) - math.ceil(reply_count)
         entry = OpenTask(self.next_id, task, frame, deadline, receivers, awaited, report_count)
         self.next_id += 1
         if receivers:

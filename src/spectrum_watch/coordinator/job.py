@@ -44,6 +44,8 @@ class Job:
     end_time: float | None = None
     """The frame's end, from which its latency budget runs. None for backlog and recovery."""
     is_recovery: bool = False
+    is_bulk: bool = False
+    """Its queries are planned only from complete sums, which takes fewer iterations."""
     exchanges: list[Exchange] = field(default_factory=list)
     """The iterations of the current attempt."""
     next_query: Query | None = None

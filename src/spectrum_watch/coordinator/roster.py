@@ -4,6 +4,7 @@ A map needs 60% of all members, quarantined or not, so bounding `members` bounds
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
 from spectrum_watch.configuration import Band, Configuration
@@ -29,11 +30,11 @@ class Roster:
     def from_record(cls, record: MapRecord) -> Self:
         return cls(record.get_roster(), record.get_excluded(Exclusion.QUARANTINED))
 
-    @property
+    @cached_property
     def enabled(self) -> int:
         return self.members & ~self.quarantined
 
-    @property
+    @cached_property
     def quorum(self) -> int:
         return compute_quorum(self.members.bit_count())
 

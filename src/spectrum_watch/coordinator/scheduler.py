@@ -8,6 +8,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from spectrum_watch.aggregation.deadline import is_bulk_frame
 from spectrum_watch.configuration import Configuration, Role
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
@@ -160,6 +161,7 @@ class Scheduler:
                 break
             job = Job(frame, frame + 1, self._changes.get_roster(frame))
             age_s = cluster_time - self._band.get_start_time(job.end_frame)
+            job.is_bulk = is_bulk_frame(age_s, self._budget_s)
             if age_s < self._budget_s:
                 job.end_time = now - age_s
             elif self._follows_insufficient and end_frame - frame > MAX_UNFINISHED_COUNT:
@@ -186,7 +188,7 @@ class Scheduler:
         while self._recovery_allowance >= 1 and len(self._recovery_jobs) < MAX_UNFINISHED_COUNT:
             if (frames := self.backfill.take_range()) is None:
                 break
-            self._recovery_jobs.append(Job(*frames, roster, is_recovery=True))
+            self._recovery_jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True))
             self._recovery_allowance -= 1
 
     def _is_resend_pending(self, job: Job) -> bool:

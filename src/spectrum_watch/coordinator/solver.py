@@ -15,9 +15,11 @@ from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
 from spectrum_watch.recovery.crowding import CrowdingMonitor
+from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
+    get_prediction,
     plan_first_query,
     plan_query,
     requires_all_replies,
@@ -25,8 +27,6 @@ from spectrum_watch.recovery.planner import (
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
 from spectrum_watch.recovery.verifier import verify_frame
-
-HINT_FRAME_COUNT = 8
 
 PLANNING_FRACTION = 0.81
 MIN_PLANNING_FRACTION = 0.7
@@ -47,7 +47,7 @@ class _History:
 
     def add_result(self, frame: int, occupancy: Occupancy) -> None:
         self._results[frame] = occupancy
-        if len(self._results) > HINT_FRAME_COUNT:
+        if len(self._results) > RECENT_FRAME_COUNT:
             del self._results[min(self._results)]
 
     def list_results(self) -> list[Occupancy]:
@@ -152,7 +152,7 @@ class Solver:
             is_overdue = (
                 is_tick and now >= exchange.asked_at + 2 * self._routing.deadlines.iteration_s
             )
-            if not (exchange.evaluated_count or job.is_recovery) and (
+            if not (exchange.evaluated_count or job.is_bulk) and (
                 count >= fraction * (count + missing_count) or is_overdue
             ):
                 self._evaluate_answers(job, awaited, is_early=True)
@@ -183,6 +183,8 @@ class Solver:
         policy = self._choose_policy(job, contributors | awaited)
         if is_hint or not (is_early and requires_all_replies(self._shape, iterations, policy)):
             job.next_query = plan_query(self._shape, iterations, policy)
+            if prediction := get_prediction(job.next_query):  # A hint until the result replaces it.
+                self._histories[job.is_recovery].add_result(job.frame, prediction)
 
     def get_awaited_receivers(self, job: Job) -> int:
         """Return the receivers whose answers to the last iteration are worth waiting for."""
