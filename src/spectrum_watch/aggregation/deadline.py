@@ -54,4 +54,8 @@ class Deadlines:
     def get_limit_time(self, budget_start: float, asked_at: float, quorum_at: float) -> float:
         """Return when it ends in any case. It scales with a fleet that is slow as a whole."""
         round_trip_s = max(self.iteration_s, quorum_at - asked_at)
-        return max(budget_start + LIMIT_FRACTION * self._budget_s, asked_at + 2 * round_trip_s)
+        return max(budget_start + LIMIT_FRACTION * self._budget_s, asked_at + 1.5 * round_trip_s)
+
+    def get_backlog_time(self, asked_at: float, quorum_at: float) -> float:
+        """Return when a frame without a budget stops waiting for receivers that are not lagging."""
+        return asked_at + max(self._budget_s, 2 * self.iteration_s, 2 * (quorum_at - asked_at))

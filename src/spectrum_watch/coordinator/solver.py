@@ -198,13 +198,14 @@ class Solver:
         """Return when the last iteration ends if exclusion is cheap, and when it ends anyway."""
         exchange, deadlines = job.exchanges[-1], self._routing.deadlines
         asked_at, quorum_at = exchange.asked_at, exchange.quorum_at or exchange.asked_at
-        if job.is_recovery:  # Only a receiver that keeps its link without answering gets there.
-            limit_time = deadlines.get_limit_time(asked_at, asked_at, quorum_at)
-            return (limit_time + 2 * self._link_timeout_s,) * 2
-        budget_start = job.exchanges[0].asked_at if job.end_time is None else job.end_time
+        if job.end_time is None:
+            limit_time = deadlines.get_backlog_time(asked_at, quorum_at)
+            if job.is_recovery:  # Only a receiver that keeps its link without answering gets here.
+                limit_time += 2 * self._link_timeout_s
+            return limit_time, limit_time
         return (
-            deadlines.get_target_time(budget_start, asked_at),
-            deadlines.get_limit_time(budget_start, asked_at, quorum_at),
+            deadlines.get_target_time(job.end_time, asked_at),
+            deadlines.get_limit_time(job.end_time, asked_at, quorum_at),
         )
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
