@@ -62,3 +62,8 @@ times dearer (1.4 CPU s). The first runs found two faults that the old settings 
 
 Random faults last at most 2 s, too short for backlogs and full logs. So the long outages are scripts,
 in a mode of their own.
+
+In `full` mode, 4 of 400 seeds then failed because a holder never caught up. The block size scaled with
+the `log` mode's append interval, so a holder fetched 3 records per round trip and two fsyncs against
+100 new ones a second. Production blocks have 512. Counting the frame period and one fsync left 1 of
+1,200; both fsyncs now count.
