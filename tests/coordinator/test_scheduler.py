@@ -345,6 +345,16 @@ def test_receivers_of_a_lost_aggregator_move_to_their_backup(cluster):
     check_maps(cluster.run_for(1), ((0, 39),))
 
 
+def test_frozen_aggregator_is_given_up_within_the_budget(cluster):
+    aggregator = NodeId(Role.AGGREGATOR, 1)
+    cluster.world.processes[aggregator].pause(2)
+    cluster.run_for(0.7 * BUDGET_S)
+    assignments = cluster.world.processes[COORDINATOR].machine._routing.assignments
+    assert aggregator not in assignments
+    cluster.run_for(1)
+    check_history(cluster)
+
+
 def test_slow_aggregator_loses_its_receivers_until_it_has_recovered(cluster):
     for _ in range(20):
         cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)

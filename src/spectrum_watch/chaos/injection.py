@@ -266,10 +266,12 @@ def _filter_dialed_sockets(control: Any) -> None:
 
 def _corrupt_answers() -> None:
     from spectrum_watch.receiver import server
+    from spectrum_watch.receiver.machine import Receiver
     from spectrum_watch.recovery.pursuit import LocalPursuit
 
     # The warm-up at a receiver's start would reject its own answer.
     vars(server)["compile_kernels"] = lambda: None
+    Receiver.start_express = lambda *_: None  # type: ignore[method-assign]
     answer = LocalPursuit.answer_query
     # Every term code is in range, so without proposals only the extra byte makes it malformed.
     LocalPursuit.answer_query = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]

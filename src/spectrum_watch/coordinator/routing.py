@@ -21,6 +21,8 @@ SLOW_BUDGET_FRACTION = 1 / 25
 """An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
 OVERLOAD_BUDGET_FRACTION = 1 / 5
 """Peers whose polls wait this long have no capacity for its receivers."""
+SILENCE_BUDGET_FRACTION = 0.4
+"""The rest of the budget is for asking a silent aggregator's receivers through their backups."""
 MAX_DEMOTED_FRACTION = 1 / 4
 """Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
@@ -79,7 +81,9 @@ class Routing:
         delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
         delay_s = median_low(delays_s or [0])
         limit_s = SLOW_FACTOR * delay_s + SLOW_BUDGET_FRACTION * self._budget_s
-        timeout_s = self._timeout_s + 2 * usual_s
+        # Silence proves more, and sooner, while the peers answer.
+        silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
+        timeout_s = min(self._timeout_s + 2 * usual_s, silence_s)
         is_overloaded = delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
         free_count = 0 if is_overloaded else math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
         free_count -= len(self.list_slow_aggregators())
