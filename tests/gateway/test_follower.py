@@ -133,3 +133,14 @@ def test_result_for_the_previous_process_does_not_confirm_a_new_change():
     follower.request_change(b"new", None, (), 0)
     follower.handle_message(NodeId(Role.COORDINATOR, 0), stale_result, 0)
     assert follower.results == []
+
+
+def test_fleet_status_is_a_standbys_only_while_no_coordinator_is_active():
+    follower = Follower(create_configuration(), 0, random.Random(0))
+    standby, active = (
+        CoordinatorStatus(flag, [0], ((0, 9),), (), {}, {}) for flag in (False, True)
+    )
+    assert follower.get_fleet_status(0).connected == ()
+    follower.handle_message(NodeId(Role.COORDINATOR, 0), active, 0)
+    follower.handle_message(NodeId(Role.COORDINATOR, 1), standby, 0.5)
+    assert [follower.get_fleet_status(now) for now in (0.6, 1.2)] == [active, standby]

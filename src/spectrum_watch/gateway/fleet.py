@@ -17,7 +17,7 @@ def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
         states = dict.fromkeys(_expand_ids(record.contributors), "contributing")
         for reason, ranges in record.excluded:
             states |= dict.fromkeys(_expand_ids(ranges), api.REASON_NAMES[reason])
-    active = follower.get_active_status(now)
+    active = follower.get_fleet_status(now)
     connected, lagging = set(_expand_ids(active.connected)), set(_expand_ids(active.lagging))
     receivers = [
         api.ReceiverReport(

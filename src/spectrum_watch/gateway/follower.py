@@ -102,10 +102,10 @@ class Follower(StateMachine):
         statuses = self.get_coordinators(now)
         return next((number for number, status in statuses.items() if status.active), None)
 
-    def get_active_status(self, now: float) -> CoordinatorStatus:
-        """Return the active coordinator's status, or an empty one."""
+    def get_fleet_status(self, now: float) -> CoordinatorStatus:
+        """Return the active coordinator's status, else a standby's, else an empty one."""
         statuses = self.get_coordinators(now).values()
-        return next((status for status in statuses if status.active), _NO_COORDINATOR)
+        return max(statuses, key=lambda status: status.active, default=_NO_COORDINATOR)
 
     def request_read(self, frame: int, now: float) -> int:
         """Start fetching a segment that holds `frame`, and return the request's id."""

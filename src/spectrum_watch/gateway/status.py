@@ -39,7 +39,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     quorum = compute_quorum(roster_size)
     contributor_count = api.count_ids(record.contributors) if record else None
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
-    active_number, active = follower.get_active_coordinator(now), follower.get_active_status(now)
+    active_number, active = follower.get_active_coordinator(now), follower.get_fleet_status(now)
     reachable = follower.get_coordinators(now)
     regions = Regions([site.region for site in gateway.load_configuration().receivers])
     uncovered = regions.get_coverage(record).uncovered_regions if record else ()
