@@ -10,6 +10,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     Floats,
     Integers,
     compile_entry_point,
+    compile_leaf,
     compile_subroutine,
 )
 from spectrum_watch.recovery.kernels.arrays import (
@@ -111,12 +112,20 @@ def _apply_old_scans(
         _PLANNING_VOTE_SIGMA,
     )  # fmt: skip
     for row in range(len(floors) if len(scans) else 0):
+        # Missing voters may lift a channel over the floor. Listing it costs less than a scan, so
+        # the list allows for three of their standard deviations, and the choice of a scan for two.
         for index, scan in enumerate(scans):
-            # Voters that are still missing may lift a channel over the floor.
-            floors[row, index] -= 2 * math.sqrt(max(1 - scan.voter_count / count, 0))
+            floors[row, index] -= 2 * _compute_missing_deviation(scan.voter_count, count)
         is_open[row] = floors[row, find_maximum(floors[row])] < _MIN_FLOOR_DEVIATION
-        for index in range(len(scans) if is_open[row] else 0):
-            floors[row, index] = math.inf
+        for index, scan in enumerate(scans):
+            floors[row, index] -= _compute_missing_deviation(scan.voter_count, count)
+            floors[row, index] = math.inf if is_open[row] else floors[row, index]
     flag_suspects(scans, floors, count, is_suspect)
     open_rows: Integers = list_flagged(is_open)
     return open_rows
+
+
+@compile_leaf
+def _compute_missing_deviation(voter_count: int, contributor_count: int) -> float:
+    """Return the standard deviation that the missing voters will add, in that of a whole vote."""
+    return math.sqrt(max(1 - voter_count / contributor_count, 0))
