@@ -64,3 +64,9 @@ def test_idle_channels_of_a_small_shape_never_reach_the_share_limit(
         for row in terms.mean(axis=2)
     ]
     assert max(shares) < MAX_UNEXPLAINED_SHARE
+
+
+def test_overfull_band_of_graded_power_is_saturated_in_every_frame():
+    radios = RadioArray(Scenario("over-full", seed=0), range(100))
+    frames = [radios.generate_measurements(frame) for frame in range(60)]
+    assert all(list_saturated_flags(Fleet(radios.matrices), frames))

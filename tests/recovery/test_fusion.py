@@ -225,3 +225,32 @@ def test_change_probability_is_calibrated(band):
     assert is_changed.mean() == pytest.approx(probabilities.mean(), rel=0.35)
     assert is_changed[probabilities < 0.02].mean() < 0.04
     assert partial[0].estimate_change_probability(0) == 0
+
+
+def test_path_of_close_contests_is_verified_in_few_iterations():
+    band = Band(100, 64, 1024)
+    frames = [band.create_frame(seed, 30, (6, 8))[0] for seed in range(60)]
+    solutions, mismatches = solve_frames(band, frames)
+    assert mismatches == []
+    assert all(solution.occupancy.is_verified for solution in solutions)
+    assert np.mean([solution.iteration_count for solution in solutions]) < 5
+
+
+def test_prediction_hints_later_frames_like_a_result(band):
+    frame, truth = band.create_frame(0, 8, (15, 20))
+    prediction = band.fleet.solve(frame).prediction
+    query = plan_first_query(band.shape, [prediction] * 2, Policy(64, True))
+    assert tuple(sorted(query.ordered_candidates)) == truth
+    assert band.fleet.solve(frame, [prediction] * 2).iteration_count == 1
+
+
+def test_weak_recent_channel_is_expected_under_strong_new_ones(large_band):
+    """Its leave-one-out term looks idle until the new channels are fitted."""
+    fleet = Fleet(large_band.matrices, is_round_trip_costly=True)
+    generator, frames = np.random.default_rng(0), []
+    for seed in range(45):
+        frame, _ = large_band.create_frame(seed, 5, (20, 22))
+        frames.append(frame + 0.35 * large_band.matrices[:, :, 7] * generator.normal(size=(300, 1)))
+    solutions = fleet.solve_stream(np.array(frames))[20:]
+    assert all(7 in solution.occupancy.channels for solution in solutions)
+    assert np.mean([solution.iteration_count for solution in solutions]) < 2.1

@@ -62,3 +62,18 @@ def test_a_support_that_somp_never_reaches_is_not_verified(large_band):
     for frame, channels in zip(frames, expected, strict=True):
         query = create_query(support, NARROW_CHANNELS)
         assert verify_query(large_band, frame, query) in (None, channels)
+
+
+def test_last_state_needs_no_terms_of_candidates_that_others_rule_out(large_band):
+    frame, truth = large_band.create_frame(0, 6, (15, 15))
+
+    def verify_members(ordered, member_count, scanned_count):
+        scan = State((1 << scanned_count) - 1, REPORT_MEMBERS | REPORT_SCAN)
+        states = scan, State((1 << member_count) - 1, REPORT_MEMBERS)
+        return verify_query(large_band, frame, Query(ordered, (), states, 500, 2))
+
+    assert verify_members((*truth, 0), 6, 7) == truth
+    # The last channel is occupied, but only its vote shows that, or nothing does.
+    assert verify_members((*truth[1:], 0, truth[0]), 5, 6) is None
+    scan_only = State(63, REPORT_SCAN), State(31, REPORT_MEMBERS)
+    assert verify_query(large_band, frame, Query(truth, (), scan_only, 500, 2)) is None
