@@ -23,6 +23,10 @@ A held transmission keeps its first alert's id, so incidents no longer appear in
 webhook therefore stops at the oldest held key. A suppression rule matches only its own kind, since a
 hopper's range is most of the band.
 
+The first version let an alert on two adjacent channels join the incident that had one of them. On
+`mixed`, hops widened a marginal carrier's incident to three channels within a minute. The new channels
+of such an alert are now held separately.
+
 ## Cost
 
 30,000 in-memory maps with 14 carriers and 4 channels that hop every frame, and no licence. CPU time

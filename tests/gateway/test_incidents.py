@@ -146,6 +146,17 @@ def test_a_hopper_is_one_incident_and_hides_no_carrier_or_call(tmp_path, seed, d
     assert sum(item.alert_count for item in found) == len(alerts)
 
 
+def test_a_hop_beside_an_incident_does_not_widen_it(tmp_path):
+    """A call on channel 3 restarts together with a hop on 2, and later with a carrier on 4."""
+    log = create_log()
+    for offset in range(1, 400):
+        channels = {10 + offset % 40} | ({3} if offset % 6 == 1 else set())
+        log.append(channels | ({2} if offset == 103 else {4} if offset >= 205 else set()))
+    _, found = summarize_incidents(build_index(log, tmp_path), log)
+    extents = [(item.first_channel, item.last_channel, item.hop_channel_count) for item in found]
+    assert [item for item in extents if item[0] < 10] == [(3, 3, 0), (2, 49, 33), (4, 4, 0)]
+
+
 def test_webhook_waits_for_a_transmission_that_may_be_a_hop(tmp_path):
     """The carrier on 50 gets its incident after the later alert on 60 has got one."""
     log = create_log()

@@ -83,7 +83,7 @@ class SavedIncidentAction(Struct):
 class Incident(Extent):
     """Alerts on the same channels, each within the hold time of an earlier one's emission.
 
-    `id` is that of its first alert. It was listed in `active_frame_count` maps, and is `ongoing`
+    `id` has the form of an alert's. It was listed in `active_frame_count` maps, and is `ongoing`
     until the hold time has passed. `recovered` means that one of those maps is a recovered one.
     If `hop_channel_count` is not 0, it groups the brief transmissions on that many channels, as
     from frequency hoppers, and `active_frame_count` is the sum over those.

@@ -8,6 +8,8 @@ the same rule, as if they all had one channel.
 import sqlite3
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
@@ -113,8 +115,15 @@ class IncidentTracker:
                 hops.add_channels(held, channels, frame)
                 return
         owners = [self._find(channel, frame, hops.is_recovered) for channel in channels]
-        if any(owners) or violation.is_outside_area or not hops.hold_if_hopping(part, channels):
-            self._add_part(part, frame, channels, owners)
+        if not (violation.is_outside_area or all(owners)):
+            # A hop beside an incident must not widen it: in time it would absorb its neighbours.
+            new = [channel for channel, owner in zip(channels, owners, strict=True) if not owner]
+            if hops.hold_if_hopping(_select_channels(part, new) if any(owners) else part, new):
+                if len(new) == len(channels):
+                    return
+                channels, owners = sorted({*channels} - {*new}), list(filter(None, owners))
+                part = _select_channels(part, channels)
+        self._add_part(part, frame, channels, owners)
 
     def _add_transmission(self, item: Transmission, is_hop: bool, is_recovered: bool) -> None:
         part, channels = item.incident, [_HOP_CHANNEL] if is_hop else item.channels
@@ -203,6 +212,12 @@ class IncidentTracker:
 
     def _count_frames(self, duration_s: float) -> int:
         return max(1, round(duration_s * 1000 / self._band.frame_period_ms))
+
+
+def _select_channels(part: Incident, channels: list[int]) -> Incident:
+    """Return an alert's part on `channels`, with a key that no other alert can have."""
+    key = part.key[0], part.key[1] + channels[0] - part.first_channel
+    return replace(part, key=key, first_channel=channels[0], last_channel=channels[-1])
 
 
 def _get_oldest(incidents: Iterable[Incident | None]) -> Incident | None:
