@@ -46,6 +46,12 @@ class LinkPacing:
             return max(fleet_period, 2)
         return max(fleet_period + slack, 1) if receiver_id in self.tardy else fleet_period
 
+    def is_due(self, receiver_id: int, fleet_period: int, sent_tick: int, tick: int) -> bool:
+        """A link with slack sends a tick later, so that its receiver wakes between the others."""
+        period = self.get_period(receiver_id, fleet_period)
+        phase = self._slacks.get(receiver_id, 0) > 0
+        return period == 1 or (tick - phase) // period != (sent_tick - phase) // period
+
 
 class FleetPacing:
     """The period for a link of the usual round trip, from how long answers queue."""

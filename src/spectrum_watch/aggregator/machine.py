@@ -179,14 +179,15 @@ class Aggregator(StateMachine):
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
-        sent, get_period = (self._sequence, now), self._pacing.get_period
+        sent, is_due, period = (self._sequence, now), self._pacing.is_due, self._request_period
         tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
         groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
         for receiver_id in self._unsent & self._links.keys():
             link = self._links[receiver_id]
-            window, period = link.window, get_period(receiver_id, self._request_period)
-            is_held = period > 1 and tick // period == link.sent_tick // period
-            if is_held or len(window.unanswered) >= CREDIT_COUNT:
+            window = link.window
+            if len(window.unanswered) >= CREDIT_COUNT or not is_due(
+                receiver_id, period, link.sent_tick, tick
+            ):
                 continue
             window.unanswered.append(sent)
             link.sent_tick = tick

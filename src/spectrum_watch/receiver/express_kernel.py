@@ -125,7 +125,8 @@ def respond(
     framing.write_big_endian(output, map_offset + 1, 2, payload_count)
     size = _write_outcomes(state, old_kept_count, output, size)
     framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
-    status = WAITING_FOR_RADIO if is_overdue else IDLE
+    # A link that skips ticks is saving wake-ups, so its late measurement waits for a request.
+    status = WAITING_FOR_RADIO if is_overdue and state.sequence <= sequence + 1 else IDLE
     status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return int(status + STATUS_COUNT * size * has_answer)
