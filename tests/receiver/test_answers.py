@@ -12,6 +12,7 @@ from tests.receiver.driver import (
     CLOCK_FRAME,
     Driver,
     create_constant,
+    create_measurement,
     create_request,
 )
 
@@ -123,3 +124,9 @@ def test_skip_settles_held_requests_but_not_implausibly_distant_frames():
     driver.deliver(RADIO, Skip(2**40))
     assert driver.take_answers()[0].outcomes == {5: Outcome.SKIPPED}
     assert driver.get_outcome(CLOCK_FRAME + 1000) is Outcome.DELAYED
+
+
+def test_repeated_buffer_is_invalid_after_a_gap_too():
+    driver = Driver()
+    driver.deliver(RADIO, create_measurement(10, seed=1), create_measurement(15, seed=1))
+    assert [driver.get_outcome(10), driver.get_outcome(15)] == [Outcome.STORED, Outcome.INVALID]

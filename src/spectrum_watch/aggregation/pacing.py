@@ -64,6 +64,11 @@ class FleetPacing:
     def period(self) -> int:
         return 1 + int(self._queueing_s / self._step_s)
 
+    @property
+    def is_congested(self) -> bool:
+        """Whether a longer period can save little more."""
+        return self.period >= MAX_PERIOD - 1
+
     def add_sample(self, queueing_s: float, now: float) -> None:
         """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)

@@ -97,6 +97,7 @@ class Ingest:
         self._migration_writes: list[Write] = []
         self._migrated_frames: set[int] = set()
         """The frames of `_unwritten` that are on disk in format version 1."""
+        self._newest_values = b""
         self._skipped_end_frame = 0
         self._reported_skip_end_frame = 0
         """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
@@ -279,13 +280,16 @@ class Ingest:
         return False
 
     def _store_measurements(self, first_frame: int, measurements: list[bytes]) -> None:
-        preceding = self._valid.get(first_frame - 1) or self._find_values(first_frame - 1)
+        # A radio that repeats its buffer does so across a gap in its frames too.
+        is_newest = first_frame > self.newest_frame
+        preceding = (is_newest and self._newest_values) or self._find_values(first_frame - 1)
         for frame, values in enumerate(measurements, first_frame):
             self._unwritten[frame] = values
             if values != preceding and is_valid_measurement(values):
                 self._valid[frame] = values
             preceding = values
-        self.newest_frame = max(self.newest_frame, first_frame + len(measurements) - 1)
+        if is_newest:
+            self.newest_frame, self._newest_values = frame, values
         self._last_refusal = None
 
     def _get_free_count(self) -> int:
