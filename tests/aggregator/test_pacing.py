@@ -22,7 +22,7 @@ def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected)
 
 def test_period_rises_with_queueing_at_once_and_falls_slowly():
     pacing, periods = FleetPacing(TICK_S), []
-    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (6, 0)]:
+    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (8, 0)]:
         pacing.add_sample(queueing_s, now)
         periods.append(pacing.period)
     assert periods == [1, 2, MAX_PERIOD, MAX_PERIOD, 1]

@@ -14,10 +14,10 @@ REFERENCE_QUANTILE = 0.7
 PROMPT_FACTOR = 1.3
 """A link is prompt if its round trip is at most this multiple of the reference."""
 
-QUEUEING_TICKS_PER_STEP = 0.6
-"""Each multiple of this much queueing adds a tick to the period. Jitter alone stays below one."""
+MIN_QUEUEING_TICKS = 0.6
+"""This much queueing adds a tick to the period, as does each doubling. Jitter stays below it."""
 MAX_PERIOD = 5
-RELEASE_TIME_S = 2.0
+RELEASE_TIME_S = 1.5
 
 
 class LinkPacing:
@@ -57,12 +57,12 @@ class FleetPacing:
     """The period for a link of the usual round trip, from how long answers queue."""
 
     def __init__(self, tick_period_s: float) -> None:
-        self._step_s = QUEUEING_TICKS_PER_STEP * tick_period_s
+        self._min_queueing_s = MIN_QUEUEING_TICKS * tick_period_s
         self._queueing_s = self._sampled_at = 0.0
 
     @property
     def period(self) -> int:
-        return 1 + int(self._queueing_s / self._step_s)
+        return 1 + int(self._queueing_s / self._min_queueing_s).bit_length()
 
     @property
     def is_congested(self) -> bool:
@@ -72,5 +72,5 @@ class FleetPacing:
     def add_sample(self, queueing_s: float, now: float) -> None:
         """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
-        limit_s = (MAX_PERIOD - 0.5) * self._step_s
+        limit_s = (2 ** (MAX_PERIOD - 1) - 1) * self._min_queueing_s
         self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now

@@ -209,7 +209,7 @@ class Solver:
         )
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
-        # Wider queries save round trips, but cost the CPU that a backlog or a congested fleet lacks.
+        # Wider queries save round trips, but cost CPU, which a backlog or congestion makes scarce.
         is_short_of_cpu = job.is_bulk or self._routing.pacing.is_congested
         is_distant = self._path_delay_s > self._tick_period_s
         return Policy(expected.bit_count(), is_distant and not is_short_of_cpu)

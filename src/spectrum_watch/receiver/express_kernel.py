@@ -43,6 +43,7 @@ STATE_TYPE = np.dtype(
         ("closed_end_frame", np.int64),
         ("saved_end_frame", np.int64),
         ("sequence", np.int64),
+        ("is_paced", np.bool_),
         ("radio_offset", np.int64),  # How much of each input the last call consumed.
         ("request_offset", np.int64),
         ("task_count", np.int64),
@@ -125,8 +126,9 @@ def respond(
     framing.write_big_endian(output, map_offset + 1, 2, payload_count)
     size = _write_outcomes(state, old_kept_count, output, size)
     framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
-    # A link that skips ticks is saving wake-ups, so its late measurement waits for a request.
-    status = WAITING_FOR_RADIO if is_overdue and state.sequence <= sequence + 1 else IDLE
+    # Each request of a link that skips no tick may cost one more wake-up.
+    is_urgent = is_overdue and state.sequence != sequence and not state.is_paced
+    status = WAITING_FOR_RADIO if is_urgent else IDLE
     status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return int(status + STATUS_COUNT * size * has_answer)
@@ -199,6 +201,7 @@ def _accept_request(state: State, data: Bytes, now: float) -> int:
     if offset != len(body):
         return 0
     state.task_count += task_count
+    state.is_paced = sequence > state.sequence + 1
     state.sequence, state.clock_time_ms = sequence, clock_time_ms
     state.saved_end_frame = max(state.saved_end_frame, saved_end_frame)
     state.closed_end_frame = max(state.closed_end_frame, saved_end_frame - unclosed_frame_count)

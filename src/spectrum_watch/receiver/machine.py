@@ -12,7 +12,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request, Task
 from spectrum_watch.protocol.ingest import Matrix, Measurement
-from spectrum_watch.protocol.levels import LevelRequest
+from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.ingest import Ingest
@@ -69,6 +69,7 @@ class Receiver(StateMachine):
         self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
         calibration_db = configuration.receivers[receiver_id].calibration_db
         self._levels = LevelMeter(configuration.band, calibration_db or 0.0)
+        self._level_period_s = get_window_size(configuration.band) * period_ms / 1000
         self._clock_frame = 0
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
@@ -92,6 +93,8 @@ class Receiver(StateMachine):
         self._aggregators: dict[NodeId, Health | None] = {}
         self._requester: NodeId | None = None
         """The aggregator of the latest request."""
+        self._is_paced = False
+        """Whether its link skips ticks. A late measurement then waits for the next request."""
         self._express: Express | None = None
         self.express: Express | None = None
         """Set while it holds the waiting tasks and the newest measurements."""
@@ -118,6 +121,7 @@ class Receiver(StateMachine):
         self.stop_express(now)
         if type(message) is Request:
             self._requester = peer
+            self._is_paced = message.sequence > self._sequences.get(peer, math.inf) + 1
             progress = message.progress
             saved_end_frame = progress.saved_end_frame
             closed_end_frame = saved_end_frame - progress.unclosed_frame_count
@@ -132,7 +136,7 @@ class Receiver(StateMachine):
         if type(message) is LevelRequest:
             if self.ingest.pursuit:
                 self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
-            if now >= self.commit_time - self._commit_period_s / 2:  # Share this wake-up.
+            if self.commit_time < now + self._level_period_s:  # Share this wake-up.
                 self.commit_time, self.phase = now, now / self._commit_period_s % 1
             return
         self.ingest.handle_message(message, now)
@@ -180,7 +184,10 @@ class Receiver(StateMachine):
             frames = int(state["closed_end_frame"]), int(state["saved_end_frame"])
             ingest.observe_cluster(clock_time_ms, *frames, clock_time_ms / 1000 - offset_s)
             self._clock_frame = clock_time_ms // self._frame_period_ms
-            self._sequences[aggregator] = int(state["sequence"])
+            self._sequences[aggregator], self._is_paced = (
+                int(state["sequence"]),
+                bool(state["is_paced"]),
+            )
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -218,7 +225,9 @@ class Receiver(StateMachine):
         if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
             self._send_setup(now)
         self.is_waiting_for_radio = (
-            bool(self._held) or self.ingest.pursuit is None or self._setup_deadline is not None
+            (bool(self._held) and not self._is_paced)
+            or self.ingest.pursuit is None
+            or self._setup_deadline is not None
         )
         if now >= self.commit_time and not self.is_committing:
             period = self._commit_period_s
