@@ -1,5 +1,7 @@
 # Verifying SOMP's path
 
+`reordering-risk.md` and `planner.md` replace the falling margins, the cut for overdue maps and the planner's figures.
+
 **Problem.** The rule of 0.1.0 (`fusion-rule.md`, `stopping-rule.md`, `local-emitters.md`) checked only
 SOMP's last state. On a dataset with a 12-channel carrier and three narrow emitters, each near the
 threshold at its own few receivers, it matched in about a fifth of the frames. SOMP keeps a local emitter that

@@ -119,3 +119,7 @@ channels look like noise to 32 receivers (0.04); only the pooled variance can se
 A fixed level of one idle channel was wrong for small shapes: at 16 × 128 with 9 contributors, five
 idle channels reach 0.45, and 4 of 1,300 maps were falsely `saturated`. The level now rises until
 the Poisson probability of that is under 1e-8.
+
+A frame that ends early as over-full has no scan at its last state, so its share read as low as 0.04 and
+drained the pooled sum. The next verified frame was then `ok`: 3 of 600 maps of a survey on a running cluster.
+Such a frame now fills the sum.

@@ -83,6 +83,10 @@ def compute_skip_ceiling(
             return 0.0
         if not target[column] and target_terms[column] > rival:
             rival = target_terms[column]
+    for column in range(len(target)):  # Drift may have lowered a rival's share since the start.
+        term = 1 + (start_terms[column] - 1) * target_dimension / start_dimension
+        if not target[column] and term > rival:
+            rival = term
     level = max(rival, criterion.threshold)
     ceiling = math.inf if start_dimension > target_dimension else 0.0
     max_margin = compute_margin(criterion, level, target_dimension + 1, _MAX_NEAR_COUNT)

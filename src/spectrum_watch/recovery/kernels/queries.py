@@ -34,6 +34,9 @@ from spectrum_watch.recovery.query import REPORT_SCAN
 _PLANNING_VOTE_SIGMA = VOTE_SIGMA + 0.4
 _MIN_FLOOR_DEVIATION = 2.5
 """About 1% of idle channels exceed it. A new scan costs less than measuring more."""
+_MASKING_GROWTH = 1.3
+"""A channel's masking is larger once the others are fitted than votes or early terms show."""
+_MIN_RESULT_PROBABILITY = 0.3
 _MAX_UNORDERED_COUNT = 320
 
 
@@ -70,6 +73,8 @@ def assemble_query(
     open_rows = _apply_old_scans(criterion, scans, channels, maskings, selection, is_suspect)
     stakes = take_items(selection.probabilities, open_rows)
     for row in range(len(stakes)):
+        if open_rows[row] == 0:  # However unlikely the predicted result is, a scan there informs.
+            stakes[row] = max(stakes[row], _MIN_RESULT_PROBABILITY)
         stakes[row] *= SCAN_PRICE_FACTOR * price
     scan_states, width_index = choose_scans(
         criterion, take_rows(selection.states, open_rows),
@@ -107,8 +112,11 @@ def _apply_old_scans(
 ) -> Integers:
     """Flag the channels that `scans` do not rule out. Return the states that need a new scan."""
     count, is_open = criterion.contributor_count, np.ones(len(selection.states), np.bool_)
+    highest_maskings = np.empty(len(maskings))
+    for column, masking in enumerate(maskings):
+        highest_maskings[column] = min(_MASKING_GROWTH * masking, 1.0)
     floors = compute_vote_floors(
-        criterion, scans, channels, selection.states, selection.ceilings, maskings,
+        criterion, scans, channels, selection.states, selection.ceilings, highest_maskings,
         _PLANNING_VOTE_SIGMA,
     )  # fmt: skip
     for row in range(len(floors) if len(scans) else 0):

@@ -6,14 +6,22 @@ threshold or to a channel outside the target. See docs/algorithm.md.
 
 import math
 
+import numpy as np
+from scipy.special import ndtr
+
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers, compile_leaf
 from spectrum_watch.recovery.kernels.arrays import count_flags
 from spectrum_watch.recovery.kernels.bounds import Criterion, compute_rounding_variance
 
 _DRIFTS_PER_EXCHANGE = 1.5
 _MAX_DRIFT_COUNT = 4.0
+_UNMASKING_DEVIATION = 0.2
+_UNMASKED_RISE_FACTOR = 2.5
 _MIN_EXCHANGE_PROBABILITY = 0.05
 _NEGLIGIBLE_PROBABILITY = 1e-5
+_MAX_SIGMA = 5
+_POINTS_PER_SIGMA = 16
+_NORMAL_INTEGRALS = ndtr(np.arange(-_MAX_SIGMA, _MAX_SIGMA + 1, 1 / _POINTS_PER_SIGMA))
 
 
 @compile_leaf
@@ -42,7 +50,11 @@ def estimate_reordering_risk(
         rival, best, lowest_member, masking, count = 0.0, 0.0, math.inf, 0.0, 0
         for column in range(len(target) - 1, -1, -1):
             if not target[column]:
-                rival = terms[row, column] if terms[row, column] > rival else rival
+                # Another subset may unmask a local rival as much as the target does.
+                term, rise = terms[row, column], terms[chain[end], column] - terms[row, column]
+                if step and rise > 0:
+                    term += rise * min(_UNMASKED_RISE_FACTOR * maskings[column], 1.0)
+                rival = term if term > rival else rival
             elif not start[column]:
                 term = _estimate_term(members, terms, chain, step, column)
                 if members[row, column]:
@@ -104,9 +116,11 @@ def _insert_sorted(values: Floats, count: int, value: float) -> None:
 def _compute_local_drift(
     criterion: Criterion, term: float, masking: float, dimension: int
 ) -> float:
-    """Return a drift's variance, which is larger if few receivers hear both channels."""
+    """Return a drift's variance. It is larger if few receivers hear both channels, and it matters
+    which of them is fitted if they mask one another."""
     product = term * term + (term - 1) * max(masking * dimension - (term - 1), 0)
-    return 4 * product / (criterion.contributor_count * dimension)
+    unmasking = _UNMASKING_DEVIATION * masking * (term - 1)
+    return 4 * product / (criterion.contributor_count * dimension) + unmasking * unmasking
 
 
 @compile_leaf
@@ -115,6 +129,8 @@ def _estimate_loss(
 ) -> float:
     """Return the probability that all ascending `terms` are under `threshold` or under `rival`."""
     rival_deviation = math.sqrt(rival_variance)
+    if terms[-1] > max(threshold, rival) + _MAX_SIGMA * math.hypot(deviation, rival_deviation):
+        return 0.0
     level, loss, mass = threshold, 0.0, 0.0
     bound = max(threshold, rival - 2 * rival_deviation)
     for _ in range(8):  # Intervals of the larger of the two.
@@ -133,4 +149,10 @@ def _estimate_loss(
 
 @compile_leaf
 def _integrate_normal(bound: float) -> float:
-    return math.erfc(-bound / math.sqrt(2)) / 2 if abs(bound) < 5 else 1.0 * (bound > 0)
+    """Interpolate a table, which is several times faster than `math.erfc`."""
+    if not abs(bound) < _MAX_SIGMA:
+        return 1.0 * (bound > 0)
+    position = (bound + _MAX_SIGMA) * _POINTS_PER_SIGMA
+    index = int(position)
+    low = _NORMAL_INTEGRALS[index]
+    return float(low + (position - index) * (_NORMAL_INTEGRALS[index + 1] - low))
