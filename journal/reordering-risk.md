@@ -31,6 +31,7 @@ verifier also preferred a skip whose ceiling was too low for the votes; it now t
 **Local emitters broke the first calibration.** With 800 receivers, 2 of 2,000 `leakage` frames and 1 of 2,000
 `co-sited` frames were verified and wrong. In each, channels had a masking near 0.5, so it mattered which
 neighbour was fitted, not only how many. A drift now grows with the masking, a local rival counts with its
-term at the target, and a skip's rival with its term at the start. Counting every rival at its target term
+term at the target, and a skip's rival with its term at the start. That fixed both `leakage` frames but not
+the `co-sited` one, a skip whose rival fell from 1.39 to 0.94 times the threshold. Counting every rival at its target term
 cost `weak-hopping` 0.4 iterations. These frames were of seed 11, so that seed is not fresh for those two rows
 of `docs/algorithm.md`.
