@@ -1,22 +1,26 @@
 """The receiver process: sockets on the main thread, `fdatasync` on a second one."""
 
+import select
 import time
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
+from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.express_kernel import (
     BLOCKED,
+    IDLE,
     INTERRUPTED,
     STATUS_COUNT,
-    WAITING_FOR_RADIO,
 )
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
-from spectrum_watch.transport.sockets import get_min_round_trip_s
+from spectrum_watch.transport.sockets import get_min_round_trip_s, set_blocking_reads
 
 DISK_POLL_S = 0.025
+REQUEST_TIMEOUT_S = 0.06
+"""After this much silence, which exceeds the longest request period, the other links are read."""
 
 
 class _ReceiverServer(Server):
@@ -41,40 +45,67 @@ class _ReceiverServer(Server):
             )
         super().handle_open(peer, now)
 
-    def serve_link(self, link: Link, now: float) -> bool:
-        receiver = self._receiver
-        if receiver.express is None or link not in self._express_links:
-            return super().serve_link(link, now)
+    def step(self, timeout_s: float = 0) -> float:
+        # It reads and writes only whole messages.
+        is_aligned = not any(link.unsent or link.reader.buffer for link in self._express_links)
+        if (express := self._receiver.express) and timeout_s > 0 and is_aligned:
+            self._follow_requests(express, time.monotonic() + timeout_s)
+            timeout_s = 0
+        return super().step(timeout_s)
+
+    def _follow_requests(self, express: Express, deadline: float) -> None:
+        """Block on the aggregator's link alone, until `deadline`, silence or other work."""
         aggregator, radio = self._express_links
-        requests = self.read_link(link, now) if link is aggregator else b""
-        measurements = self.read_link(radio, now)
-        if express := receiver.express:  # Closing a link stops it.
-            size, status = divmod(express.respond(measurements, requests, now), STATUS_COUNT)
-            if size:
-                self.send_data(aggregator, express.output[:size], now)
-            if status < INTERRUPTED:
-                if radio.is_deferred == (status == WAITING_FOR_RADIO):
-                    self._toggle_deferral(radio)
-                return bool(requests or measurements)
-            measurements = measurements[express.state["radio_offset"] :]
-            requests = requests[express.state["request_offset"] :]
-            receiver.stop_express(now)
-            if status == BLOCKED:  # As in a recovery. Changing paths costs more than a request.
-                self._express_time = receiver.commit_time
-        for source, data in ((radio, measurements), (aggregator, requests)):
-            if data and source.is_open:
-                self.deliver_data(source, data, now)
-        return link.is_open
+        respond, output, link, status = express.respond, express.output, aggregator, IDLE
+        set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
+        try:
+            while True:
+                link, requests, was_idle = aggregator, b"", status == IDLE
+                if was_idle or _wait_for_request(aggregator, radio):
+                    requests = aggregator.read()
+                link = radio
+                measurements, now = radio.read(), time.monotonic()
+                size, status = divmod(respond(measurements, requests, now), STATUS_COUNT)
+                if size:
+                    link, aggregator.sent_at = aggregator, now
+                    aggregator.write(output[:size])
+                if requests:
+                    aggregator.received_at = now
+                if measurements:
+                    radio.received_at = now
+                is_silent = not requests and (was_idle or not measurements)
+                if status >= INTERRUPTED or now >= deadline or is_silent or aggregator.unsent:
+                    break
+        except OSError as error:
+            aggregator.socket.setblocking(False)
+            now = time.monotonic()
+            self.close_link(link, error, now)
+            if link is radio and requests:
+                self.deliver_data(aggregator, requests, now)
+            return
+        aggregator.socket.setblocking(False)
+        self.update_interest(aggregator)
+        if status >= INTERRUPTED:
+            self._receiver.stop_express(now)
+            self.deliver_data(radio, measurements[express.state["radio_offset"] :], now)
+            self.deliver_data(aggregator, requests[express.state["request_offset"] :], now)
+        if status == BLOCKED:  # As in a recovery. Changing paths costs more than a request.
+            self._express_time = self._receiver.commit_time
 
     def advance(self, now: float) -> float:
-        receiver, peers = self._receiver, self.peers
+        receiver = self._receiver
         if self._disk.results:
             receiver.finish_commit(*self._disk.results.pop())
             self.send_outbox(now)
-        if receiver.express and now < self._deadline:
-            return self._deadline
+        if not receiver.express or now >= self._deadline:
+            self._advance_machine(now)
+        # The disk thread cannot wake this one.
+        return min(self._deadline, now + DISK_POLL_S) if receiver.is_committing else self._deadline
+
+    def _advance_machine(self, now: float) -> None:
+        receiver = self._receiver
         receiver.stop_express(now)
-        radio = peers.get(receiver.radio)
+        radio = self.peers.get(receiver.radio)
         if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)
         self._deadline = receiver.advance(now)
@@ -82,24 +113,20 @@ class _ReceiverServer(Server):
         if receiver.writes:
             self._disk.requests.put(receiver.writes)
             receiver.writes = []
-        if radio is not None and radio.is_open:
-            if radio.is_deferred == receiver.is_waiting_for_radio:
-                self._toggle_deferral(radio)
-            if now >= self._express_time:
-                self._start_express(radio, now)
-        # The disk thread cannot wake this one.
-        return min(self._deadline, now + DISK_POLL_S) if receiver.is_committing else self._deadline
-
-    def _start_express(self, radio: Link, now: float) -> None:
-        """It reads only whole messages, so no link may be in the middle of one."""
-        if not any(link.reader.buffer for link in self.peers.values()) and (
-            aggregator := self._receiver.start_express(now)
-        ):
-            self._express_links = self.peers[aggregator], radio
-
-    def _toggle_deferral(self, radio: Link) -> None:
-        radio.is_deferred = not radio.is_deferred
+        if radio is None or receiver.radio not in self.peers:
+            return
+        if now >= self._express_time and (peer := receiver.start_express(now)):
+            self._express_links = self.peers[peer], radio
+        radio.is_deferred = bool(receiver.express) or not receiver.is_waiting_for_radio
         self.update_interest(radio)
+
+
+def _wait_for_request(aggregator: Link, radio: Link) -> bool:
+    """Return whether the aggregator has data, or False as soon as only the radio has."""
+    poll = select.poll()
+    poll.register(aggregator.descriptor, select.POLLIN)
+    poll.register(radio.descriptor, select.POLLIN)
+    return aggregator.descriptor in dict(poll.poll(1000 * REQUEST_TIMEOUT_S))
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:

@@ -16,6 +16,7 @@ READ_BYTES = 64 * KIB
 MAX_RECORD_BYTES = 16 * KIB
 MAX_UNSENT_BYTES = 64 * MIB
 """A peer that lets more than this queue up is disconnected."""
+_DONT_WAIT = int(socket.MSG_DONTWAIT)
 
 
 class Link:
@@ -39,10 +40,6 @@ class Link:
         self.is_deferred = False
         """While set, arriving data does not wake the process."""
 
-    @property
-    def is_open(self) -> bool:
-        return self.socket.fileno() >= 0
-
     def get_required_name(self) -> str | None:
         """Return the node id that the peer's `Hello` must have, if one is known."""
         return str(self.dialed) if self.dialed else None
@@ -61,7 +58,7 @@ class Link:
         """Send `data`. What the socket does not take stays in `unsent` until `flush`."""
         if not self.unsent:
             try:  # noqa: SIM105 (`suppress` costs two calls per message)
-                data = data[self.socket.send(data) :]
+                data = data[self.socket.send(data, _DONT_WAIT) :]
             except BlockingIOError:
                 pass
         if data:
@@ -72,7 +69,7 @@ class Link:
 
     def flush(self) -> None:
         with suppress(BlockingIOError):
-            del self.unsent[: self.socket.send(self.unsent)]
+            del self.unsent[: self.socket.send(self.unsent, _DONT_WAIT)]
 
 
 class TlsLink(Link):

@@ -127,21 +127,17 @@ class Server:
 
     def serve_link(self, link: Link, now: float) -> bool:
         """Write and read `link` once, and return whether it may have more to read."""
-        data = self.read_link(link, now)
-        return bool(data) and self.deliver_data(link, data, now)
-
-    def read_link(self, link: Link, now: float) -> bytes:
-        """Write and read `link` once. Return its new data, which is empty if it has failed."""
         try:
             if link.unsent:
                 link.flush()
                 self.update_interest(link)
-            if data := link.read():
-                link.received_at = now
+            if not (data := link.read()):
+                return False
         except OSError as error:
-            self._close(link, error, now)
-            return b""
-        return data
+            self.close_link(link, error, now)
+            return False
+        link.received_at = now
+        return self.deliver_data(link, data, now)
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         """Handle the messages that `data` completes, and return whether `link` is still open."""
@@ -158,7 +154,7 @@ class Server:
                     break
                 data = b""  # A `Hello` comes alone, because it decides how the rest is decoded.
         except (OSError, ProtocolError) as error:
-            self._close(link, error, now)
+            self.close_link(link, error, now)
             return False
         return True
 
@@ -181,7 +177,7 @@ class Server:
         if len(outbox) == 1:  # What a radio or a receiver has in nearly every step.
             peer, message = outbox.pop()
             if (link := self.peers.get(peer)) is not None:
-                self.send_data(link, encode_message(message), now, 1)
+                self._send(link, encode_message(message), now, 1)
         if not outbox:
             return
         previous, data, batch = None, b"", []
@@ -192,13 +188,11 @@ class Server:
                     previous, data = message, encode_message(message)
                 batch.append(data)  # Consecutive messages to one peer take one system call.
                 if index == len(outbox) or outbox[index][0] != peer:
-                    self.send_data(link, b"".join(batch), now, len(batch))
+                    self._send(link, b"".join(batch), now, len(batch))
                     batch.clear()
         outbox.clear()
 
-    def send_data(
-        self, link: Link, data: bytes | memoryview, now: float, message_count: int = 1
-    ) -> None:
+    def _send(self, link: Link, data: bytes, now: float, message_count: int = 1) -> None:
         link.sent_at = now
         link.sent_bytes += len(data)
         link.sent_messages += message_count
@@ -207,7 +201,7 @@ class Server:
             if link.unsent:
                 self.update_interest(link)
         except OSError as error:
-            self._close(link, error, now)
+            self.close_link(link, error, now)
 
     def _serve_handshake(self, descriptor: int, now: float) -> None:
         link = self._links.get(descriptor)
@@ -217,11 +211,11 @@ class Server:
             try:
                 sockets.check_connected(link.socket)  # Before OpenSSL generates a key.
             except OSError as error:
-                self._close(link, error, now)
+                self.close_link(link, error, now)
             else:
                 link.is_connecting = False
                 self.update_interest(link)
-                self.send_data(link, encode_message(self._create_hello(link.dialed.role)), now)
+                self._send(link, encode_message(self._create_hello(link.dialed.role)), now)
         else:
             self.serve_link(link, now)
             if descriptor in self._links:  # A read during the TLS handshake also writes.
@@ -232,7 +226,7 @@ class Server:
             connection, _ = listener.accept()
             if len(self._links) - len(self.peers) >= MAX_HANDSHAKE_COUNT:
                 oldest = next(link for link in self._links.values() if link.peer is None)
-                self._close(oldest, ProtocolError("too many pending handshakes"), now)
+                self.close_link(oldest, ProtocolError("too many pending handshakes"), now)
             self._add_link(connection, now, None)
 
     def _dial(self, dialer: Dialer, now: float) -> None:
@@ -262,7 +256,7 @@ class Server:
             if existing.peer_instance != hello.instance:
                 self.machine.counters["duplicate_identities"] += 1
                 raise ProtocolError(f"another process is connected as {peer}")
-            self._close(existing, ConnectionResetError("replaced by a new link"), now)
+            self.close_link(existing, ConnectionResetError("replaced by a new link"), now)
         if link.dialed is None:
             link.write(encode_message(own_hello))
         else:
@@ -272,7 +266,7 @@ class Server:
         self.machine.peer_versions[peer] = hello.package_version
         self.handle_open(peer, now)
 
-    def _close(self, link: Link, error: Exception, now: float) -> None:
+    def close_link(self, link: Link, error: Exception, now: float) -> None:
         if is_refusal := isinstance(error, ProtocolError | ssl.SSLError):
             self._report_refusal(link, error, now)
         self._record_traffic(link)
@@ -311,9 +305,9 @@ class Server:
             timeout = HANDSHAKE_TIMEOUT_S if is_handshaking else self._link_timeout_s
             if now - link.received_at > timeout and not was_paused:
                 self.machine.counters["link_timeouts"] += 1
-                self._close(link, TimeoutError(f"silent for {timeout} s"), now)
+                self.close_link(link, TimeoutError(f"silent for {timeout} s"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
-                self.send_data(link, HEARTBEAT, now)
+                self._send(link, HEARTBEAT, now)
         for dialer in self.dialers.values():
             if now >= dialer.dial_time:
                 self._dial(dialer, now)

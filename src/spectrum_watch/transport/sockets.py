@@ -56,3 +56,10 @@ def get_min_round_trip_s(connection: socket.socket) -> float:
 def configure_connection(connection: socket.socket) -> None:
     connection.setblocking(False)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
+def set_blocking_reads(connection: socket.socket, timeout_s: float) -> None:
+    """Let a read wait in the kernel, which saves the system call that polls before it."""
+    interval = struct.pack("@ll", *divmod(round(timeout_s * 1e6), 10**6))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, interval)
+    connection.setblocking(True)
