@@ -21,7 +21,9 @@ between rows, so no row isolates one change.
 | Fewer evaluations, 96 frames | 6,314; 8,309; 4,168 | 10 to 12% |
 | The same with 20 ms ticks | 5,113 | 14% |
 | The same with narrow queries too | 3,448 | 18% |
-| Batching by queueing delay (kept) | 3,309 | 21% |
+| Batching by queueing delay | 3,309 | 21% |
+
+`pacing.md` continues from the last row.
 
 Under general overload the first version demoted seven of eight aggregators and changed leader 60
 times in 130 s, discarding the frames in flight each time.

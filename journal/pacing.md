@@ -1,0 +1,56 @@
+# Pacing, and the cost of a wake-up
+
+**Problem.** With deadlines in place, 800 receivers on one 32-core machine had a p99 of 2.2 to 4.6 s
+against 0.59 s for v0.1.0 (`deadlines.md`). The machine was out of CPU.
+
+Unless stated, a figure is one 8 or 10 s run of `mixed` on `field` links with TLS. The host changed speed
+by a third between runs, which shows in the radios' fixed work: 2.5 cores when **fast**, 3.1 to 3.9 when
+**slow**. Only figures from the same state compare.
+
+## What a wake-up costs
+
+A dependent load from a process's own memory took 270 to 340 ns after a 10 ms sleep among 400 processes,
+and 170 to 240 in huge pages. A receiver's step is several hundred of them, so the cost follows the number
+of objects touched, not the instructions. The arithmetic takes 28 µs a frame warm and about 55 in place.
+
+| Change | Effect |
+|---|---|
+| One compiled call from request bytes to answer bytes (`receiver/express.py`) | 400 receivers: 316 to 266 µs per wake-up. At 800 it alone did not stop the collapse |
+| Pacing by slack, planning on arrival and compiled sum coding, together | p99 3,410 to 206 ms (fast) |
+| The planner's priors (`path-rule.md`) | Third iterations 5% to 0.2%; they had been the whole tail |
+| A Python loop with the TLS calls inlined, through a private attribute (not kept) | Receivers 13.7 to 12.8 cores |
+| A blocking read of the aggregator's link instead of `epoll` (kept) | Receivers 14.9 to 13.6 cores (slow, period 2) |
+| Commits each second, in the wake-up of the level request; levels by the receiver's Cholesky fit | Timers and levels 3.3 to 2.0 cores; a level fit 404 to 218 µs warm |
+| Narrower first scans (1/22, 1/45), so that two frames' answers fit one segment | No gain; up to 2.5% third iterations |
+
+v0.1.0 made its system calls from compiled code, which TLS cannot do without a pointer into Python's
+private `SSL` object. That is why plaintext loopback is now slower than it was. One path serves both.
+
+## Which ticks send
+
+| Rule | p50 / p99, ms | Why it lost |
+|---|---|---|
+| The coordinator batches by its own queueing | Collapsed | It could not tell its own load from the fleet's, and delayed the slowest links too |
+| Each link holds for its slack plus an allowance, with its own phase | 129 / 206 (fast) | An iteration waits for the latest phase. The allowance oscillated |
+| The same, with a slowly decaying allowance | 122 / 205 (fast) | `lan` had 66 / 104 for the same reason |
+| One period for the fleet, in common ticks (kept) | 131 / 186 after 2 s, on 26 cores (fast); 164 / 256 (slow) | |
+
+The kept rule still probes a period of one tick whenever the queue has been short for a second or two. On
+a machine that cannot afford it, each probe is a spike.
+
+## Collapse
+
+Overload did not end when its cause did. A saturated machine starves the radios. A late radio made its
+receiver leave the compiled path, classify every held task again, and wake for each measurement, which kept
+the machine saturated. The compiled path now keeps such tasks, and a link that skips ticks never wakes for its
+radio. On 20 cores of a slow host the minimum work is still too much: p99 2.7 s.
+
+**Wrong guess: that priorities would fix it.** Receivers at niceness 15 or 19 avoided the collapse, but a few
+then starved for 100 ms, and the last iteration waits for them (p99 423 to 919 against 392). Servers at −10
+made it far worse (2,040 against 321): the load balancer crowded the radios onto the other cores. Niceness stays 5.
+
+## Deadlines
+
+Giving a backlog frame the deadline for cheap exclusions shortened a failover, but after a power loss it left
+out 0.06% of the acknowledged measurements, so it was reverted. The limit of twice the round trip after the
+query made marginal frames the tail (200 to 230 ms); it is now 1.5 times, and 0.7 of the budget.
