@@ -149,11 +149,9 @@ class Solver:
         is_nearly_complete = missing_count <= MAX_MISSING_FRACTION * count
         if not (is_due or (is_nearly_complete and now >= target_time)):
             fraction = MIN_PLANNING_FRACTION if is_tick else PLANNING_FRACTION
-            is_overdue = (
-                is_tick and now >= exchange.asked_at + 2 * self._routing.deadlines.iteration_s
-            )
+            overdue_time = exchange.asked_at + 2 * self._routing.deadlines.iteration_s
             if not (exchange.evaluated_count or job.is_bulk) and (
-                count >= fraction * (count + missing_count) or is_overdue
+                count >= fraction * (count + missing_count) or (is_tick and now >= overdue_time)
             ):
                 self._evaluate_answers(job, awaited, is_early=True)
             return

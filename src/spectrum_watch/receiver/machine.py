@@ -31,6 +31,7 @@ spares a returning radio nearly all of its resends. TLS handshakes can queue for
 
 MAX_REQUEST_AGE_S = 0.2
 
+_ROUNDING_S = 1e-6
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 _OpenTask = tuple[NodeId, int, Task]
@@ -184,10 +185,8 @@ class Receiver(StateMachine):
             frames = int(state["closed_end_frame"]), int(state["saved_end_frame"])
             ingest.observe_cluster(clock_time_ms, *frames, clock_time_ms / 1000 - offset_s)
             self._clock_frame = clock_time_ms // self._frame_period_ms
-            self._sequences[aggregator], self._is_paced = (
-                int(state["sequence"]),
-                bool(state["is_paced"]),
-            )
+            self._sequences[aggregator] = int(state["sequence"])
+            self._is_paced = bool(state["is_paced"])
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -231,7 +230,8 @@ class Receiver(StateMachine):
         )
         if now >= self.commit_time and not self.is_committing:
             period = self._commit_period_s
-            self.commit_time = now + period - (now - self.phase * period + 1e-6) % period
+            elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
+            self.commit_time = now + period - elapsed_s
             saved_end_frame = self.ingest.saved_end_frame
             held = self._held[-MAX_HELD_COUNT:]
             self._held = [item for item in held if item[1] >= saved_end_frame]

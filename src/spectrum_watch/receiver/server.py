@@ -6,12 +6,7 @@ import time
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.express_kernel import (
-    BLOCKED,
-    IDLE,
-    INTERRUPTED,
-    STATUS_COUNT,
-)
+from spectrum_watch.receiver.express_kernel import BLOCKED, IDLE, INTERRUPTED, STATUS_COUNT
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.link import Link
@@ -46,7 +41,7 @@ class _ReceiverServer(Server):
         super().handle_open(peer, now)
 
     def step(self, timeout_s: float = 0) -> float:
-        # It reads and writes only whole messages.
+        # The compiled path reads and writes only whole messages.
         is_aligned = not any(link.unsent or link.reader.buffer for link in self._express_links)
         if (express := self._receiver.express) and timeout_s > 0 and is_aligned:
             self._follow_requests(express, time.monotonic() + timeout_s)
