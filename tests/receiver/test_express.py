@@ -1,6 +1,7 @@
 """The compiled path answers and stores exactly what the state machine would."""
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -8,7 +9,7 @@ from hypothesis import strategies as st
 from spectrum_watch.protocol.framing import HEARTBEAT, MessageReader, encode_message
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Measurement, RadioToReceiver, Refusal, Skip
-from spectrum_watch.receiver.express_kernel import IDLE, INTERRUPTED, STATUS_COUNT
+from spectrum_watch.receiver.express_kernel import IDLE, INTERRUPTED, respond
 from tests.peers import AGGREGATOR, RADIO
 from tests.receiver.driver import (
     CLOCK_FRAME,
@@ -25,6 +26,11 @@ def decode_messages(data, kind):
     reader = MessageReader(msgspec.msgpack.Decoder(kind).decode, 2**20)
     reader.is_opening = False
     return reader.read_messages(data)
+
+
+def call_kernel(express, inputs, now):
+    arrays = [np.frombuffer(bytearray(data), np.uint8) for data in inputs]
+    return respond(*express.arguments, *arrays, float(now))
 
 
 class ExpressDriver(Driver):
@@ -45,9 +51,9 @@ class ExpressDriver(Driver):
         if self.is_enabled and (machine.express or machine.start_express(self.now)):
             express, data = machine.express, HEARTBEAT + b"".join(map(encode_message, messages))
             inputs = (data, b"") if peer == RADIO else (b"", data)
-            size, status = divmod(express.respond(*inputs, self.now), STATUS_COUNT)
+            size, status = call_kernel(express, inputs, self.now)
             self.statuses.append(status)
-            answers = decode_messages(bytes(express.output[:size]), Answer)
+            answers = decode_messages(bytes(express.pursuit.output[:size]), Answer)
             machine.outbox += [(AGGREGATOR, answer) for answer in answers]
             if status < INTERRUPTED:
                 return self.take_answers() if peer == AGGREGATOR else []
@@ -96,7 +102,7 @@ def test_damaged_message_is_consumed_only_if_the_decoder_accepts_it(message):
             damaged = data[:index] + bytes([value]) + data[index + 1 :]
             machine.start_express(0.0)
             express, machine.express = machine.express, None
-            express.respond(*((damaged, b"") if is_radio else (b"", damaged)), 0.0)
+            call_kernel(express, (damaged, b"") if is_radio else (b"", damaged), 0.0)
             offset = express.state["radio_offset" if is_radio else "request_offset"]
             assert len(decode_messages(damaged[:offset], type(message))) == (offset == len(data))
 

@@ -27,7 +27,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()
-        import_module("spectrum_watch.receiver.express").compile_express_kernel()
+        import_module("spectrum_watch.receiver.server").compile_express_loop()
     run: Callable[[Cluster, NodeId], None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )

@@ -1,4 +1,4 @@
-"""Serves a receiver's steady state with one compiled call per wake-up. No I/O.
+"""The state with which compiled code serves a receiver between its timers. No I/O.
 
 A receiver that shares a machine wakes with cold caches, where the interpreter costs more than the
 sockets and the arithmetic together. Between its timers the state machine therefore lends this class
@@ -8,12 +8,10 @@ outcome is final.
 """
 
 import math
-from collections.abc import Callable, Iterable
-from functools import cache, partial
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
-from numba import typeof
 
 from spectrum_watch.protocol.fusion import Task
 from spectrum_watch.receiver import express_kernel as kernel
@@ -28,7 +26,7 @@ class Express:
         self, pursuit: LocalPursuit, frame_period_ms: int, imminent_frame_count: int
     ) -> None:
         self.pursuit = pursuit
-        states = np.zeros(1, kernel.STATE_TYPE)  # Numba unboxes an array faster than a record.
+        self._states = states = np.zeros(1, kernel.STATE_TYPE)
         self.state: Any = states[0]
         self._queries = self.state["queries"].data
         self.state["frame_period_ms"] = frame_period_ms
@@ -37,14 +35,8 @@ class Express:
         rows = np.zeros((CACHED_FRAME_COUNT + NEW_FRAME_COUNT, self._row_bytes), np.uint8)
         self._measurements = rows.reshape(-1).data
         self._first_frame = self._lent_end_frame = 0
-        arguments = states, rows, *pursuit.kernel_arguments, pursuit.output
-        self.output = pursuit.output.data
-        self.respond: Callable[[bytes, bytes, float], int] = _bind_arguments(
-            kernel.respond, arguments, (b"", b"", 0.0)
-        )
-        """Takes the radio's data, the aggregator's and `now`. The answer starts `output`."""
-        self._add_task = _bind_arguments(kernel.add_task, (states,), (0, 0, b""))
-        self.respond(b"", b"", 0.0)  # Takes the page faults that would delay the first frame.
+        self.arguments = states, rows, pursuit.kernel_arguments, pursuit.output
+        """The first arguments of `express_kernel.respond`."""
 
     def load(
         self, ingest: Ingest, window: Window, sequence: int, tasks: Iterable[tuple[int, Task]]
@@ -53,7 +45,7 @@ class Express:
         state, end_frame = self.state, window.first_frame
         state["task_count"] = 0
         for frame, task in tasks:
-            if not (task.is_live and self._add_task(task.id, frame, task.query)):
+            if not (task.is_live and kernel.add_task(self._states, task.id, frame, task.query)):
                 return False
         first_frame = max(ingest.saved_end_frame, end_frame - CACHED_FRAME_COUNT)
         self._first_frame, self._lent_end_frame = min(first_frame, end_frame - 1), end_frame
@@ -82,18 +74,3 @@ class Express:
                 : self.state["task_count"]
             ].tolist()
         ]
-
-
-def compile_express_kernel() -> None:
-    """Load the kernel before forking, so that no request waits for the compiler."""
-    Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1)
-
-
-def _bind_arguments(function: Any, bound: tuple[Any, ...], examples: tuple[Any, ...]) -> Any:
-    """Bypass Numba's dispatcher, which would inspect the type of every argument in every call."""
-    return partial(_compile(function, tuple(map(typeof, bound + examples))), *bound)
-
-
-@cache
-def _compile(function: Any, signature: tuple[Any, ...]) -> Any:
-    return function.compile(signature)

@@ -14,16 +14,9 @@ from spectrum_watch.protocol.framing import HEADER_BYTES
 from spectrum_watch.protocol.fusion import NUMBER_LIMIT, Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.recovery.kernels.algebra import (
-    Bytes,
-    Columns,
-    Floats,
-    Words,
-    compile_entry_point,
-    compile_subroutine,
-)
+from spectrum_watch.recovery.kernels.algebra import Bytes, compile_entry_point, compile_subroutine
 from spectrum_watch.recovery.kernels.answers import write_answer
-from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES
+from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES, KernelArguments
 
 QUEUE_TASK_COUNT = 256
 ANSWER_BUFFER_BYTES = OUTPUT_HEADROOM_BYTES // 2
@@ -55,9 +48,7 @@ STATE_TYPE = np.dtype(
 State = Any
 
 IDLE, WAITING_FOR_RADIO, INTERRUPTED, BLOCKED = range(4)
-"""The last two need the state machine: for the unconsumed input, or for a task. The result of
-`respond` is its status plus STATUS_COUNT times the size of its answer."""
-STATUS_COUNT = 4
+"""The last two need the state machine: for the unconsumed input, or for a task."""
 
 _DELAYED = int(Outcome.DELAYED)
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
@@ -69,19 +60,17 @@ _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
 def respond(
     states: NDArray[np.void],
     measurements: Bytes,
-    columns: Columns,
-    packed: Words,
-    packed_norm: float,
-    whitening: Floats,
-    step_count: int,
+    pursuit: KernelArguments,
     output: Bytes,
-    radio_data: bytes,
-    request_data: bytes,
+    radio: Bytes,
+    requests: Bytes,
     now: float,
-) -> int:
-    """Consume both inputs, and answer the tasks that have measurements, in the order asked."""
+) -> tuple[int, int]:
+    """Consume both inputs, and answer the tasks that have measurements, in the order asked.
+
+    Return the size of the message that starts `output`, and a status.
+    """
     state: State = states[0]
-    radio, requests = np.frombuffer(radio_data, np.uint8), np.frombuffer(request_data, np.uint8)
     state.radio_offset = state.request_offset = 0
     sequence, old_task_count, size = state.sequence, state.task_count, 1
     while size:
@@ -108,8 +97,9 @@ def respond(
             payload_size = write_answer(
                 state.queries[start:end].view(np.uint16),
                 measurements[frame - state.first_frame].view(np.float32),
-                columns, packed, packed_norm, whitening, step_count, output[offset + 3 :],
-            )  # fmt: skip
+                *pursuit,
+                output[offset + 3 :],
+            )
             if 0 <= payload_size < ANSWER_BUFFER_BYTES // 2:
                 output[offset] = framing.BIN_16
                 size = framing.write_big_endian(output, offset + 1, 2, payload_size) + payload_size
@@ -131,7 +121,7 @@ def respond(
     status = WAITING_FOR_RADIO if is_urgent else IDLE
     status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
-    return int(status + STATUS_COUNT * size * has_answer)
+    return size * has_answer, status
 
 
 @compile_subroutine

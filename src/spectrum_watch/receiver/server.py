@@ -1,21 +1,33 @@
 """The receiver process: sockets on the main thread, `fdatasync` on a second one."""
 
-import select
+import logging
+import math
 import time
+
+import numpy as np
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.express_kernel import BLOCKED, IDLE, INTERRUPTED, STATUS_COUNT
+from spectrum_watch.receiver.express_kernel import BLOCKED, INTERRUPTED, add_task
+from spectrum_watch.receiver.express_loop import REQUEST_TIMEOUT_S, follow_requests
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
+from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.transport.compiled_link import (
+    BUFFER_BYTES,
+    Bytes,
+    Handle,
+    create_error,
+    get_handle,
+)
 from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 from spectrum_watch.transport.sockets import get_min_round_trip_s, set_blocking_reads
 
 DISK_POLL_S = 0.025
-REQUEST_TIMEOUT_S = 0.06
-"""After this much silence, which exceeds the longest request period, the other links are read."""
+
+logger = logging.getLogger(__name__)
 
 
 class _ReceiverServer(Server):
@@ -25,8 +37,9 @@ class _ReceiverServer(Server):
         configuration = cluster.configuration
         self._disk = Disk(cluster.get_data_directory(node))
         self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
-        self._express_links: tuple[Link, ...] = ()
+        self._express_links: dict[Link, Handle] = {}
         """The aggregator's link and the radio's, while `Receiver.express` is set."""
+        self._buffers = _create_buffers()
         self._deadline = self._express_time = 0.0
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
@@ -49,41 +62,25 @@ class _ReceiverServer(Server):
         return super().step(timeout_s)
 
     def _follow_requests(self, express: Express, deadline: float) -> None:
-        """Block on the aggregator's link alone, until `deadline`, silence or other work."""
-        aggregator, radio = self._express_links
-        respond, output, link, status = express.respond, express.output, aggregator, IDLE
+        aggregator, radio = links = self._express_links
         set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
-        try:
-            while True:
-                link, requests, was_idle = aggregator, b"", status == IDLE
-                if was_idle or _wait_for_request(aggregator, radio):
-                    requests = aggregator.read()
-                link = radio
-                measurements, now = radio.read(), time.monotonic()
-                size, status = divmod(respond(measurements, requests, now), STATUS_COUNT)
-                if size:
-                    link, aggregator.sent_at = aggregator, now
-                    aggregator.write(output[:size])
-                if requests:
-                    aggregator.received_at = now
-                if measurements:
-                    radio.received_at = now
-                is_silent = not requests and (was_idle or not measurements)
-                if status >= INTERRUPTED or now >= deadline or is_silent or aggregator.unsent:
-                    break
-        except OSError as error:
-            aggregator.socket.setblocking(False)
-            now = time.monotonic()
-            self.close_link(link, error, now)
-            if link is radio and requests:
-                self.deliver_data(aggregator, requests, now)
-            return
+        status, sent_at, unsent, link_states = follow_requests(
+            *express.arguments, *links.values(), self._buffers, deadline
+        )
         aggregator.socket.setblocking(False)
+        aggregator.sent_at = max(aggregator.sent_at, sent_at)
+        aggregator.unsent += express.pursuit.output.data[slice(*unsent)]
         self.update_interest(aggregator)
+        now = time.monotonic()
         if status >= INTERRUPTED:
             self._receiver.stop_express(now)
-            self.deliver_data(radio, measurements[express.state["radio_offset"] :], now)
-            self.deliver_data(aggregator, requests[express.state["request_offset"] :], now)
+        for index, link in ((1, radio), (0, aggregator)):
+            received_at, start, end = link_states[index]
+            link.note_external_reads(received_at)
+            if end < 0:
+                self.close_link(link, create_error(end), now)
+            elif start < end:
+                self.deliver_data(link, self._buffers[index, start:end].tobytes(), now)
         if status == BLOCKED:  # As in a recovery. Changing paths costs more than a request.
             self._express_time = self._receiver.commit_time
 
@@ -111,19 +108,32 @@ class _ReceiverServer(Server):
         if radio is None or receiver.radio not in self.peers:
             return
         if now >= self._express_time and (peer := receiver.start_express(now)):
-            self._express_links = self.peers[peer], radio
+            self._select_express_links((self.peers[peer], radio), now)
         radio.is_deferred = bool(receiver.express) or not receiver.is_waiting_for_radio
         self.update_interest(radio)
 
+    def _select_express_links(self, links: tuple[Link, Link], now: float) -> None:
+        if links != tuple(self._express_links):
+            self._express_links = {link: handle for link in links if (handle := get_handle(link))}
+        if not self._express_links:
+            logger.info("this Python hides its OpenSSL, so requests take twice the CPU time")
+            self._receiver.stop_express(now)
+            self._express_time = math.inf
 
-def _wait_for_request(aggregator: Link, radio: Link) -> bool:
-    """Return whether the aggregator has data, or False as soon as only the radio has."""
-    poll = select.poll()
-    poll.register(aggregator.descriptor, select.POLLIN)
-    poll.register(radio.descriptor, select.POLLIN)
-    return aggregator.descriptor in dict(poll.poll(1000 * REQUEST_TIMEOUT_S))
+
+def compile_express_loop() -> None:
+    """Load the kernels before forking, so that no request waits for the compiler."""
+    express = Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1)
+    add_task(express.arguments[0], 0, 0, b"")
+    absent = Handle(-1, 0)
+    follow_requests(*express.arguments, absent, absent, _create_buffers(), 0.0)
+
+
+def _create_buffers() -> Bytes:
+    return np.empty((2, BUFFER_BYTES), np.uint8)
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:
-    compile_kernels()  # After a fork, this takes the page faults that would delay the first frame.
+    compile_kernels()  # After a fork, these take the page faults that would delay the first frame.
+    compile_express_loop()
     _ReceiverServer(cluster, node).run()

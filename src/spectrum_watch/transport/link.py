@@ -54,6 +54,10 @@ class Link:
             raise ConnectionResetError("closed by the peer")
         return data
 
+    def note_external_reads(self, received_at: float) -> None:
+        """Continue after `compiled_link.read_link`, which last had data at `received_at`."""
+        self.received_at = max(self.received_at, received_at)
+
     def write(self, data: bytes | memoryview) -> None:
         """Send `data`. What the socket does not take stays in `unsent` until `flush`."""
         if not self.unsent:
@@ -80,16 +84,16 @@ class TlsLink(Link):
     ) -> None:
         super().__init__(connection, now, dialed)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(
+        self.tls = context.wrap_bio(
             self._incoming, self._outgoing, dialed is None, super().get_required_name()
         )
         self._is_handshaking = True
         self._is_partial = False
-        """Whether OpenSSL holds the start of a record."""
+        """Whether OpenSSL may hold the start of a record."""
         self._queued_plaintext = b""
 
     def get_required_name(self) -> str:
-        return tls.get_peer_name(self._tls)
+        return tls.get_peer_name(self.tls)
 
     def read(self) -> bytes:
         incoming, data = self._incoming, b""
@@ -100,7 +104,7 @@ class TlsLink(Link):
             # An exact size keeps the allocation small. An incomplete record is no longer counted
             # in `pending`, and may have any size.
             while size := incoming.pending:
-                if record := self._tls.read(MAX_RECORD_BYTES if data or self._is_partial else size):
+                if record := self.tls.read(MAX_RECORD_BYTES if data or self._is_partial else size):
                     data += record
                 elif data:
                     break
@@ -111,19 +115,23 @@ class TlsLink(Link):
             self._is_partial = True
         return data
 
+    def note_external_reads(self, received_at: float) -> None:
+        super().note_external_reads(received_at)
+        self._is_partial = True
+
     def write(self, data: bytes | memoryview) -> None:
         if self._is_handshaking:
             self._queued_plaintext += data
             self._advance_handshake()
         else:
-            size = self._tls.write(data)
+            size = self.tls.write(data)
             while size < len(data):  # A call may stop after one record.
-                size += self._tls.write(memoryview(data)[size:])
+                size += self.tls.write(memoryview(data)[size:])
             Link.write(self, self._outgoing.read())
 
     def _advance_handshake(self) -> None:
         try:
-            self._tls.do_handshake()
+            self.tls.do_handshake()
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError:
@@ -133,6 +141,6 @@ class TlsLink(Link):
         else:
             self._is_handshaking = False
             if self._queued_plaintext:
-                self._tls.write(self._queued_plaintext)
+                self.tls.write(self._queued_plaintext)
         if self._outgoing.pending:
             Link.write(self, self._outgoing.read())
