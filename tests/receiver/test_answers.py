@@ -130,3 +130,16 @@ def test_repeated_buffer_is_invalid_after_a_gap_too():
     driver = Driver()
     driver.deliver(RADIO, create_measurement(10, seed=1), create_measurement(15, seed=1))
     assert [driver.get_outcome(10), driver.get_outcome(15)] == [Outcome.STORED, Outcome.INVALID]
+
+
+def test_radio_whose_frames_are_all_refused_as_future_has_no_measurement():
+    driver = Driver()
+    for frame in range(CLOCK_FRAME, CLOCK_FRAME + 250):
+        driver.now += BAND.frame_period_ms / 1000
+        (answer,) = driver.deliver(AGGREGATOR, create_request([frame - 1], clock_frame=frame))
+        (refusal,) = driver.send_frames(frame + 30)
+    assert refusal.reason == "future_frame"
+    assert answer.outcomes == {frame - 1: Outcome.WAITING}
+    driver.send_frames(frame - 50)
+    driver.take_answers()
+    assert driver.get_outcome(frame - 1) is Outcome.DELAYED

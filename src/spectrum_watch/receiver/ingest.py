@@ -119,6 +119,10 @@ class Ingest:
         return problem
 
     @property
+    def is_radio_ahead(self) -> bool:
+        return self._last_refusal is RefusalReason.FUTURE_FRAME
+
+    @property
     def clock_offset_ms(self) -> int | None:
         return self.clock.radio_offset_ms
 

@@ -141,7 +141,9 @@ class Receiver(StateMachine):
                 self.commit_time, self.phase = now, now / self._commit_period_s % 1
             return
         self.ingest.handle_message(message, now)
-        self._has_radio_data, self._radio_active_at = True, now
+        self._has_radio_data = True
+        if not self.ingest.is_radio_ahead:  # Its refused frames are lost, not delayed.
+            self._radio_active_at = now
         if type(message) is Measurement:
             self._add_level_sample(message.frame)
         elif type(message) is Matrix:
