@@ -123,3 +123,9 @@ the Poisson probability of that is under 1e-8.
 A frame that ends early as over-full has no scan at its last state, so its share read as low as 0.04 and
 drained the pooled sum. The next verified frame was then `ok`: 3 of 600 maps of a survey on a running cluster.
 Such a frame now fills the sum.
+
+4 of 1,200 maps of that survey were still `ok` on a running cluster, and none offline. The first guess was the
+pooled sum again, but all four had ended at iteration 3, which only an over-full frame does. The planner had
+counted 49 channels in a partial sum and sent a last query. With the late answers the verifier counted 48, so it
+ended the frame unverified and tested a state that had no scan. Such a frame now continues. Trusting the
+planner's count instead would have made a status depend on answers that were later refuted.

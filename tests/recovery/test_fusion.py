@@ -4,16 +4,9 @@ import pytest
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
-from spectrum_watch.recovery.planner import (
-    MAX_ITERATION_COUNT,
-    Policy,
-    plan_first_query,
-    plan_query,
-)
+from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.sums import ScoreSum
-from spectrum_watch.recovery.verifier import (
-    verify_frame,
-)
+from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
 from tests.recovery.support import Band, compute_scores
 
 

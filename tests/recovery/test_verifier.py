@@ -4,6 +4,7 @@ import numpy as np
 
 from benchmarks.fusion import encode_measurements
 from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.planner import Policy, plan_query
 from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
@@ -77,3 +78,15 @@ def test_last_state_needs_no_terms_of_candidates_that_others_rule_out(large_band
     assert verify_members((*truth[1:], 0, truth[0]), 5, 6) is None
     scan_only = State(63, REPORT_SCAN), State(31, REPORT_MEMBERS)
     assert verify_query(large_band, frame, Query(truth, (), scan_only, 500, 2)) is None
+
+
+def test_frame_continues_if_late_answers_refute_that_the_band_is_overfull(large_band):
+    shape, policy = large_band.shape, Policy(300, is_round_trip_costly=False)
+    frame, truth = large_band.create_frame(0, shape.max_support_size + 1, (30, 30))
+    overfull, refuted = (
+        [collect_iteration(large_band, frame, create_query(support, reports=ALL_TERMS))] * 2
+        for support in (truth, truth[1:])
+    )
+    last = collect_iteration(large_band, frame, plan_query(shape, overfull, policy))
+    assert verify_frame(shape, [*overfull, last]).saturated
+    assert verify_frame(shape, [*refuted, last]) is None

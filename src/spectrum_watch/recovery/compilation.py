@@ -24,11 +24,11 @@ def compile_fusion_kernels() -> None:
     """Also load those of the planner and the verifier, which only a coordinator imports."""
     from spectrum_watch.recovery.iteration import Iteration
     from spectrum_watch.recovery.planner import Policy, plan_query
-    from spectrum_watch.recovery.verifier import verify_frame
+    from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
 
     iterations = [Iteration(_QUERY, _sum_one_answer())]
     plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
-    verify_frame(_SHAPE, iterations)
+    verify_frame(_SHAPE, iterations * MAX_ITERATION_COUNT)
 
 
 def _sum_one_answer() -> ScoreSum:

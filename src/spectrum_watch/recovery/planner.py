@@ -32,13 +32,13 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import choose_width, find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
+    MAX_ITERATION_COUNT,
     is_overfull,
     join_usable_scans,
     list_confirmed_channels,
 )
 from spectrum_watch.recovery.votes import ProposalWidth
 
-MAX_ITERATION_COUNT = 16
 _STATE_BYTE_COUNT = 25
 """About the least that one more state adds to an answer."""
 _FALLBACK_STATE = State(0, REPORT_MEMBERS)

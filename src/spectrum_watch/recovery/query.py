@@ -85,7 +85,7 @@ class Query:
     is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
     rice_bits: int = 0
     is_last: bool = field(default=False, compare=False)
-    """The frame ends with this query even if it does not verify. Not encoded."""
+    """The frame may end with this query even if it does not verify. Not encoded."""
 
     @cached_property
     def layout(self) -> Layout:

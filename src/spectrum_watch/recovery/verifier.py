@@ -27,6 +27,7 @@ from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
 from spectrum_watch.recovery.query import REPORT_MEMBERS
 from spectrum_watch.recovery.statistics import Shape
 
+MAX_ITERATION_COUNT = 16
 _OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
@@ -34,21 +35,22 @@ _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' di
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
     """Return SOMP's result over the last iteration's contributors, or None if it is not known.
 
-    If its query `is_last`, there is always a result, but it may not be verified.
+    If its query `is_last`, the result may be unverified: in an over-full band, or at
+    MAX_ITERATION_COUNT, where there is always one.
     """
     evidence = iterations[-1].decode_evidence(shape)
     criterion = create_criterion(shape, evidence.contributor_count, len(iterations))
     scans = join_usable_scans(shape, iterations)
     rows = verify_path(criterion, evidence.table, scans, shape.channel_count)
     is_verified = len(rows) > 0
-    if not is_verified and iterations[-1].query.is_last:
+    may_end_unverified = not is_verified and iterations[-1].query.is_last
+    # The planner may have judged that from partial sums, which late answers have since changed.
+    ends_overfull = may_end_unverified and is_overfull(shape, iterations[:-1])
+    if ends_overfull or (may_end_unverified and len(iterations) >= MAX_ITERATION_COUNT):
         rows = _choose_unverified_state(shape, criterion, iterations)
     if not len(rows):
         return None
-    if not is_verified and is_overfull(shape, iterations[:-1]):
-        crowding = OVERFULL
-    else:
-        crowding = _assess_state(shape, iterations, int(rows[-1]))
+    crowding = OVERFULL if ends_overfull else _assess_state(shape, iterations, int(rows[-1]))
     return build_occupancy(shape, criterion, evidence.table, rows, crowding, is_verified)
 
 
