@@ -1,6 +1,6 @@
 """Measure history storage and queries through real holders and gateways. See docs/history.md.
 
-    python -m benchmarks.history generate DIRECTORY [--hours N] [--scenario NAME] [--receivers N]
+    python -m benchmarks.history generate DIRECTORY [--hours N] [--receivers N] [--tls]
     python -m benchmarks.history queries DIRECTORY
 
 The log spans 30 days: one `insufficient` record, then `--hours` of maps. `queries` copies those
@@ -78,8 +78,10 @@ def generate_records(scenario: str, receiver_count: int, first_frame: int) -> li
     return records
 
 
-def generate_history(directory: Path, hours: int, scenario: str, receiver_count: int) -> None:
-    cluster = create_cluster(directory, Layout(create_locations(range(receiver_count))))
+def generate_history(
+    directory: Path, hours: int, scenario: str, receiver_count: int, tls: bool
+) -> None:
+    cluster = create_cluster(directory, Layout(create_locations(range(receiver_count)), tls=tls))
     end_frame = cluster.configuration.first_frame
     first_frame, maps_frame = end_frame - MONTH_FRAMES, end_frame - hours * 360_000
     configuration = msgspec.structs.replace(cluster.configuration, first_frame=first_frame)
@@ -281,9 +283,12 @@ def main() -> None:
     parser.add_argument("--hours", type=int, default=2)
     parser.add_argument("--scenario", default="mixed")
     parser.add_argument("--receivers", type=int, default=800)
+    parser.add_argument("--tls", action="store_true", help="Not for `queries`.")
     options = parser.parse_args()
     if options.step == "generate":
-        generate_history(options.directory, options.hours, options.scenario, options.receivers)
+        generate_history(
+            options.directory, options.hours, options.scenario, options.receivers, options.tls
+        )
     else:
         measure_queries(Cluster.load(options.directory))
 

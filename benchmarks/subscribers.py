@@ -1,25 +1,25 @@
 """Measure what subscribers and heavy queries add to the latency of live maps. See docs/history.md.
 
-    python -m benchmarks.history generate DIRECTORY --hours 1
-    python -m benchmarks.subscribers DIRECTORY [--rounds N] [--seconds S]
+    python -m benchmarks.history generate DIRECTORY --hours 1 --receivers 100 --tls
+    python -m benchmarks.subscribers DIRECTORY [--rounds N] [--seconds S] [--changes]
 
-A full cluster publishes while gateway 0 takes each load in turn. Gateway 1 always has one
-subscriber, which separates the loaded gateway's delay from the cluster's.
+A cluster publishes while its gateways take each load in turn. Choose a roster that leaves cores
+idle: otherwise the clients delay the receivers, which no deployment's clients can.
 """
 
 import argparse
 import gc
-import os
 import re
 import select
 import socket
+import ssl
 import time
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, cycle, islice
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -29,22 +29,29 @@ from numpy.typing import NDArray
 
 from benchmarks.history import download, read_map_frames, report_times
 from spectrum_watch.api import RosterChange
-from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.configuration import Cluster
+from spectrum_watch.cli.options import create_subscriber
+from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.formats.licences import MAX_ROW_COUNT
-from spectrum_watch.simulation.harness import SimulatedCluster
+from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
 SETTLING_S = 1
+CONNECTIONS_PER_S = 200
 READ_BYTES = 1 << 16
-"""`os.read` allocates this much first. From 128 KiB, that costs system calls and page faults."""
+"""`recv` allocates this much first. From 128 KiB, that costs system calls and page faults."""
+STREAMS_PER_PROCESS = 125
+POLL_INTERVAL_S = 0.0002
+"""On loopback, a gateway's `write` would pay for waking a reader that blocks on its sockets."""
 EVENT = re.compile(rb"id: (\d+)\ndata: [^\n]+\n\n")
 HEAVY_PATHS = ("/v1/exports/csv", "/v1/occupancy", "/v1/waterfall", "/v1/emissions")
-LOADS = {"none": (1, ()), "200 subscribers": (200, ()), "queries": (1, HEAVY_PATHS)}
-"""Subscriber count, and the paths that are requested in loops."""
-
-HEADING = ("p50", "p99", "other p50", "other p99", "gap p99")
+LOADS = {
+    "none": (0, ()),
+    "1,000 subscribers": (1000, ()),
+    "queries": (0, HEAVY_PATHS),
+    "both": (1000, HEAVY_PATHS),
+}
+"""The subscriber count over all gateways, and the paths requested in loops from gateway 0."""
 
 Latencies = NDArray[np.float64]
 """Milliseconds from frame end to delivery, indexed by [frame, subscriber]."""
@@ -52,7 +59,7 @@ Latencies = NDArray[np.float64]
 
 def repeat_query(cluster: Cluster, path: str) -> None:
     frames = read_map_frames(cluster)
-    with Subscriber(cluster.get_api_urls()[:1]) as client:
+    with connect_subscriber(cluster, 60, cluster.get_api_urls()[:1]) as client:
         while True:
             download(client, path, from_frame=frames.start, to_frame=frames.stop)
 
@@ -70,23 +77,39 @@ def run_queries(cluster: Cluster, paths: tuple[str, ...]) -> Iterator[None]:
         client.join()
 
 
+def open_streams(cluster: Cluster, endpoint: Endpoint, count: int) -> Iterator[socket.socket]:
+    context = ssl.create_default_context(cafile=cluster.authority_path)
+    headers = f"Host: localhost\r\nAuthorization: Bearer {cluster.read_token('read')}"
+    for _ in range(count):
+        stream = socket.create_connection((endpoint.host, endpoint.port))
+        if cluster.configuration.tls:
+            stream = context.wrap_socket(stream, server_hostname=endpoint.host)
+        stream.sendall(f"GET /v1/maps/stream HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+        stream.setblocking(False)
+        yield stream
+
+
 def measure_latencies_ms(
-    cluster: Cluster, frames: range, gateway_number: int, subscriber_count: int
+    cluster: Cluster, frames: range, subscriber_count: int, endpoint: Endpoint
 ) -> Latencies:
     """Read each subscriber's own connection in this process, and check what it delivered."""
-    band, endpoint = cluster.configuration.band, cluster.configuration.gateways[gateway_number]
-    reads: dict[int, list[tuple[bytes, float]]] = {}
+    band = cluster.configuration.band
     next_id, open_count = b"\nid: %d\n" % frames.stop, subscriber_count
     gc.disable()  # A collection would delay every subscriber of this process.
     with select.epoll() as epoll, ExitStack() as stack:
-        for _ in range(subscriber_count):
-            stream = stack.enter_context(socket.create_connection((endpoint.host, endpoint.port)))
-            stream.sendall(b"GET /v1/maps/stream HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        streams = {}
+        for stream in open_streams(cluster, endpoint, subscriber_count):
+            streams[stream.fileno()] = stack.enter_context(stream)
             epoll.register(stream, select.EPOLLIN)
-            reads[stream.fileno()] = []
+        assert band.get_frame(time.time()) < frames.start, "the streams opened too late"
+        reads: dict[int, list[tuple[bytes, float]]] = {descriptor: [] for descriptor in streams}
         while open_count:
-            for descriptor, _ in epoll.poll():
-                data = os.read(descriptor, READ_BYTES)
+            time.sleep(POLL_INTERVAL_S)
+            for descriptor, _ in epoll.poll(0):
+                try:
+                    data = streams[descriptor].recv(READ_BYTES)
+                except ssl.SSLWantReadError:
+                    continue
                 reads[descriptor].append((data, time.time()))
                 assert data, "a stream ended"
                 if next_id in data:
@@ -110,29 +133,29 @@ def find_events(reads: list[tuple[bytes, float]], frames: range) -> tuple[bytes,
     return b"".join(item[0] for item in events), arrival_times
 
 
-def measure_phase(cluster: Cluster, load: str, duration_s: float) -> list[Latencies]:
-    """Return the latencies at the loaded gateway and at the other, for the same frames."""
-    subscriber_count, paths = LOADS[load]
-    get_frame, start_time = cluster.configuration.band.get_frame, time.time() + SETTLING_S
+def measure_phase(cluster: Cluster, load: str, duration_s: float) -> Latencies:
+    """A load without subscribers is measured by one at each gateway."""
+    (subscriber_count, paths), gateways = LOADS[load], cluster.configuration.gateways
+    process_count = subscriber_count // STREAMS_PER_PROCESS or len(gateways)
+    get_frame = cluster.configuration.band.get_frame
+    start_time = time.time() + SETTLING_S + subscriber_count / CONNECTIONS_PER_S
     frames = range(get_frame(start_time), get_frame(start_time + duration_s))
-    with run_queries(cluster, paths), ProcessPoolExecutor(2) as pool:
-        measure = partial(measure_latencies_ms, cluster, frames)
-        return list(pool.map(measure, (0, 1), (subscriber_count, 1)))
+    measure = partial(measure_latencies_ms, cluster, frames, subscriber_count // process_count or 1)
+    with run_queries(cluster, paths), ProcessPoolExecutor(process_count) as pool:
+        return np.hstack(list(pool.map(measure, islice(cycle(gateways), process_count))))
 
 
-def summarize_phase(loaded: Latencies, other: Latencies) -> list[float]:
-    """Return the figures that `HEADING` names. The last compares deliveries of the same frame."""
-    percentiles = [*np.percentile(loaded, [50, 99]), *np.percentile(other, [50, 99])]
-    return [*percentiles, np.percentile(loaded - other, 99)]
-
-
-def print_row(label: str, values: Iterable[float]) -> None:
-    print(f"{label:34}", *(f"{value:9.1f}" for value in values), flush=True)
+def print_row(label: str, latencies: list[Latencies], unloaded: list[Latencies]) -> None:
+    """The lag is a delivery's delay behind the first delivery of that map by any gateway."""
+    p50_ms, p99_ms, max_ms = np.percentile(latencies, [50, 99, 100])
+    lag_ms = np.percentile(latencies - np.min(latencies, axis=-1, keepdims=True), 99)
+    values = p50_ms, p99_ms, max_ms, p99_ms - np.percentile(unloaded, 99), lag_ms
+    print(f"{label:30}", *(f"{value:9.1f}" for value in values), flush=True)
 
 
 def report_changes(cluster: Cluster) -> None:
     """Time the smallest and largest changes, and the reads that depend on the licence table."""
-    with Subscriber(cluster.get_api_urls()[:1], token=cluster.read_token("admin")) as client:
+    with create_subscriber(cluster.directory, None, None, None, access="admin") as client:
         send = partial(client.open_response, timeout_s=60, stream=False)
         for count in (1, len(cluster.configuration.receivers)):
             body = msgspec.json.encode(RosterChange("release", list(range(count)), "benchmark"))
@@ -151,31 +174,32 @@ def report_changes(cluster: Cluster) -> None:
 
 
 def measure_loads(cluster: Cluster, round_count: int, duration_s: float) -> None:
-    source = ScenarioSource(Scenario("mixed", seed=1))
-    rows: dict[str, list[list[float]]] = {load: [] for load in LOADS}
-    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
-        simulation.wait_until_ready()
-        for url in cluster.get_api_urls():  # This answers once the index is built.
-            Subscriber([url], retry_timeout_s=3600).open_response("GET", "/v1/changes").close()
-        simulation.start_radios(None)
-        time.sleep(5)
-        print(f"{'ms':34}", *(f"{name:>9}" for name in HEADING))
-        for load in round_count * list(LOADS):
-            rows[load].append(summarize_phase(*measure_phase(cluster, load, duration_s)))
-            print_row(load, rows[load][-1])
-        report_changes(cluster)  # Here, because a change is saved with the next map.
-    for load, values in rows.items():
-        print_row(f"{load}: median", np.median(values, axis=0))
-        print_row(f"{load}: median added", np.median(np.subtract(values, rows["none"]), axis=0))
+    phases: dict[str, list[Latencies]] = {load: [] for load in LOADS}
+    print(f"{'ms':30}", *(f"{name:>9}" for name in ("p50", "p99", "max", "p99 added", "p99 lag")))
+    for load in round_count * list(LOADS):
+        phases[load].append(measure_phase(cluster, load, duration_s))
+        print_row(load, phases[load][-1:], phases["none"][-1:])
+    for load, latencies in phases.items():
+        print_row(f"{load}: all rounds", latencies, phases["none"])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--rounds", type=int, default=9)
+    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--changes", action="store_true", help="Time changes instead of loads.")
     options = parser.parse_args()
-    measure_loads(Cluster.load(options.directory), options.rounds, options.seconds)
+    cluster, source = Cluster.load(options.directory), ScenarioSource(Scenario("mixed", seed=1))
+    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
+        simulation.wait_until_ready()
+        for url in cluster.get_api_urls():  # This answers once the index is built.
+            connect_subscriber(cluster, 3600, [url]).open_response("GET", "/v1/changes").close()
+        simulation.start_radios(None)
+        if options.changes:
+            report_changes(cluster)  # A change is saved with the next map.
+        else:
+            measure_loads(cluster, options.rounds, options.seconds)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Real gateway processes in front of mock holders and a mock coordinator that share one log."""
 
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -10,6 +11,7 @@ from bisect import bisect_right
 import httpx
 import msgspec
 
+from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.configuration import (
     Band,
     Cluster,
@@ -43,12 +45,13 @@ run_gateway(Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.GATEWAY, int(sy
 """
 
 
-def create_configuration(ports=range(1, 7), band=BAND, first_frame=FIRST_FRAME):
+def create_configuration(ports=range(1, 7), band=BAND, first_frame=FIRST_FRAME, tls=False):
     endpoints = [Endpoint("127.0.0.1", port) for port in ports]
     return Configuration(
         cluster_id="test",
         first_frame=first_frame,
         band=band,
+        tls=tls,
         coordinators=tuple(endpoints[:1]),
         holders=tuple(endpoints[1:4]),
         gateways=tuple(endpoints[4:]),
@@ -190,6 +193,10 @@ class MockCluster:
             item.close()
         (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
         self.cluster = Cluster.load(directory)
+        self._context = True
+        if configuration.tls:
+            issue_certificates(self.cluster, [])
+            self._context = ssl.create_default_context(cafile=self.cluster.authority_path)
         (directory / "tokens").mkdir()
         for access in ("read", "admin"):
             self.cluster.get_token_path(access).write_text(f"# revoked\n{access}-token  # note\n")
@@ -228,7 +235,8 @@ class MockCluster:
     def _is_ready(self, number):
         assert self.gateways[number].poll() is None
         try:
-            status = httpx.get(f"{self.urls[number]}/v1/status", trust_env=False).json()
+            url = f"{self.urls[number]}/v1/status"
+            status = httpx.get(url, trust_env=False, verify=self._context).json()
         except httpx.TransportError:
             return False
         return status["serving"] and status["active_coordinator"] == 0

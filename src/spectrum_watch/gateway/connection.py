@@ -4,9 +4,12 @@ The head arrives before any token is checked, and parsing it holds up the live s
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
+
+from spectrum_watch.gateway.relay_transport import Relay, RelayTransport
 
 MAX_HEAD_BYTES = 1 << 16
 HEAD_TIMEOUT_S = 10.0
@@ -48,13 +51,20 @@ class HttpConnection(HttpToolsProtocol):
 def write_streams(streams: Iterable[Stream], data: bytes) -> list[Stream]:
     """Append `data` to each started response, and return those skipped as backlogged or closed.
 
-    The last subscriber waits for the whole loop, so it makes no Python call and copies nothing.
+    The relays are told first, so that they write while this process does.
     """
-    chunk, skipped = b"%x\r\n%b\r\n" % (len(data), data), []
+    chunk, skipped, direct = b"%x\r\n%b\r\n" % (len(data), data), [], []
+    relayed: dict[Relay, list[int]] = defaultdict(list)
     for stream in streams:
         transport = stream.transport
         if stream.flow.write_paused or transport.is_closing():
             skipped.append(stream)
+        elif isinstance(transport, RelayTransport):
+            relayed[transport.relay].append(transport.connection_id)
         else:
-            transport.write(chunk if stream.chunked_encoding else data)
+            direct.append(stream)
+    for relay, connection_ids in relayed.items():
+        relay.send_message(("write", connection_ids, chunk))
+    for stream in direct:
+        stream.transport.write(chunk)
     return skipped

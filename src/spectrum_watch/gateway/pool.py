@@ -1,14 +1,6 @@
-"""Pools of worker processes. A cancelled or failed job ends its worker; the next job starts one.
-
-Workers are executed afresh, since forking the gateway would stall the stream and copy its sockets.
-"""
+"""Pools of worker processes. A cancelled or failed job ends its worker; the next job starts one."""
 
 import asyncio
-import os
-import pickle
-import socket
-import subprocess
-import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -16,14 +8,14 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.gateway.child import ChildProcess
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module
+from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module, serve_jobs
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
 
 QUEUE_TIMEOUT_S = 10.0
-_PROGRAM = "from spectrum_watch.gateway.worker import main; main()"
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -38,49 +30,35 @@ class WorkerContext:
     load_configuration: Callable[[], Configuration]
 
 
-class _Worker:
-    """The parent's end of a worker. Messages use the framing of `multiprocessing.connection`."""
-
+class _Worker(ChildProcess):
     def __init__(self, context: WorkerContext) -> None:
+        super().__init__(serve_jobs)
         self._context, self._log = context, context.log
-        self._socket, child_socket = socket.socketpair()
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._read_ahead: dict[int, asyncio.Task[Segment]] = {}
-        with child_socket:
-            self.process = subprocess.Popen(
-                [sys.executable, "-P", "-c", _PROGRAM, str(child_socket.fileno())],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.DEVNULL,
-                pass_fds=[child_socket.fileno()],
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-            )
 
-    async def submit(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
-        if self._streams is None:
-            self._streams = await asyncio.open_connection(sock=self._socket)
-            self._send((self._log.configuration, self._context.data_directory))
-        self._send((job, arguments))
+    async def submit_job(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
+        if self._writer is None:
+            await self.connect()
+            self.send_message((self._log.configuration, self._context.data_directory))
+        self.send_message((job, arguments))
 
-    async def receive(self) -> tuple[Reply, Any]:
+    async def receive_reply(self) -> tuple[Reply, Any]:
         """Serve the job's reads until it produces a chunk or returns."""
-        assert self._streams is not None
-        reader = self._streams[0]
         while True:
             try:
-                size = int.from_bytes(await reader.readexactly(4))
-                kind, value = pickle.loads(await reader.readexactly(size))
+                kind, value = await self.receive_message()
             except (EOFError, ConnectionError):
                 raise UnavailableError("a worker process failed; see the gateway's log") from None
             if kind is Reply.GET_END:
-                self._send(self._log.follower.saved_end_frame)
+                self.send_message(self._log.follower.saved_end_frame)
             elif kind is Reply.GET_ADDED_RECEIVERS:
                 known_count = len(self._log.configuration.receivers)
-                self._send(self._context.load_configuration().receivers[known_count:])
+                self.send_message(self._context.load_configuration().receivers[known_count:])
             elif kind is Reply.READ:
                 try:
                     await self._serve_read(*value)
                 except UnavailableError as error:
-                    self._send(error)
+                    self.send_message(error)
             else:
                 return kind, value
 
@@ -89,7 +67,7 @@ class _Worker:
         ahead = self._read_ahead.pop(frame, None)
         self._cancel_read_ahead()
         segment = await (ahead or self._log.read_segment(frame))
-        self._send(segment)
+        self.send_message(segment)
         if (end_frame := decode_record(segment.records[-1]).end_frame) < to_frame:
             self._read_ahead[end_frame] = asyncio.create_task(self._log.read_segment(end_frame))
 
@@ -99,15 +77,7 @@ class _Worker:
 
     def kill(self) -> None:
         self._cancel_read_ahead()
-        self.process.kill()
-        (self._streams[1] if self._streams else self._socket).close()
-        asyncio.get_running_loop().run_in_executor(None, self.process.communicate)
-
-    def _send(self, message: object) -> None:
-        assert self._streams is not None
-        data = pickle.dumps(message)
-        with suppress(RuntimeError):  # uvloop's error for a closed socket; `receive` reports it.
-            self._streams[1].writelines((len(data).to_bytes(4), data))
+        super().kill()
 
 
 class WorkerPool:
@@ -121,8 +91,8 @@ class WorkerPool:
     ) -> T:
         """Return `job(reader, *arguments)`, computed in a worker."""
         async with self._acquire() as worker:
-            await worker.submit(job, arguments)
-            kind, value = await worker.receive()
+            await worker.submit_job(job, arguments)
+            kind, value = await worker.receive_reply()
         if kind is Reply.RAISE:
             raise value
         result: T = value
@@ -136,8 +106,8 @@ class WorkerPool:
     ) -> AsyncGenerator[T]:
         """Yield the items of a generator function. A slow consumer blocks the worker."""
         async with self._acquire() as worker:
-            await worker.submit(job, arguments)
-            while (reply := await worker.receive())[0] is Reply.CHUNK:
+            await worker.submit_job(job, arguments)
+            while (reply := await worker.receive_reply())[0] is Reply.CHUNK:
                 yield reply[1]
         if reply[0] is Reply.RAISE:
             raise reply[1]
@@ -160,7 +130,7 @@ class WorkerPool:
             raise UnavailableError("every worker for this kind of request is busy") from None
         worker = None
         try:
-            while self._idle and self._idle[-1].process.poll() is not None:
+            while self._idle and not self._idle[-1].is_running:
                 self._idle.pop().kill()
             worker = self._idle.pop() if self._idle else _Worker(self._context)
             yield worker

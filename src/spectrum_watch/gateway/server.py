@@ -1,26 +1,38 @@
 """Runs a gateway: one event loop for the holders' links and HTTP, and workers for the rest."""
 
+import asyncio
 import gc
 import logging
 import signal
 import socket
-import ssl
+from functools import partial
 
 import uvicorn
 import uvloop
 
-from spectrum_watch.configuration import Cluster, Endpoint, NodeId
-from spectrum_watch.errors import InputError
+from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway.application import create_application
 from spectrum_watch.gateway.connection import HttpConnection
 from spectrum_watch.gateway.gateway import Gateway
-
-STALLED_CLIENT_TIMEOUT_MS = 60_000
+from spectrum_watch.gateway.listener import Listener
 
 logger = logging.getLogger(__name__)
 
 
 class _HttpServer(uvicorn.Server):
+    def __init__(self, settings: uvicorn.Config, listener: Listener) -> None:
+        super().__init__(settings)
+        self._listener = listener
+
+    async def main_loop(self) -> None:
+        state = self.server_state
+        create_protocol = partial(HttpConnection, self.config, state, {})
+        async with asyncio.TaskGroup() as tasks:
+            accept_clients = self._listener.accept_forever(create_protocol, state.connections)
+            acceptor = tasks.create_task(accept_clients)
+            await super().main_loop()
+            acceptor.cancel()
+
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         """Drop the connections first: streams never finish, and their clients resume elsewhere."""
         for connection in list(self.server_state.connections):
@@ -30,15 +42,15 @@ class _HttpServer(uvicorn.Server):
 
 def run_gateway(cluster: Cluster, node: NodeId) -> None:
     """Serve until SIGTERM or SIGINT."""
-    with _listen(cluster.configuration.get_endpoint(node)) as listener:
+    listener = Listener(cluster, node)
+    with listener.socket:
         uvloop.run(_serve(cluster, node, listener))
 
 
-async def _serve(cluster: Cluster, node: NodeId, listener: socket.socket) -> None:
+async def _serve(cluster: Cluster, node: NodeId, listener: Listener) -> None:
     gateway = Gateway(cluster, node)
     if not cluster.read_tokens("read") and not cluster.read_tokens("admin"):
         logger.warning("%s has no token, so only local reads work", cluster.get_token_path("read"))
-    has_tls = cluster.configuration.tls
     settings = uvicorn.Config(
         create_application(gateway),
         http=HttpConnection,
@@ -50,26 +62,13 @@ async def _serve(cluster: Cluster, node: NodeId, listener: socket.socket) -> Non
         proxy_headers=False,
         server_header=False,
         timeout_graceful_shutdown=1,
-        ssl_certfile=cluster.get_certificate_path(node) if has_tls else None,
-        ssl_version=ssl.PROTOCOL_TLS_SERVER,
     )
-    server = _HttpServer(settings)
+    server = _HttpServer(settings, listener)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, server.handle_exit)  # uvicorn raises the signal again at its end.
     gateway.start()
     gc.freeze()  # A full collection of the imported modules would pause the stream.
     try:
-        await server.serve([listener])
+        await server.serve(sockets=[])
     finally:
         gateway.stop()
-
-
-def _listen(endpoint: Endpoint) -> socket.socket:
-    try:
-        family, *_, address = socket.getaddrinfo(endpoint.host, endpoint.port)[0]
-        listener = socket.create_server(address, family=family, backlog=1024)
-    except OSError as error:
-        raise InputError(f"cannot listen on {endpoint.host}:{endpoint.port}: {error}") from None
-    # Accepted sockets inherit this. It closes a client that has vanished or stopped reading.
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
-    return listener

@@ -44,7 +44,8 @@ class MapFeed:
                 if frame in tail:
                     end_frame = min(frame + TAIL_CHUNK_FRAMES, tail.end_frame)
                     yield _encode_tail(log, frame, end_frame)
-                    await self._yield_to_live_stream()
+                    if end_frame < tail.end_frame:  # Otherwise waiting would put it behind again.
+                        await self._yield_to_live_stream()
                 elif frame < tail.end_frame:
                     read = asyncio.create_task(self._replay.read_chunk(frame, tail.end_frame))
                     try:

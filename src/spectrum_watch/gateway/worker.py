@@ -7,11 +7,7 @@ socket pair, which makes pickle safe here.
 
 import gc
 import importlib
-import logging
 import os
-import signal
-import sys
-import threading
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
@@ -87,6 +83,8 @@ def serve_jobs(connection: Connection) -> None:
             raise result
         return result
 
+    os.nice(NICENESS)
+    gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
     configuration, data_directory = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
     reader = LogReader(
@@ -107,22 +105,3 @@ def serve_jobs(connection: Connection) -> None:
             connection.send((Reply.RETURN, result))
         except (InputError, UnavailableError) as error:
             connection.send((Reply.RAISE, error))
-
-
-def _exit_with_parent() -> None:
-    os.read(0, 1)  # The parent holds the pipe's other end and never writes.
-    os._exit(0)
-
-
-def main() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    os.nice(NICENESS)
-    gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-    try:
-        serve_jobs(Connection(int(sys.argv[1])))
-    except (EOFError, ConnectionError):
-        pass
-    except Exception:
-        logging.exception("job failed")
-        sys.exit(1)

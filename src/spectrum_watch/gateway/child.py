@@ -1,0 +1,78 @@
+"""A gateway's child process, and the socket pair on which the two exchange pickled messages.
+
+A child is executed afresh, since forking the gateway would stall the stream and copy its sockets.
+"""
+
+import asyncio
+import logging
+import os
+import pickle
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import Any
+
+
+class ChildProcess:
+    """Runs `serve(connection)`. Messages use the framing of `multiprocessing.connection`."""
+
+    def __init__(self, serve: Callable[[Connection], None], *inherited_descriptors: int) -> None:
+        self._socket, child_socket = socket.socketpair()
+        self._writer: asyncio.StreamWriter | None = None
+        program = (
+            f"from {__name__} import run_child; from {serve.__module__} import {serve.__name__}; "
+            f"run_child({serve.__name__}, {child_socket.fileno()})"
+        )
+        with child_socket:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", program],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[child_socket.fileno(), *inherited_descriptors],
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            )
+
+    @property
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
+    async def connect(self) -> None:
+        self._reader, self._writer = await asyncio.open_connection(sock=self._socket)
+
+    def send_message(self, message: object) -> None:
+        assert self._writer is not None
+        data = pickle.dumps(message)
+        with suppress(RuntimeError):  # uvloop's error for a closed socket; the next read fails.
+            self._writer.write(len(data).to_bytes(4) + data)
+
+    async def receive_message(self) -> Any:
+        """Raises `EOFError` or `ConnectionError` if the child has ended."""
+        size = int.from_bytes(await self._reader.readexactly(4))
+        return pickle.loads(await self._reader.readexactly(size))
+
+    def kill(self) -> None:
+        self._process.kill()
+        (self._writer or self._socket).close()
+        asyncio.get_running_loop().run_in_executor(None, self._process.communicate)
+
+
+def run_child(serve: Callable[[Connection], None], descriptor: int) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    try:
+        serve(Connection(descriptor))
+    except (EOFError, ConnectionError):
+        pass
+    except Exception:
+        logging.exception("%s failed", serve.__name__)
+        sys.exit(1)
+
+
+def _exit_with_parent() -> None:
+    os.read(0, 1)  # The parent holds the pipe's other end and never writes.
+    os._exit(0)
