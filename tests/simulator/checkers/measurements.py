@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
-from spectrum_watch.protocol.ingest import Acknowledgement
+from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
 from tests.simulator.world import ViolationError
 
 
@@ -11,16 +11,26 @@ class MeasurementChecker:
     def __init__(self, cluster, saved_maps):
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(set)
-        self._task_frames = {}
+        self._task_frames, self._newest_measurements = {}, {}
+        self._repeated = defaultdict(set)
         self._roster = (1 << cluster.workload.receiver_count) - 1
         world = cluster.world
         world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
+        world.receive_observers[Measurement].append(self._observe_measurement)
         world.receive_observers[Request].append(self._observe_request)
         world.send_observers[Answer].append(self._check_answer)
         saved_maps.record_observers.append(self._check_record)
 
     def _observe_acknowledgement(self, receiver, radio, acknowledgement):
         self._acknowledged[receiver].update(acknowledgement.frames)
+
+    def _observe_measurement(self, radio, receiver, measurement):
+        """A radio that skips one whole period of the workload repeats its previous buffer."""
+        newest = self._newest_measurements.setdefault(receiver, measurement)
+        if measurement.frame > newest.frame:
+            self._newest_measurements[receiver] = measurement
+            if measurement.values == newest.values:
+                self._repeated[receiver].add(measurement.frame)
 
     def _observe_request(self, aggregator, receiver, request):
         for task in request.tasks:
@@ -34,6 +44,8 @@ class MeasurementChecker:
             if outcome in (Outcome.STORED, Outcome.MIXED):
                 continue
             frames = self._task_frames[receiver, aggregator, task_id]
+            if outcome is Outcome.INVALID and self._repeated[receiver].issuperset(frames):
+                continue
             for frame in filter(self._is_open, self._acknowledged[receiver].intersection(frames)):
                 raise ViolationError(
                     f"promise 4: {receiver} acknowledged frame {frame} and answers {outcome.name}"
