@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from spectrum_watch.chaos.recording import iterate_recovered_maps
 from spectrum_watch.chaos.requirements import (
     Figure,
     require_drain_rate,
@@ -112,13 +113,18 @@ def _isolate_receivers(testbed: Testbed) -> Iterator[None]:
 
 @contextmanager
 def _record_outage(testbed: Testbed, name: str) -> Iterator[None]:
-    """Record the block until live maps are back, and then the recovery, as two phases."""
+    """Record the block until live or recovered maps arrive, and then the recovery."""
     band = testbed.cluster.configuration.band
     time.sleep(BASELINE_S)
     with testbed.record_phase(name, recovers=False) as outage:
         yield
         released_at = time.time()
-        wait_until(partial(_has_live_maps, testbed), RECOVERY_TIMEOUT_S)
+        # A recovery that keeps live maps late must not escape its limits in the first phase.
+        frames = testbed.get_frames_since(outage.started_at)
+        wait_until(
+            lambda: _has_live_maps(testbed) or any(iterate_recovered_maps(testbed.client, frames)),
+            RECOVERY_TIMEOUT_S,
+        )
         outage.figures.append(
             Figure("live again in s", time.time() - released_at, 0, RECOVERY_TIMEOUT_S)
         )

@@ -29,6 +29,7 @@ from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames, connect_subscriber
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.radios import RadioFleet
+from spectrum_watch.transport.dialer import Dialer
 
 SPARE_CAPACITY_S = 1800
 """Covers start-up, the schedules' fixed parts and their recoveries."""
@@ -70,6 +71,7 @@ def run_schedules(
             if not wait_until(lambda: fleet.is_ready, RECOVERY_TIMEOUT_S):
                 logger.warning("some receivers do not answer; starting without them")
         else:
+            logging.getLogger(Dialer.__module__).setLevel(logging.ERROR)  # So does every radio.
             log_path = cluster.directory / "nodes.log"
             simulation = stack.enter_context(
                 SimulatedCluster(
