@@ -11,6 +11,7 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
+from spectrum_watch.recovery.query import decode_query
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, HOLDER, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
@@ -232,6 +233,28 @@ def test_radios_that_are_catching_up_after_an_outage_lose_no_frame(cluster):
 def test_slow_receiver_is_waited_for(cluster):
     cluster.delays_s[3] = BUDGET_S / 5
     check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_old_backlog_waits_for_a_receiver_that_is_too_slow_for_live_frames(cluster):
+    cluster.delays_s[39] = 0.6 * BUDGET_S
+    check_maps(cluster.run_for(2)[-5:], ((0, 38),), late=((39, 39),))
+    cluster.world.stall(HOLDER, COORDINATOR, 5)
+    cluster.run_for(1)
+    start_frame = cluster.current_frame
+    cluster.run_for(7)
+    backlog = [record for record in cluster.observer.records if record.frame >= start_frame]
+    check_maps(backlog[: BAND.get_frame(3)], ((0, 39),))
+
+
+def test_new_coordinator_takes_its_first_hints_from_the_last_map(cluster):
+    queries = []
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.world.send_observers[Tick].append(
+        lambda _, __, tick: queries.extend(task.query for task, _ in tick.tasks)
+    )
+    cluster.world.processes[COORDINATOR].start()
+    cluster.run_for(1)
+    assert decode_query(queries[0]).ordered_candidates == (ACTIVE_CHANNEL,)
 
 
 def test_silent_receiver_is_waited_for_once_and_rejoins(cluster):

@@ -122,3 +122,14 @@ class Job:
                 excluded.append((reason, convert_to_ranges(remaining & receivers)))
                 remaining &= ~receivers
         return tuple(excluded)
+
+
+def convert_to_occupancy(record: MapRecord) -> Occupancy:
+    """Invert `Job.create_map`, so that a new coordinator's first queries have hints."""
+    return Occupancy(
+        record.status is Status.SATURATED,
+        record.channels,
+        tuple([score / 10 for score in record.score_tenths]),
+        record.supporter_counts,
+        record.residual_level_tenths_db / 10,
+    )

@@ -142,7 +142,7 @@ class Coordinator(StateMachine):
             self._send_tick(scheduler, now)
             if read := scheduler.backfill.create_read(self._proposer.followers, now):
                 self.send(*read)
-        if self._proposer.has_capacity and (records := scheduler.take_records()):
+        if self._proposer.has_capacity and (records := scheduler.take_records(now)):
             self._health.count_late_receivers(records)
             self._proposer.append([self._levels.process_record(item, now) for item in records])
         return now if has_work else math.inf

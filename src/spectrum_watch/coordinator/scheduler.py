@@ -15,6 +15,7 @@ from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.outage_policy import OutageTimer, Shortfall, classify_shortfall
+from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
@@ -54,9 +55,10 @@ class Scheduler:
         self._jobs: list[Job] = []
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
+        self._recovery_window = RecoveryWindow(configuration)
         self._follows_insufficient = self._is_tick_pending = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
-        self.solver = Solver(configuration, routing, health, counters)
+        self.solver = Solver(configuration, routing, health, last_record, counters)
         self.backfill = Backfill(last_record, configuration.list_nodes(Role.HOLDER), counters)
         outage_timer.reset()
 
@@ -104,7 +106,7 @@ class Scheduler:
         self._is_tick_pending = False
         return False
 
-    def take_records(self) -> list[MapRecord]:
+    def take_records(self, now: float) -> list[MapRecord]:
         """Remove the finished frames at the head, and return their records."""
         for job in self._recovery_jobs:
             if job.record and job.record.status is Status.INSUFFICIENT:
@@ -117,6 +119,8 @@ class Scheduler:
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
                 continue
+            if (end_time := jobs[0].end_time) is not None and not self._follows_insufficient:
+                self._recovery_window.note_live_frame(now - end_time, len(self._recovery_jobs))
             record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
             records.append(self._changes.annotate_record(record))
         return records
@@ -162,7 +166,7 @@ class Scheduler:
             job = Job(frame, frame + 1, self._changes.get_roster(frame))
             age_s = cluster_time - self._band.get_start_time(job.end_frame)
             job.is_bulk = is_bulk_frame(age_s, self._budget_s)
-            if age_s < self._budget_s:
+            if not job.is_bulk:
                 job.end_time = now - age_s
             elif self._follows_insufficient and end_frame - frame > MAX_UNFINISHED_COUNT:
                 # After an outage of any length, one range query can close the whole backlog.
@@ -173,10 +177,8 @@ class Scheduler:
 
     def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
         roster = self._changes.get_roster(self.next_frame)
-        usual_latency_s = max(self._budget_s, 4 * self._routing.deadlines.iteration_s)
         if (
             self.next_frame < end_frame
-            or len(self._jobs) > self._band.get_frame(usual_latency_s) + 1
             or not self._health.is_membership_stable
             or (self._routing.connected & roster.enabled).bit_count() < roster.quorum
         ):
@@ -185,7 +187,9 @@ class Scheduler:
             self.backfill.start_pass(saved_end_frame, now)
         per_tick = RECOVERY_SPEED * self._frames_per_tick
         self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
-        while self._recovery_allowance >= 1 and len(self._recovery_jobs) < MAX_UNFINISHED_COUNT:
+        unclosed_count = end_frame - self.backfill.get_closed_end_frame(saved_end_frame)
+        window_size = self._recovery_window.get_size(unclosed_count)
+        while self._recovery_allowance >= 1 and len(self._recovery_jobs) < window_size:
             if (frames := self.backfill.take_range()) is None:
                 break
             self._recovery_jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True))

@@ -10,10 +10,11 @@ from collections import Counter
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.coordinator.health import FleetHealth
-from spectrum_watch.coordinator.job import Exchange, Job
+from spectrum_watch.coordinator.job import Exchange, Job, convert_to_occupancy
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
+from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -60,6 +61,7 @@ class Solver:
         configuration: Configuration,
         routing: Routing,
         health: FleetHealth,
+        last_record: MapRecord | None,
         counters: Counter[str],
     ) -> None:
         self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
@@ -72,6 +74,8 @@ class Solver:
         self._tasks: dict[int, tuple[Job, Exchange, dict[NodeId, int]]] = {}
         """Each open task, with the assignments under which it was sent."""
         self._histories = _History(), _History()
+        if last_record and last_record.channels:
+            self._histories[0].add_result(last_record.frame, convert_to_occupancy(last_record))
         self._path_delay_s = math.inf
         """The shortest time in which a quorum has answered."""
         self.evaluation_count = 0
@@ -189,7 +193,8 @@ class Solver:
         replies = job.replies
         if job.is_recovery:
             return replies.pending
-        awaited = replies.pending & ~self._routing.lagging & ~replies.outcomes[Outcome.WAITING]
+        ignored = self._routing.stalled if job.is_bulk else self._routing.lagging
+        awaited = replies.pending & ~ignored & ~replies.outcomes[Outcome.WAITING]
         return awaited if job.end_time is None else awaited & ~replies.outcomes[Outcome.DELAYED]
 
     def get_deadlines(self, job: Job) -> tuple[float, float]:
