@@ -70,3 +70,11 @@ since those maps are nearly empty.
 A sampled saturated map that differs from SOMP passes only if SOMP's is saturated too, every channel
 is occupied in the ground truth, and it lists at least as many. That admits other true channels than
 SOMP's, which the documented behaviour needs, and nothing else.
+
+## The first runs at 800 receivers
+
+| Finding | Cause | Change |
+|---|---|---|
+| `partition` reported no recovery rate, after 17 s of late maps | The recovery phase began when live maps were timely, which a heavy recovery postponed until it was over | The phase also begins with the first recovered map |
+| `power-loss` used 99.2% of the acknowledged measurements | 48 receivers that had just started counted as slow, and the backlog did not wait for slow receivers | An old backlog waits for all whose answers are not overdue |
+| Simulator, `full` seed 594: an acknowledged measurement was `invalid` | The workload repeats after 61 frames. A radio skipped one period, so it did repeat its buffer | The checker accepts `invalid` only for a measurement that equals its radio's previous one |

@@ -38,3 +38,22 @@ At 3 jobs per period, recovery added 60 to 71 ms to the live p99. An iteration t
 |---|---|
 | One recovery evaluation per step, and none before a tick is sent | 27 |
 | The same, with recovery's tasks in a second request, 4 ms after the live one | 30, 34 |
+
+## At 800 receivers
+
+On one 32-core machine without spare CPU, recovery ran at 0.8 to 1.0 times real time and raised the live
+p99 from about 250 ms to 712 and 944. Recovery paused when live frames took over four round trips, but it
+inflated that round trip itself, from 30 to 200 ms. Single runs on hosts that lost 0 to 7 cores:
+
+| Signal for a window of recovery jobs | Result |
+|---|---|
+| Live latency over the 90th percentile of 256 frames without recovery, plus 15 ms | At 800 the window stayed full. The returning fleet's own backlog had just filled the baseline |
+| Live latency over 0.85 of the budget (kept) | See `docs/guarantees.md`. It cannot hold the added p99 to 20 ms where CPU is short |
+
+The window also closes when live frames are late for another reason: 0.26 and 0.36 times real time at 200
+receivers with 7 cores stolen. A recovery slower than real time lets the measurement logs grow, so their
+occupancy raises the minimum window.
+
+With eight aggregators and CPU to spare for the receivers (200), the coordinator is the limit: 0.85 of its
+core at 1.7 to 2.0 times real time. Holding partial sums of recovery frames back for 140 ms in the aggregators
+made no difference beyond the noise of one pair of runs, and was dropped.
