@@ -18,7 +18,7 @@ effect with Numba 0.68, which compares a hash of the content.
 
 The price is that files of old versions stay in the cache directory. Deleting them is always safe.
 
-The digest allowed `pursuit_kernel.py` to be split in three. The express path compiled to the same
+The digest allowed the former `pursuit_kernel.py` to be split in three. The express path compiled to the same
 sequence of 12,477 instructions before and after. Three queries took 7.95, 4.37 and 16.4 µs before
 and 7.97, 4.41 and 16.7 µs after (best of four alternating runs, warm caches, a shared machine).
 

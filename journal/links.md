@@ -24,7 +24,7 @@ structural, and no uvloop version of a role was built to test them:
   loop (`receiver-wake-up.md`). An asyncio transport owns its descriptor and its TLS state.
 - A radio needs no thread or loop of its own: `send` runs one step.
 
-The price is `protocol/server.py`, which does its own dialing, timeouts and TLS reads. One fault came
+The price is `transport/server.py`, which does its own dialing, timeouts and TLS reads. One fault came
 from that: it read one TLS record per step, so a backlog was never batched (`separate-machines.md`).
 The gateway serves HTTP, and uses uvloop.
 

@@ -44,7 +44,7 @@ replay of the frame from 3 wrong of 53 absence patterns to 1 of 52.
 
 With every receiver in every iteration, the 14,880 frames of the twelve scenarios gave the same channels,
 iterations and bytes before and after (2c2ff3d). With changing contributors
-(`python -m experiments.changing_contributors`, `limit-20`, a new 60–100% in each iteration):
+(`python -m experiments.changing_contributors` at v0.1.0, `limit-20`, a new 60–100% in each iteration):
 
 | Rule | Match | Mean iterations | Bytes |
 |---|---|---|---|
@@ -53,7 +53,7 @@ iterations and bytes before and after (2c2ff3d). With changing contributors
 | From then on, scan in every iteration (kept) | 99.65% | 6.22 | 914 |
 
 A healthy fleet has no newcomers, because the last scan now waits for every receiver. Scanning again
-instead of waiting (`git apply experiments/early_rescan.patch`) gained nothing on `surge`: p99 89 and 82 ms
+instead of waiting (`git apply experiments/early_rescan.patch` at v0.1.0) gained nothing on `surge`: p99 89 and 82 ms
 against 86 and 82 on a quiet host, and 173 and 151 against 3,313 and 126 under steal.
 
 | p99, three alternating runs | 7e313f0 | 2c2ff3d |

@@ -364,7 +364,7 @@ The probe had named both slow machines, so two spares would have been the better
 
 ### The round trip on one machine
 
-`experiments/wide_area.py` adds the same delay inside each aggregator, so that versions can alternate on
+`experiments/wide_area.py` (only at v0.1.0) adds the same delay inside each aggregator, so that versions can alternate on
 one idle machine. It compared the version that gave 171 ms above with 9e91d26. Figures are p50/p99 in ms;
 every map was complete, and every sampled map equalled SOMP.
 

@@ -14,7 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.formats.evidence import verify_bundle
-from spectrum_watch.gateway.status import describe_map_age
+from spectrum_watch.gateway.problems import describe_map_age
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until

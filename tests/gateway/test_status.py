@@ -2,11 +2,11 @@ import time
 
 import pytest
 
-from spectrum_watch.gateway.status import (
+from spectrum_watch.gateway.problems import (
     describe_certificate_expiry,
     describe_receiver_problems,
-    estimate_growth,
 )
+from spectrum_watch.gateway.status import estimate_growth
 from tests.peers import create_tiny_cluster
 
 

@@ -69,6 +69,7 @@ from spectrum_watch.api.selection import (
     Interval,
     Observation,
     compute_edges_hz,
+    convert_to_frame,
     describe_channels,
     describe_extent,
     describe_interval,

@@ -1,12 +1,13 @@
 """The frames and channels that an answer covers."""
 
 from collections.abc import Sequence
+from datetime import datetime, timedelta
 from functools import cache, lru_cache
 
 from msgspec import Struct
 
 from spectrum_watch.api.maps import MapStatus
-from spectrum_watch.configuration import Band
+from spectrum_watch.configuration import UNIX_EPOCH, Band
 
 
 class Interval(Struct):
@@ -32,6 +33,10 @@ class Observation(Struct):
     partial_count: int
     uncovered_regions: dict[str, int]
     stale_s: float | None
+
+
+def convert_to_frame(band: Band, instant: datetime) -> int:
+    return (instant - UNIX_EPOCH) // timedelta(milliseconds=band.frame_period_ms)
 
 
 def describe_interval(band: Band, frames: range) -> Interval:

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 import typer
 
 from spectrum_watch.api import Activity, Emission, EmissionPage, Occupancy, OccupancyReport
-from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import (
@@ -44,10 +44,10 @@ def show_activity(
     as_json: JsonOption = False,
 ) -> None:
     """Tell whether a frequency was active, idle or unobserved at a time."""
-    parameters = queries.parse_instant(at) | {
-        "frequency_hz": queries.parse_frequency(frequency),
-        "bandwidth_hz": queries.parse_frequency(bandwidth),
-        "tolerance_s": queries.parse_duration(tolerance),
+    parameters = parsing.parse_instant(at) | {
+        "frequency_hz": parsing.parse_frequency(frequency),
+        "bandwidth_hz": parsing.parse_frequency(bandwidth),
+        "tolerance_s": parsing.parse_duration(tolerance),
     }
     answer = subscriber.get_object("/v1/activity", Activity, parameters, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
@@ -85,8 +85,8 @@ def list_emissions(
     as_json: JsonOption = False,
 ) -> None:
     """List emissions by start, with their end, bandwidth and gaps. JSON is one line each."""
-    parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
-    parameters["min_duration_s"] = queries.parse_duration(min_duration)
+    parameters = parsing.parse_interval(start, end) | parsing.parse_edges(low, high)
+    parameters["min_duration_s"] = parsing.parse_duration(min_duration)
     parameters |= {"region": region, "locate": locate}
     queries.print_list(
         subscriber,
@@ -118,7 +118,7 @@ def report_occupancy(
     as_json: JsonOption = False,
 ) -> None:
     """Report band and channel occupancy (FBO, FCO), coverage and the busy hour."""
-    parameters = queries.parse_edges(low, high) | {"period_minutes": period_minutes}
+    parameters = parsing.parse_edges(low, high) | {"period_minutes": period_minutes}
 
     def get_report(interval: dict[str, Any]) -> OccupancyReport:
         return subscriber.get_object(
@@ -126,7 +126,7 @@ def report_occupancy(
         )
 
     now = datetime.now(UTC)
-    reports = [get_report(queries.parse_interval(start, end, now))]
+    reports = [get_report(parsing.parse_interval(start, end, now))]
     try:
         if compare_from is not None:
             if (frame := queries.resolve_frame(subscriber, compare_from, now)) is None:

@@ -11,6 +11,7 @@ import typer
 
 from spectrum_watch.cli.options import (
     JsonOption,
+    LinksOption,
     MatrixKindOption,
     ReceiverCountOption,
     SampleOption,
@@ -21,14 +22,6 @@ from spectrum_watch.cli.options import (
 )
 from spectrum_watch.cli.reporting import complete_summary, print_summary
 from spectrum_watch.configuration import Band
-
-LinksOption = Annotated[
-    str,
-    typer.Option(
-        "--links",
-        help="The receivers' links: loopback, or emulated lan, wired, field or congested.",
-    ),
-]
 
 
 class RunFigures(msgspec.Struct):

@@ -7,9 +7,9 @@ from typing import Annotated
 
 import typer
 
-from spectrum_watch.cli.bench import LinksOption
 from spectrum_watch.cli.options import (
     ChannelCountOption,
+    LinksOption,
     ReceiverCountOption,
     ScenarioOption,
     count_frames,

@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from spectrum_watch.api import Alert, AlertPage, LicenceList, LicenceLoad
-from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
@@ -71,7 +71,7 @@ def list_licences(
     as_json: JsonOption = False,
 ) -> None:
     """List the licences that were loaded last."""
-    query = {"search": search, "frequency_hz": queries.parse_frequency(frequency)}
+    query = {"search": search, "frequency_hz": parsing.parse_frequency(frequency)}
     table = subscriber.get_object("/v1/licences", LicenceList, query, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
         print_json(table)
@@ -115,7 +115,7 @@ def list_alerts(
         for alert in islice(_follow_alerts(subscriber, start or "now", after), limit or None):
             print(format_json(alert) if as_json else _format_alert(alert), flush=True)
         return
-    parameters = queries.parse_interval(start or "-1m", end) | {"region": region, "locate": locate}
+    parameters = parsing.parse_interval(start or "-1m", end) | {"region": region, "locate": locate}
     queries.print_list(
         subscriber,
         "alerts",

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from spectrum_watch.cli.options import error_console, print_json
+from spectrum_watch.cli.tables import replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import Bundle, Site, verify_bundle
@@ -76,7 +77,7 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
             f"for the token {manifest.exported_by!r}."
         )
         for line in manifest.description:
-            print("  " + "".join(item if item.isprintable() else " " for item in line))
+            print(f"  {replace_unprintable(line)}")
     elif is_compared:
         print("The receivers' locations match too. No signature was checked.")
     elif summary.signature:

@@ -12,10 +12,11 @@ import httpx
 import typer
 
 from spectrum_watch.api import ExportFormat
-from spectrum_watch.cli import queries
+from spectrum_watch.cli import parsing, queries
 from spectrum_watch.cli.options import JsonOption, error_console, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
 
 _SUFFIX_FORMATS: dict[str, ExportFormat] = {
@@ -63,7 +64,7 @@ def export_maps(
         raise InputError("give --from, or --incident")
     else:
         export_format = export_format or _infer_format(path)
-        interval = queries.parse_interval(start, end) | {"recovered": recovered}
+        interval = parsing.parse_interval(start, end) | {"recovered": recovered}
         chunks = _download(subscriber, f"/v1/exports/{export_format}", interval)
     if str(path) == "-":
         sys.stdout.buffer.writelines(chunks)
@@ -114,9 +115,7 @@ def save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:
             os.fsync(file.fileno())
         check_destination()
         partial_path.replace(path)
-        directory_descriptor = os.open(path.parent, os.O_RDONLY)
-        os.fsync(directory_descriptor)
-        os.close(directory_descriptor)
+        sync_path(path.parent)
     finally:
         partial_path.unlink(missing_ok=True)
     return path.stat().st_size

@@ -16,7 +16,7 @@ from spectrum_watch.api import (
     RosterChange,
     SavedChange,
 )
-from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
 from spectrum_watch.cli.tables import format_ids, print_table
@@ -96,7 +96,7 @@ def show_receiver(
     history = subscriber.get_object(
         f"/v1/receivers/{receiver_id}",
         ReceiverHistory,
-        queries.parse_interval(start, end) | {"limit": limit},
+        parsing.parse_interval(start, end) | {"limit": limit},
         timeout_s=QUERY_TIMEOUT_S,
     )
     if as_json:
@@ -156,11 +156,9 @@ def _create_roster_command(action: RosterActionName) -> queries.Command:
         reason: Annotated[str, typer.Option(help="Saved in the log with the change.")] = "",
         as_json: JsonOption = False,
     ) -> None:
-        content = msgspec.json.encode(RosterChange(action, parse_receiver_ids(ids), reason))
-        response = subscriber.open_response(
-            "POST", "/v1/roster", content=content, timeout_s=QUERY_TIMEOUT_S, stream=False
-        )
-        change = msgspec.json.decode(response.content, type=SavedChange)
+        request = RosterChange(action, parse_receiver_ids(ids), reason)
+        content = queries.send_json(subscriber, "POST", "/v1/roster", request)
+        change = msgspec.json.decode(content, type=SavedChange)
         if as_json:
             print_json(change)
         else:

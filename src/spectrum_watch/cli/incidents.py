@@ -8,10 +8,10 @@ import msgspec
 import typer
 
 from spectrum_watch import api
-from spectrum_watch.cli import queries, tables
+from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.location import RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, print_json
-from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, inject_subscriber
+from spectrum_watch.cli.queries import inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 
 incidents = typer.Typer(help="List and handle groups of alerts.", no_args_is_help=True)
@@ -48,9 +48,9 @@ def list_incidents(
     as_json: JsonOption = False,
 ) -> None:
     """List the incidents of an interval, and the ongoing ones. JSON is one line each."""
-    parameters = queries.parse_interval(start, end) | queries.parse_edges(low, high)
+    parameters = parsing.parse_interval(start, end) | parsing.parse_edges(low, high)
     parameters |= {"state": state, "ongoing": ongoing, "min_score": min_score, "sort": sort}
-    parameters["min_duration_s"] = queries.parse_duration(min_duration)
+    parameters["min_duration_s"] = parsing.parse_duration(min_duration)
     parameters |= {"region": region, "order": "asc" if ascending else "desc"}
     queries.print_list(
         subscriber,
@@ -80,8 +80,8 @@ def set_hold_time(
     duration: Annotated[str, typer.Argument(help="Such as 30s.", show_default=False)],
 ) -> None:
     """Set how long a channel must be idle to end its incident. Needs an admin token."""
-    settings = api.IncidentSettings(queries.parse_duration(duration))
-    _send_json(subscriber, "PUT", "/v1/incident-settings", settings)
+    settings = api.IncidentSettings(parsing.parse_duration(duration))
+    queries.send_json(subscriber, "PUT", "/v1/incident-settings", settings)
     print(f"The hold time is {settings.hold_s:g} s from now on.")
 
 
@@ -96,12 +96,9 @@ def _create_action_command(name: api.IncidentActionName) -> queries.Command:
         ] = None,
         as_json: JsonOption = False,
     ) -> None:
-        duration_s = None if duration is None else queries.parse_duration(duration)
-        path, action = (
-            f"{_get_path(incident_id)}/actions",
-            api.IncidentAction(name, note, duration_s),
-        )
-        content = _send_json(subscriber, "POST", path, action)
+        duration_s = None if duration is None else parsing.parse_duration(duration)
+        action = api.IncidentAction(name, note, duration_s)
+        content = queries.send_json(subscriber, "POST", f"{_get_path(incident_id)}/actions", action)
         _print_details(msgspec.json.decode(content, type=api.Incident), as_json)
 
     return change_incident
@@ -109,12 +106,6 @@ def _create_action_command(name: api.IncidentActionName) -> queries.Command:
 
 def _get_path(incident_id: str) -> str:
     return f"/v1/incidents/{quote(incident_id.strip(' .') or ' ', safe='')}"
-
-
-def _send_json(subscriber: Subscriber, method: str, path: str, body: msgspec.Struct) -> bytes:
-    return subscriber.open_response(
-        method, path, content=msgspec.json.encode(body), timeout_s=QUERY_TIMEOUT_S, stream=False
-    ).content
 
 
 def _print_details(incident: api.Incident, as_json: bool) -> None:

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from spectrum_watch.api import Origin
-from spectrum_watch.cli import queries
+from spectrum_watch.cli import parsing
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
 from spectrum_watch.cli.tables import print_table
@@ -35,7 +35,7 @@ def locate_frequency(
     as_json: JsonOption = False,
 ) -> None:
     """Tell who heard the latest transmissions on a frequency, how strongly, and from where."""
-    query = queries.parse_interval(start, end) | queries.parse_edges(frequency, frequency)
+    query = parsing.parse_interval(start, end) | parsing.parse_edges(frequency, frequency)
     origin = subscriber.get_object("/v1/origin", Origin, query, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
         print_json(origin)

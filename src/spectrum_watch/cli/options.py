@@ -53,6 +53,13 @@ ScenarioOption = Annotated[
         "surge, crowded, jammed, co-sited, bursts and others; an unknown name lists all."
     ),
 ]
+LinksOption = Annotated[
+    str,
+    typer.Option(
+        "--links",
+        help="The receivers' links: loopback, or emulated lan, wired, field or congested.",
+    ),
+]
 SeedOption = Annotated[int, typer.Option(min=0, help="Determines matrices, traffic and noise.")]
 MatrixKindOption = Annotated[
     str, typer.Option(help="gaussian, bernoulli (±1), circulant, cosine or demodulator.")

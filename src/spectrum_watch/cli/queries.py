@@ -1,19 +1,24 @@
-"""What the commands over the HTTP API share: a connection, and times and frequencies as text."""
+"""What the commands over the HTTP API share: options, a connection, and paging."""
 
 import functools
 import inspect
-import re
 import sys
 from collections.abc import Callable, Iterator
-from datetime import UTC, datetime, timedelta
-from decimal import Decimal
+from datetime import datetime
 from itertools import chain, islice
 from multiprocessing.pool import ThreadPool
 from typing import Annotated, Any, Concatenate, Literal, TypeVar
 
+import msgspec
 import typer
 
-from spectrum_watch.api import MAX_LIST_SIZE, AlertPage, EmissionPage, IncidentPage
+from spectrum_watch.api import (
+    MAX_LIST_SIZE,
+    AlertPage,
+    EmissionPage,
+    IncidentPage,
+    convert_to_frame,
+)
 from spectrum_watch.cli.options import (
     AuthorityOption,
     ClusterOption,
@@ -22,19 +27,13 @@ from spectrum_watch.cli.options import (
     create_subscriber,
     format_json,
 )
+from spectrum_watch.cli.parsing import parse_instant
 from spectrum_watch.cli.tables import print_caveats, print_lines
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
-from spectrum_watch.configuration import UNIX_EPOCH
-from spectrum_watch.errors import InputError
-from spectrum_watch.formats.cells import FREQUENCY_HZ
 
 QUERY_TIMEOUT_S = 60.0
-UNIT_HZ = {unit: 10**exponent for unit, exponent in FREQUENCY_HZ.exponents.items()}
 TERMINAL_ROW_LIMIT = 50
 TIME_HELP = "RFC 3339 with a zone, a duration ago such as -15m, or frame:N."
-
-_UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86_400}
-_NUMBER = r"(\d{1,15}(?:\.\d+)?)"
 
 FromOption = Annotated[str, typer.Option("--from", metavar="TIME", help=TIME_HELP)]
 ToOption = Annotated[str, typer.Option("--to", metavar="TIME", help="Exclusive.")]
@@ -81,52 +80,10 @@ def inject_subscriber(
     return decorate
 
 
-def parse_frequency(text: str | None) -> float | None:
-    """Return Hz. A bare number is refused, because it is as often meant as MHz."""
-    if text is None:
-        return None
-    match = re.fullmatch(rf"{_NUMBER} ?([kmg]?hz)", text.strip().lower())
-    if not match:
-        raise InputError(f"{text!r} is not a frequency with a unit, such as 433.92MHz")
-    return float(Decimal(match[1]) * UNIT_HZ[match[2]])
-
-
-def parse_duration(text: str) -> float:
-    """Return seconds."""
-    match = re.fullmatch(rf"{_NUMBER} ?([a-z]+)", text.strip())
-    if not match or match[2] not in _UNIT_SECONDS:
-        raise InputError(f"{text!r} is not a duration such as 50ms, 30s, 15m, 2h or 7d")
-    return float(match[1]) * _UNIT_SECONDS[match[2]]
-
-
-def parse_instant(text: str, prefix: str = "", now: datetime | None = None) -> dict[str, Any]:
-    """Return the query parameter `PREFIXframe` or `PREFIXtime`, or none for the latest map."""
-    text = text.strip()
-    if text == "now":
-        return {}
-    if match := re.fullmatch(r"frame:(\d{1,15})", text):
-        return {f"{prefix}frame": int(match[1])}
-    try:
-        if match := re.fullmatch(r"(?:now)?-(.+)|(.+) ago", text):
-            elapsed = timedelta(seconds=parse_duration(match[1] or match[2]))
-            instant = (now or datetime.now(UTC)) - elapsed
-        else:
-            instant = datetime.fromisoformat(re.sub(r" ?UTC$", "Z", text.upper()))
-    except (ValueError, OverflowError):
-        raise InputError(
-            f"{text!r} is not a time such as 2027-01-08T14:30:00Z, -15m, now or frame:N"
-        ) from None
-    if instant.tzinfo is None:
-        example = instant.isoformat()
-        raise InputError(f"{text!r} has no time zone; write {example}Z for UTC, or give an offset")
-    return {f"{prefix}time": instant.isoformat()}
-
-
-def parse_interval(start: str, end: str, now: datetime | None = None) -> dict[str, Any]:
-    now = now or datetime.now(UTC)
-    if not (parameters := parse_instant(start, "from_", now)):
-        raise InputError("the interval cannot start now; give an earlier time, such as -15m")
-    return parameters | parse_instant(end, "to_", now)
+def send_json(subscriber: Subscriber, method: str, path: str, body: msgspec.Struct) -> bytes:
+    return subscriber.open_response(
+        method, path, content=msgspec.json.encode(body), timeout_s=QUERY_TIMEOUT_S, stream=False
+    ).content
 
 
 def resolve_frame(subscriber: Subscriber, text: str, now: datetime | None = None) -> int | None:
@@ -134,8 +91,7 @@ def resolve_frame(subscriber: Subscriber, text: str, now: datetime | None = None
     instant, band = parse_instant(text, now=now), subscriber.get_status().band
     if "time" not in instant:
         return instant.get("frame")
-    elapsed = datetime.fromisoformat(instant["time"]) - UNIX_EPOCH
-    return max(0, elapsed // timedelta(milliseconds=band.frame_period_ms))
+    return max(0, convert_to_frame(band, datetime.fromisoformat(instant["time"])))
 
 
 def print_list(
@@ -190,10 +146,6 @@ def _resolve_limit(limit: int | None) -> int | None:
     if limit is None and sys.stdout.isatty():
         return TERMINAL_ROW_LIMIT
     return limit or None
-
-
-def parse_edges(low: str | None, high: str | None) -> dict[str, Any]:
-    return {"low_hz": parse_frequency(low), "high_hz": parse_frequency(high)}
 
 
 def follow_stream(open_stream: Callable[[Item | None], Iterator[Item]]) -> Iterator[Item]:

@@ -119,12 +119,12 @@ def _pad_column(
     if text.isascii() and text.isprintable():
         width = max(min_width, *map(len, cells))
         return list(map(pad, cells, repeat(width))), width
-    cells = list(map(_replace_unprintable, cells))
+    cells = list(map(replace_unprintable, cells))
     width = max(min_width, *map(cell_len, cells))
     return [pad(cell, width + len(cell) - cell_len(cell)) for cell in cells], width
 
 
-def _replace_unprintable(text: str) -> str:
+def replace_unprintable(text: str) -> str:
     """Users' and peers' text must not reach the terminal as control codes."""
     if text.isprintable():
         return text
@@ -141,7 +141,7 @@ def list_caveats(observation: Observation) -> Iterator[str]:
     if count := observation.frame_counts["saturated"]:
         yield f"{count:,} maps are saturated, and list only some of the occupied channels."
     for name, count in observation.uncovered_regions.items():
-        yield f"Under half of region {_replace_unprintable(name)} contributed to {count:,} maps."
+        yield f"Under half of region {replace_unprintable(name)} contributed to {count:,} maps."
     if observation.recovered_count:
         yield f"{observation.recovered_count:,} maps were recovered after an outage."
 

@@ -49,9 +49,7 @@ def locate_emitter(listed: Floats, levels_db: Floats, censored: Floats) -> Ellip
     plane = LocalPlane(*listed[0])
     sites, others = plane.project_coordinates(listed), plane.project_coordinates(censored)
     variances = np.linalg.eigvalsh(np.cov(sites.T))
-    if (
-        variances[0] <= 1e-3 * variances[1] + 1e-6
-    ):  # Collinear sites cannot tell the two sides apart.
+    if variances[0] <= 1e-3 * variances[1] + 1e-6:  # Collinear sites give two mirrored positions.
         return "geometry"
     spread_km = math.sqrt(variances.sum())
     others, multiplicities = _sample_censored(others, sites)

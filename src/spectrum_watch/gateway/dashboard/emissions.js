@@ -8,6 +8,7 @@ import {
   createItemTable,
   createLink,
   createMetric,
+  createMetrics,
   createPanel,
 } from "./dom.js";
 import {
@@ -91,9 +92,7 @@ export function showActivity(context) {
           " ",
           VERDICT_REASONS[answer.verdict],
         ),
-        createElement(
-          "div.metrics",
-          {},
+        createMetrics(
           createMetric(
             "Frequency",
             `${formatMegahertz(low_hz)}–${formatMegahertz(high_hz)}`,

@@ -15,7 +15,7 @@ const FORMATS = [
   [
     "evidence",
     "Evidence bundle",
-    "Raw records and their hash chain. Check it with: spectrum-watch verify FILE",
+    "Signed records. Check it with: spectrum-watch verify FILE --authority authority.crt",
   ],
 ];
 

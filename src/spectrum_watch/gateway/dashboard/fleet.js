@@ -9,6 +9,7 @@ import {
   createLink,
   createMeter,
   createMetric,
+  createMetrics,
   createPanel,
   createTable,
 } from "./dom.js";
@@ -45,9 +46,7 @@ function renderFleet(fleet, live) {
   const { status } = live;
   const formatLatency = (name) => status.latency?.[name].toFixed(0) ?? "–";
   const counts = Object.entries(Object.groupBy(fleet.receivers, (item) => item.state));
-  const metrics = createElement(
-    "div.metrics",
-    {},
+  const metrics = createMetrics(
     createMetric(
       "Contributing",
       formatCount(fleet.contributor_count),

@@ -1,6 +1,13 @@
 // One frame's map: its channels and scores, contributors and exclusions.
 
-import { createBadge, createElement, createLink, createMetric, createTable } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createMetric,
+  createMetrics,
+  createTable,
+} from "./dom.js";
 import { countIds, formatRanges, formatTime } from "./format.js";
 
 const STATUS_NOTES = {
@@ -29,9 +36,7 @@ export function renderMap({ band, regions }, map, selectedChannel) {
       ),
     uncovered.length &&
       createElement("p.warning", {}, `Regions not covered: ${uncovered.join(", ")}.`),
-    createElement(
-      "div.metrics",
-      {},
+    createMetrics(
       createMetric("Frame", map.frame),
       createMetric("Receivers", `${contributorCount}/${rosterSize}`),
       createMetric("Iterations", map.iterations),

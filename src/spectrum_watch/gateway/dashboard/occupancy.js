@@ -9,6 +9,7 @@ import {
   createLink,
   createMeter,
   createMetric,
+  createMetrics,
   createPanel,
   createTable,
 } from "./dom.js";
@@ -113,9 +114,7 @@ function choosePeriod({ from_time, to_time }, live) {
 }
 
 function renderTotals({ interval, band, busy_hour: hour }) {
-  return createElement(
-    "div.metrics",
-    {},
+  return createMetrics(
     createMetric("Band occupancy (FBO)", formatPercent(band.occupancy, 3)),
     createMetric("Coverage", formatPercent(band.coverage, 2)),
     hour

@@ -8,6 +8,8 @@
 - `timeline`: checkpoints of the emission tracker in frame order, which `emissions` replays.
 - `detector`: alerts in log order. `alert_indexer` runs it, `alerts` replays it.
 - `incident_tracker`: groups alerts and applies officers' actions. `incidents` queries them.
+- `hopping`: tells hops from other transmissions, for `incident_tracker`.
+- `level_indexer`: indexes level reports, from which `levels` derives positions.
 - `blocks`: the unit of replay.
 - `changes`: licences and roster changes, as attachments of log records.
 """

@@ -205,11 +205,8 @@ def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range)
     band = reader.configuration.band
 
     def count_edge(edge: range) -> Vector:
-        maps, recovered_count = (
-            iterate_maps(reader, database, edge),
-            count_recovered(database, edge),
-        )
-        return count_channels(band, read_regions(database), maps, recovered_count)
+        maps = iterate_maps(reader, database, edge)
+        return count_channels(band, read_regions(database), maps, count_recovered(database, edge))
 
     return _sum_range(band, database, CHANNEL_SERIES, frames, get_vector_size(band), count_edge)
 

@@ -89,7 +89,7 @@ class IncidentTracker:
         for channel in alerted_channels:
             if held := hops.find_held(channel, frame):
                 held.alerted_end_frame = end_frame
-            incident = held.incident if held else self._find(channel, frame, is_recovered)
+            incident = held.incident if held else self._find_incident(channel, frame, is_recovered)
             if incident is None:
                 continue
             if hold_end_frame > incident.hold_end_frame:
@@ -114,7 +114,7 @@ class IncidentTracker:
                 _extend_incident(held.incident, part)
                 hops.add_channels(held, channels, frame)
                 return
-        owners = [self._find(channel, frame, hops.is_recovered) for channel in channels]
+        owners = [self._find_incident(channel, frame, hops.is_recovered) for channel in channels]
         if not (violation.is_outside_area or all(owners)):
             # A hop beside an incident must not widen it: in time it would absorb its neighbours.
             new = [channel for channel, owner in zip(channels, owners, strict=True) if not owner]
@@ -127,7 +127,9 @@ class IncidentTracker:
 
     def _add_transmission(self, item: Transmission, is_hop: bool, is_recovered: bool) -> None:
         part, channels = item.incident, [_HOP_CHANNEL] if is_hop else item.channels
-        owners = [self._find(channel, part.start_frame, is_recovered) for channel in channels]
+        owners = [
+            self._find_incident(channel, part.start_frame, is_recovered) for channel in channels
+        ]
         if is_hop and not any(owners):
             part.hop_channels = bytearray(self._band.channel_count // 8 + 1)
         incident = self._add_part(part, part.start_frame, channels, owners)
@@ -175,15 +177,17 @@ class IncidentTracker:
         assert licensing is not None
         return max(violation.start_frame, licensing.frame), end_frame
 
-    def _find(self, channel: int, frame: int, is_recovered: bool) -> Incident | None:
+    def _find_incident(self, channel: int, frame: int, is_recovered: bool) -> Incident | None:
         """Return the channel's last incident before `frame`, else its next, if within the hold."""
         if is_recovered:
-            candidates = self._load(_LAST_ON_CHANNEL, channel, 0, frame)
+            candidates = self._load_incidents(_LAST_ON_CHANNEL, channel, 0, frame)
             later_frames = frame + 1, frame + self._hold_frames
-            candidates += self._load(_FIRST_ON_CHANNEL, channel, *later_frames)
+            candidates += self._load_incidents(_FIRST_ON_CHANNEL, channel, *later_frames)
         else:
             if channel not in self._latest:
-                self._latest[channel] = self._load(_LAST_ON_CHANNEL, channel, 0, FRAME_LIMIT)
+                self._latest[channel] = self._load_incidents(
+                    _LAST_ON_CHANNEL, channel, 0, FRAME_LIMIT
+                )
             candidates = self._latest[channel]
         for incident in candidates:
             if frame < incident.hold_end_frame:
@@ -195,8 +199,8 @@ class IncidentTracker:
     ) -> None:
         """An action saved before hops were grouped can name one. Its group keeps only the entry."""
         key, time = parse_key(incident_id), self._band.format_time(frame)
-        named = self._load("log_frame = ? AND number = ?", *key)
-        for incident in named or self._load(_LAST_ON_CHANNEL, _HOP_CHANNEL, 0, key[0]):
+        named = self._load_incidents("log_frame = ? AND number = ?", *key)
+        for incident in named or self._load_incidents(_LAST_ON_CHANNEL, _HOP_CHANNEL, 0, key[0]):
             saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
             incident.actions += (saved,)
             if named and action.action in api.ACTION_STATES:
@@ -206,7 +210,7 @@ class IncidentTracker:
                 )
             write_incident(self._database, incident)
 
-    def _load(self, clause: str, *values: object) -> list[Incident]:
+    def _load_incidents(self, clause: str, *values: object) -> list[Incident]:
         stored = select_incidents(self._database, clause, *values)
         return [self._changed.setdefault(item.key, item) for item in stored]
 

@@ -31,7 +31,6 @@ from spectrum_watch.gateway.routes.parameters import (
     Time,
     clip_to_log,
     convert_to_channels,
-    convert_to_frame,
     refuse_parameters,
 )
 from spectrum_watch.gateway.routes.queries import (
@@ -108,7 +107,7 @@ async def get_activity(
     half_width_hz = query.bandwidth_hz / 2
     edges_hz = query.frequency_hz - half_width_hz, query.frequency_hz + half_width_hz
     channels = convert_to_channels(band, *edges_hz)
-    frame = convert_to_frame(band, query.time) if query.time else query.frame
+    frame = api.convert_to_frame(band, query.time) if query.time else query.frame
     margin = count_frames(gateway, query.tolerance_s)
     if frame is None:
         frames = (await clip_to_log(log, range(END_OF_LOG)))[-margin - 1 :]

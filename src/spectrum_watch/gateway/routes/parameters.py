@@ -9,6 +9,7 @@ import msgspec
 from fastapi import HTTPException, Query, Request
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
+from spectrum_watch.api import convert_to_frame
 from spectrum_watch.configuration import UNIX_EPOCH, Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.log import MapLog
@@ -116,10 +117,6 @@ class SpectrumParameters(IntervalParameters):
                 f"channels {first} to {last} are not a range within 0 to {band.channel_count - 1}"
             )
         return range(first, last + 1)
-
-
-def convert_to_frame(band: Band, instant: datetime) -> int:
-    return (instant - UNIX_EPOCH) // timedelta(milliseconds=band.frame_period_ms)
 
 
 def convert_to_channels(band: Band, low_hz: float, high_hz: float) -> range:

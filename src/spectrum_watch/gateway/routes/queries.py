@@ -11,13 +11,13 @@ from spectrum_watch.api import FROM_FRAME_HEADER
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN, MAX_KEY_NUMBER, parse_key
 from spectrum_watch.gateway.index_feed import IndexFeed
+from spectrum_watch.gateway.problems import get_stale_age
 from spectrum_watch.gateway.routes.parameters import (
     MAP_HORIZON_S,
     IntervalParameters,
     refuse_future,
 )
 from spectrum_watch.gateway.routes.responses import EventResponse, JsonResponse
-from spectrum_watch.gateway.status import get_stale_age
 from spectrum_watch.gateway.worker import LogReader
 
 P = ParamSpec("P")

@@ -3,7 +3,7 @@ from datetime import UTC, datetime
 import pytest
 
 from spectrum_watch.cli.fleet import parse_receiver_ids
-from spectrum_watch.cli.queries import parse_duration, parse_frequency, parse_instant
+from spectrum_watch.cli.parsing import parse_duration, parse_frequency, parse_instant
 from spectrum_watch.cli.tables import format_percent
 from spectrum_watch.errors import InputError
 

@@ -1,0 +1,128 @@
+"""The problems that the status report lists in words."""
+
+import time
+from collections import Counter
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from functools import cache
+from pathlib import Path
+
+from cryptography import x509
+
+from spectrum_watch import api
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.log_problems import list_log_problems
+from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.records import MapRecord, Status
+
+LOW_DISK_DAYS = 7
+MAX_INDEX_LAG = 6000
+MAP_AGE_MARGIN_S = 1.0
+MAX_LISTED_COUNT = 8
+CERTIFICATE_WARNING_PERIOD = timedelta(days=60)
+
+
+def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> list[str]:
+    configuration, follower, node = gateway.log.configuration, gateway.log.follower, gateway.node
+    record, unix_time = follower.tail.get_last_record(), time.time()
+    problems: list[str | None] = [
+        *_list_node_problems(configuration, status, record, follower.get_fleet_status(now)),
+        *list_log_problems(follower.holders, now, unix_time),
+    ]
+    if status.last_saved_frame is not None:
+        problems.append(describe_map_age(configuration, status.last_saved_frame, unix_time))
+    if configuration.tls:
+        certificate_path = gateway.cluster.get_certificate_path(node)
+        problems.append(describe_certificate_expiry(certificate_path, unix_time))
+    if gateway.webhook.problem:
+        problems.append(f"{node}: the webhook fails: {gateway.webhook.problem}")
+    index_lag = follower.saved_end_frame - max(gateway.index.end_frame, status.first_frame)
+    if gateway.index.problem or index_lag > MAX_INDEX_LAG:
+        problems.append(f"{node}: {gateway.index.problem or 'the index is catching up'}")
+    return list(filter(None, problems))
+
+
+def describe_map_age(configuration: Configuration, frame: int, unix_time: float) -> str | None:
+    """Return a problem if the latest saved `frame` is overdue, or ahead of the clock."""
+    band = configuration.band
+    age_s = unix_time - band.get_start_time(frame + 1)
+    if age_s < -MAP_AGE_MARGIN_S:
+        return (
+            f"the latest map, of {band.format_time(frame)}, is {-age_s:.0f} s ahead of this "
+            "gateway's clock; no map is saved until the cluster's clocks pass that time"
+        )
+    if get_stale_age(configuration, frame, unix_time) is not None:
+        return f"the latest map is {age_s:.0f} s old by this gateway's clock"
+    return None
+
+
+def get_stale_age(configuration: Configuration, frame: int, unix_time: float) -> float | None:
+    """Return the age in seconds of the latest saved `frame`, if its successor is overdue."""
+    band = configuration.band
+    age_s = unix_time - band.get_start_time(frame + 1)
+    expected_age_s = (configuration.timing.insufficient_timeout_ms + band.frame_period_ms) / 1000
+    return round(age_s, 1) if age_s > expected_age_s + MAP_AGE_MARGIN_S else None
+
+
+def _list_node_problems(
+    configuration: Configuration,
+    status: api.ClusterStatus,
+    record: MapRecord | None,
+    active: CoordinatorStatus,
+) -> list[str]:
+    problems = []
+    if status.active_coordinator is None:
+        problems.append("no active coordinator is reachable")
+    elif missing := sorted(set(range(len(configuration.aggregators))) - set(active.aggregators)):
+        problems += [f"aggregator-{number} is unreachable" for number in missing]
+    if record is not None and record.status is Status.INSUFFICIENT:
+        problems.append(f"{status.contributor_count} receivers contribute, {status.quorum} needed")
+    else:
+        problems += [
+            f"under half of region {name} contributes" for name in status.uncovered_regions
+        ]
+    if record is not None and record.status is Status.SATURATED:
+        problems.append(
+            f"the band is saturated: more than the {len(record.channels)} listed channels are "
+            "occupied, so no channel is known to be idle"
+        )
+    problems += [
+        f"coordinator-{item.id} is unreachable"
+        for item in status.coordinators
+        if item.state == "unreachable"
+    ]
+    for holder in status.holders:
+        if holder.state != "serving":
+            problems.append(f"holder-{holder.id} is {holder.state}")
+        if holder.problem:
+            problems.append(f"holder-{holder.id}: {holder.problem}")
+        if holder.days_until_full is not None and holder.days_until_full < LOW_DISK_DAYS:
+            problems.append(f"holder-{holder.id}: disk is full in {holder.days_until_full} days")
+    return problems + describe_receiver_problems(active.problems)
+
+
+def describe_receiver_problems(problems: Mapping[int, str]) -> list[str]:
+    """Return one line for each of the most frequent problems, with its first receivers."""
+    counts = Counter(problems.values()).most_common()
+    lines = []
+    for problem, count in counts[:MAX_LISTED_COUNT]:
+        ids = sorted(number for number, item in problems.items() if item == problem)
+        names = ", ".join(f"receiver-{number}" for number in ids[:MAX_LISTED_COUNT])
+        rest = f" and {count - MAX_LISTED_COUNT} more" if count > MAX_LISTED_COUNT else ""
+        lines.append(f"{names}{rest}: {problem}")
+    if other_count := sum(count for _, count in counts[MAX_LISTED_COUNT:]):
+        lines.append(f"{other_count} more receivers report a problem; see /v1/fleet")
+    return lines
+
+
+def describe_certificate_expiry(path: Path, unix_time: float) -> str | None:
+    expiry = _read_expiry(path)
+    if unix_time < (expiry - CERTIFICATE_WARNING_PERIOD).timestamp():
+        return None
+    return f"{path.stem}: its certificate expires on {expiry.date()}; run `spectrum-watch certify`"
+
+
+@cache  # A node keeps its certificate until it restarts.
+def _read_expiry(path: Path) -> datetime:
+    return x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
