@@ -46,7 +46,7 @@ def test_backlog_restarts_with_a_smaller_load_and_says_so(monkeypatch, capsys, c
 
     monkeypatch.setattr(demo, "_run_cluster", run_cluster)
     monkeypatch.setattr(demo, "count_cores", lambda: 2)
-    demo.demo()
+    demo.run_demo()
     assert attempts == [Load(32, 10), Load(32, 20), Load(32, 40)]
     output = " ".join(capsys.readouterr().out.split())
     assert "the demo uses 32 receivers at 100 frames/s" in output

@@ -145,6 +145,23 @@ def test_a_new_area_raises_an_incident_from_the_load_of_its_table(tmp_path):
     incidents = json.loads(read_incidents(build_index(log, tmp_path), query))["incidents"]
     extents = [(item["start_frame"] - start_frame, item["duration_s"]) for item in incidents]
     assert extents == [(2000, 4), (0, 1)]
+    assert [item["active_frame_count"] for item in incidents] == [400, 100]
+
+
+def test_a_burst_that_ends_before_its_area_alert_is_described_in_full(tmp_path):
+    """The burst lasts 100 frames with a gap of two. Its first 40 are measured."""
+    log = MemoryLog(locate_receivers(create_configuration()))
+    licence = api.Licence("1", "", 105e6, 106e6, latitude=0.7, longitude=0.7, radius_km=5)
+    log.append(attachments=[encode_attachment(licences=[licence])])
+    start_frame, segment = log.end_frame, create_segment(5, 0, 40, OTHER_SITE)
+    report = encode_report(LevelReport(start_frame, b"\xff" * 5, [segment]))
+    for offset in range(200):
+        is_active = (offset < 100 and offset not in (10, 11)) or offset == 150
+        log.append([5] * is_active, levels=report * (offset == 190))
+    query = IncidentQuery(range(start_frame, log.end_frame), range(64))
+    (incident,) = json.loads(read_incidents(build_index(log, tmp_path), query))["incidents"]
+    assert (incident["duration_s"], incident["active_frame_count"]) == (1, 98)
+    assert incident["peak_score"] == log.records[1].score_tenths[0] / 10
 
 
 def test_unknown_region_is_refused(client):

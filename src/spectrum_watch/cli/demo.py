@@ -143,7 +143,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
     frame_count = None if duration_s is None else count_frames(duration_s, band)
     timing = Timing.from_tick_period(load.frame_period_ms)
     layout = Layout(create_locations(range(load.receiver_count)), band, timing)
-    console.print(f"Starting {load}. The first run also compiles for about 20 s.")
+    console.print(f"Starting {load}. The first run also compiles for a minute or two.")
     with tempfile.TemporaryDirectory(prefix="spectrum-watch-") as directory:
         cluster = create_cluster(Path(directory), layout)
         with SimulatedCluster(cluster, tally.source) as simulation, suppress(KeyboardInterrupt):

@@ -72,8 +72,13 @@ function followAlerts(fromFrame, { live, signal }) {
 }
 
 function renderAlerts(band, alerts, emptyText) {
+  // An alert about a licence's area can follow the end of its emission.
+  const getFirstFrame = (item) =>
+    item.outside_licence_area ? parseInt(item.emission_id) : item.frame;
+  const getLookaheadMs = (item) => (item.outside_licence_area ? 0 : ORIGIN_DURATION_MS);
   const columns = {
-    "Time (UTC)": (item) => createSpectrumLink(band, item, formatTime(item.time)),
+    "Time (UTC)": (item) =>
+      createSpectrumLink(band, { ...item, frame: getFirstFrame(item) }, formatTime(item.time)),
     ...FREQUENCY_COLUMNS,
     ">Score σ": (item) => item.score.toFixed(1),
     "Alert id": (item) => item.id,
@@ -81,8 +86,8 @@ function renderAlerts(band, alerts, emptyText) {
       createOriginLink({
         low_hz: band.getFrequency(item.unlicensed_channels[0]),
         high_hz: band.getFrequency(item.unlicensed_channels.at(-1) + 1),
-        start_time: item.time,
-        end_time: convertToIso(Date.parse(item.time) + ORIGIN_DURATION_MS),
+        start_time: band.getTime(getFirstFrame(item)),
+        end_time: convertToIso(Date.parse(item.time) + getLookaheadMs(item)),
       }),
       " ",
       item.outside_licence_area && createBadge("new", "outside its area"),

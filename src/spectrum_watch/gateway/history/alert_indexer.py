@@ -8,7 +8,7 @@ import sqlite3
 
 import msgspec
 
-from spectrum_watch.configuration import Band, ReceiverSite
+from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.history.alerts import get_recovered_key
 from spectrum_watch.gateway.history.blocks import Key
@@ -18,6 +18,7 @@ from spectrum_watch.gateway.history.detector import Detector, create_checkpoint
 from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
 from spectrum_watch.gateway.history.level_indexer import index_levels
 from spectrum_watch.gateway.history.recovered import store_map
+from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 
 
@@ -35,9 +36,10 @@ INITIAL_CHECKPOINT = msgspec.msgpack.encode(
 
 class AlertIndexer:
     def __init__(
-        self, database: sqlite3.Connection, band: Band, regions: Regions, checkpoint: bytes
+        self, reader: LogReader, database: sqlite3.Connection, regions: Regions, checkpoint: bytes
     ) -> None:
         state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        self._reader, band = reader, reader.configuration.band
         self._database, self._band, self._regions = database, band, regions
         self._live = Detector(database, band, regions, state.live)
         self._recovered = Detector(database, band, regions, state.recovered)
@@ -67,7 +69,7 @@ class AlertIndexer:
                 for attachment in index_attachments(database, record):
                     self._incidents.add_attachment(record.frame, attachment)
             if record.levels:
-                index_levels(database, self._band, sites, record)
+                index_levels(self._reader, database, sites, record)
             alerts = [(item[:2], item) for item in self._live.add_record(record)]
             has_alerts |= bool(alerts)
             alerted = self._live.alerted_channels

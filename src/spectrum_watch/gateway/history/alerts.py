@@ -77,8 +77,8 @@ def get_recovered_key(map_key: Key, violation: Violation) -> Key:
 
 def _get_extent(item: Violation) -> tuple[list[int], range]:
     """Omit a licensed neighbour. An alert about an area can follow the end of its emission."""
-    frame = item.start_frame if item.is_outside_area and not item.score_tenths else item.frame
-    return item.unlicensed_channels, range(item.start_frame, frame + 1)
+    end_frame = item.outside_area.end_frame if item.outside_area else item.frame + 1
+    return item.unlicensed_channels, range(item.start_frame, end_frame)
 
 
 def _find_violations(
@@ -142,7 +142,7 @@ def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.A
             score=item.score_tenths / 10,
             recovered=key[0] != item.frame,
             log_frame=key[0],
-            outside_licence_area=item.is_outside_area,
+            outside_licence_area=item.outside_area is not None,
         )
         for key, item in violations
     ]

@@ -1,4 +1,4 @@
-"""The index file (version 3): one SQLite database, which can be deleted at any time.
+"""The index file (version 4): one SQLite database, which can be deleted at any time.
 
 Invariant: its contents are a function of the log before `Position.end_frame`, and of the
 receivers' regions.
@@ -19,7 +19,7 @@ from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 FILE_NAME = "index.sqlite3"
 
 _SCHEMA = f"""
@@ -50,7 +50,8 @@ CREATE TABLE level_segments (
     sample_count INTEGER, strongest_id INTEGER, PRIMARY KEY (channel, end_frame)
 ) WITHOUT ROWID;
 CREATE TABLE area_violations (
-    log_frame INTEGER, channel INTEGER, start_frame INTEGER, UNIQUE (channel, start_frame)
+    log_frame INTEGER, channel INTEGER, start_frame INTEGER, peak_score_tenths INTEGER,
+    first_frame INTEGER, end_frame INTEGER, listing_count INTEGER, UNIQUE (channel, start_frame)
 );
 CREATE INDEX area_violations_by_position ON area_violations (log_frame);
 CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);

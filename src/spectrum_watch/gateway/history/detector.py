@@ -19,6 +19,14 @@ from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.protocol.records import MapRecord
 
 
+class Listings(NamedTuple):
+    """The part of a transmission that precedes its alert."""
+
+    first_frame: int
+    end_frame: int
+    listing_count: int
+
+
 class Violation(NamedTuple):
     frame: int
     first_channel: int
@@ -26,7 +34,8 @@ class Violation(NamedTuple):
     start_frame: int
     score_tenths: int
     unlicensed_channels: list[int]
-    is_outside_area: bool = False
+    outside_area: Listings | None = None
+    """Set if a licence covers the channels, but not the emitter's position."""
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
@@ -102,21 +111,25 @@ class Detector:
         """An alert's id is its frame and first channel, so no channel of `others` is repeated."""
         violations: list[Violation] = []
         seen = {item.first_channel for item in others}
-        query = "SELECT channel, start_frame FROM area_violations WHERE log_frame = ? ORDER BY 1, 2"
-        for channel, start_frame in self._database.execute(query, (frame,)):
+        rows = self._database.execute(
+            "SELECT channel, start_frame, peak_score_tenths, first_frame, end_frame, listing_count "
+            "FROM area_violations WHERE log_frame = ? ORDER BY channel, start_frame",
+            (frame,),
+        )
+        for channel, start_frame, score, *fields in rows:
             if channel in seen or channel in self.alerted_channels:
                 continue
             seen.add(channel)
-            score, last = 0, violations[-1] if violations else None
+            listings, last = Listings(*fields), violations[-1] if violations else None
             if (run := self._tracker.runs.get(channel)) and run.start_frame <= start_frame:
                 self.alerted_channels.add(channel)
                 self._outside_area_channels.add(channel)
-                score = run.peak_score_tenths
             channels = [channel]
             if last and (last.last_channel + 1, last.start_frame) == (channel, start_frame):
                 channels = [*violations.pop().unlicensed_channels, channel]
                 score = max(score, last.score_tenths)
+                listings = Listings(*map(max, listings, last.outside_area or listings))
             violations.append(
-                Violation(frame, channels[0], channel, start_frame, score, channels, True)
+                Violation(frame, channels[0], channel, start_frame, score, channels, listings)
             )
         return violations

@@ -23,7 +23,6 @@ from spectrum_watch.gateway.history.incident_table import (
     write_incident,
     write_settings,
 )
-from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
 _HOP_CHANNEL = -1
@@ -107,15 +106,16 @@ class IncidentTracker:
 
     def _add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
         frame, channels = violation.frame, violation.unlicensed_channels
-        extent = *self._get_frames(violation), frame + 1 + self._hold_frames
-        part = Incident(key, *extent, channels[0], channels[-1], violation.score_tenths, 1)
+        start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
+        extent = start_frame, end_frame, frame + 1 + self._hold_frames, channels[0], channels[-1]
+        part = Incident(key, *extent, violation.score_tenths, 1, active_frame_count=listing_count)
         for channel in channels:
             if held := hops.find_held(channel, frame):
                 _extend_incident(held.incident, part)
                 hops.add_channels(held, channels, frame)
                 return
         owners = [self._find_incident(channel, frame, hops.is_recovered) for channel in channels]
-        if not (violation.is_outside_area or all(owners)):
+        if not (violation.outside_area or all(owners)):
             # A hop beside an incident must not widen it: in time it would absorb its neighbours.
             new = [channel for channel, owner in zip(channels, owners, strict=True) if not owner]
             if hops.hold_if_hopping(_select_channels(part, new) if any(owners) else part, new):
@@ -162,20 +162,6 @@ class IncidentTracker:
         is_hopping = bool(incident.hop_channels)
         if rule := _get_oldest(item for item in rules if bool(item.hop_channels) == is_hopping):
             incident.state, incident.suppressed_by = "suppressed", format_key(rule.key)
-
-    def _get_frames(self, violation: Violation) -> tuple[int, int]:
-        """An alert on an area covers the measured transmission, since its table was loaded."""
-        if not violation.is_outside_area:
-            return violation.frame, violation.frame + 1
-        query = (
-            "SELECT min(end_frame) FROM level_segments "
-            "WHERE channel = ? AND end_frame > ? AND log_frame = ?"
-        )
-        values = violation.first_channel, violation.start_frame, violation.frame
-        (end_frame,) = self._database.execute(query, values).fetchone()
-        licensing = load_licensing(self._database, self._band, end_frame - 1)
-        assert licensing is not None
-        return max(violation.start_frame, licensing.frame), end_frame
 
     def _find_incident(self, channel: int, frame: int, is_recovered: bool) -> Incident | None:
         """Return the channel's last incident before `frame`, else its next, if within the hold."""

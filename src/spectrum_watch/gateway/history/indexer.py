@@ -97,7 +97,7 @@ def index_batch(
         sites = reader.list_receivers()
         write_regions(database, [site.region for site in sites])
         regions = read_regions(database)
-        alert_indexer = AlertIndexer(database, band, regions, position.checkpoint)
+        alert_indexer = AlertIndexer(reader, database, regions, position.checkpoint)
         for block_frame, block in groupby(records, get_record_block):
             alert_indexer.add_block(block_frame, list(block), hashes, sites)
         timeline.append_maps(database, regions, live)
