@@ -7,6 +7,7 @@ the memory traffic.
 import math
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
@@ -14,6 +15,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     Columns,
     Fit,
     Floats,
+    Integers,
     Words,
     compile_entry_point,
     compile_leaf,
@@ -27,6 +29,7 @@ Correlations = NDArray[np.int16]
 
 _NIBBLE_MIDPOINT = 7.5
 _GAUSSIAN_NIBBLE_STEP = 0.335  # Minimises the squared error of 16 uniform levels, in sigma.
+_GATHER_BITS = 0x0102040810204080  # Multiplies the low bits of 8 bytes into the highest byte.
 _MAX_CORRELATION = 30000  # Leaves room in int16 for the rounding of the residual.
 
 
@@ -160,24 +163,22 @@ def write_proposals(
     """Write each channel whose squared correlation exceeds `threshold`. Return the byte count."""
     channel_count = len(correlations)
     limit = np.uint16(min(math.sqrt(threshold), 32767.0))
-    channels = np.empty(channel_count + 1, np.uint16)
-    count = np.uint64(0)
-    for channel in range(channel_count):  # Branch-free: matches are unpredictable.
-        channels[count] = channel
-        count += np.uint64(np.uint16(correlations[channel] + limit) > np.uint16(2 * limit))
-    channels[count] = channel_count
-
-    size = bits = bit_count = 0
-    previous = -1
-    for index in range(np.int64(count) + 1):
-        channel = channels[index] + 0
+    masks = _mark_channels(correlations, limit)
+    size = bits = bit_count = word = 0
+    previous, mask = -1, masks[0]
+    while previous < channel_count:
+        while not mask:
+            word += 1
+            mask = masks[np.uint64(word)]
+        channel = 64 * word + trailing_zeros(mask)
+        mask &= mask - 1
         gap = channel - previous - 1
         previous = channel
         size, bits, bit_count = _flush_bits(output, size, bits, bit_count + (gap >> rice_bits))
         bits |= ((gap & (1 << rice_bits) - 1) << 1 | 1) << bit_count
         bit_count += 1 + rice_bits
         if channel < channel_count:
-            weight = int(MIN_WEIGHT * float(correlations[channel]) ** 2 / threshold)
+            weight = int(MIN_WEIGHT * float(correlations[np.uint64(channel)]) ** 2 / threshold)
             bit_count += min(max(weight, MIN_WEIGHT), MAX_WEIGHT) - MIN_WEIGHT
             if bit_count > 60:
                 size, bits, bit_count = _flush_bits(output, size, bits, bit_count)
@@ -187,6 +188,19 @@ def write_proposals(
         output[size] = bits & 255
         size, bits, bit_count = size + 1, bits >> 8, bit_count - 8
     return size
+
+
+@compile_subroutine
+def _mark_channels(correlations: Correlations, limit: np.uint16) -> Integers:
+    """Return a bitmap of the magnitudes over `limit`, with one more bit set after its end."""
+    flags = np.zeros(len(correlations) + 64 & ~63, np.uint8)
+    for channel in range(len(correlations)):
+        flags[channel] = np.uint16(correlations[channel] + limit) > np.uint16(2 * limit)
+    flags[len(correlations)] = 1
+    words, masks = flags.view(np.uint64), np.empty(len(flags) // 8, np.uint8)
+    for index in range(len(masks)):
+        masks[index] = words[index] * np.uint64(_GATHER_BITS) >> np.uint64(56)
+    return masks.view(np.int64)
 
 
 @compile_leaf
