@@ -10,7 +10,7 @@ FIBRE, DSL, CELLULAR, UNMEASURED = 0, 5, 9, 10
 
 
 @pytest.mark.parametrize(
-    ("fleet_period", "expected"), [(1, [2, 1, 1, 1]), (2, [2, 2, 1, 2]), (4, [4, 4, 2, 4])]
+    ("fleet_period", "expected"), [(1, [2, 1, 1, 1]), (2, [3, 2, 1, 2]), (4, [5, 4, 2, 4])]
 )
 def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected):
     pacing = LinkPacing(TICK_S)
@@ -22,7 +22,7 @@ def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected)
 
 def test_period_rises_with_queueing_at_once_and_falls_slowly():
     pacing, periods = FleetPacing(TICK_S), []
-    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (8, 0)]:
+    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (12, 0)]:
         pacing.add_sample(queueing_s, now)
         periods.append(pacing.period)
     assert periods == [1, 2, MAX_PERIOD, MAX_PERIOD, 1]
@@ -39,3 +39,10 @@ def measure_round_trip(samples_s):
 def test_round_trip_follows_a_slower_link_at_once_but_not_a_retransmission():
     assert measure_round_trip([0.6] * 8) == pytest.approx(0.6)
     assert measure_round_trip([0.09, 0.08, 0.07, 0.06, 0.05]) == pytest.approx(0.02)
+
+
+def test_fast_links_take_turns_and_the_others_send_together():
+    pacing = LinkPacing(TICK_S)
+    pacing.set_round_trips(dict(enumerate([0.012] * 3 + [0.025] * 3)))
+    due = [set(range(6)) - pacing.get_skipping(2, tick - 1, tick) for tick in range(4)]
+    assert due == [{0, 3, 4, 5}, {1}, {2, 3, 4, 5}, {0}]

@@ -62,8 +62,3 @@ class CreditWindow:
         else:
             self._slow_since = min(self._slow_since, now)
         return sample_s - self.path_delay_s
-
-    def is_stalled(self, latency_budget_s: float, now: float) -> bool:
-        """Return whether an answer is overdue by a whole budget, for this link's round trip."""
-        timeout_s = latency_budget_s + self.round_trip_s
-        return bool(self.unanswered) and now - self.unanswered[0][1] > timeout_s

@@ -2,11 +2,12 @@
 
 A request costs a receiver a wake-up and two packets, whatever it carries. A link that is faster
 than most can skip ticks without delaying any frame. While receivers queue for CPU, the others skip
-too. Links with the same period send in the same ticks, so an iteration waits for one period, not
-for the latest of many phases.
+too. They send in the same ticks, so an iteration waits for one period, not for the latest of many
+phases.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping
 
 REFERENCE_QUANTILE = 0.7
@@ -17,7 +18,7 @@ PROMPT_FACTOR = 1.3
 MIN_QUEUEING_TICKS = 0.6
 """This much queueing adds a tick to the period, as does each doubling. Jitter stays below it."""
 MAX_PERIOD = 5
-RELEASE_TIME_S = 1.5
+RELEASE_TIME_S = 4.0
 
 
 class LinkPacing:
@@ -29,12 +30,15 @@ class LinkPacing:
         """By how many whole ticks each link is faster than the reference. Negative if slower."""
         self.tardy: set[int] = set()
         """The receivers that are not prompt."""
+        self._groups: dict[int, defaultdict[tuple[int, int], set[int]]] = {}
+        """By the fleet's period: the receivers of each period and phase."""
 
     def set_round_trips(self, round_trips_s: Mapping[int, float]) -> None:
         ordered_s = sorted(round_trips_s.values()) or [0.0]
         reference_s = ordered_s[int(REFERENCE_QUANTILE * len(ordered_s))]
         limit_s = PROMPT_FACTOR * reference_s
         self.tardy = {key for key, value_s in round_trips_s.items() if value_s > limit_s}
+        self._groups = {}
         self._slacks = {
             key: round((reference_s - value_s) / self._tick_period_s)
             for key, value_s in round_trips_s.items()
@@ -43,14 +47,22 @@ class LinkPacing:
     def get_period(self, receiver_id: int, fleet_period: int) -> int:
         slack = self._slacks.get(receiver_id, 0)
         if slack > 0:
-            return max(fleet_period, 2)
+            return min(fleet_period + 1, MAX_PERIOD)
         return max(fleet_period + slack, 1) if receiver_id in self.tardy else fleet_period
 
-    def is_due(self, receiver_id: int, fleet_period: int, sent_tick: int, tick: int) -> bool:
-        """A link with slack sends a tick later, so that its receiver wakes between the others."""
-        period = self.get_period(receiver_id, fleet_period)
-        phase = self._slacks.get(receiver_id, 0) > 0
-        return period == 1 or (tick - phase) // period != (sent_tick - phase) // period
+    def get_skipping(self, fleet_period: int, previous_tick: int, tick: int) -> set[int]:
+        """Return the receivers that get no request after `previous_tick` up to `tick`."""
+        if fleet_period not in self._groups:
+            groups = self._groups[fleet_period] = defaultdict(set)
+            for index, (receiver_id, slack) in enumerate(sorted(self._slacks.items())):
+                period = self.get_period(receiver_id, fleet_period)
+                # Links with slack take turns, so that their receivers do not wake together.
+                groups[period, index % period if slack > 0 else 0].add(receiver_id)
+        skipping: set[int] = set()
+        for (period, phase), receivers in self._groups[fleet_period].items():
+            if period > 1 and (tick - phase) // period == (previous_tick - phase) // period:
+                skipping |= receivers
+        return skipping
 
 
 class FleetPacing:
@@ -66,11 +78,11 @@ class FleetPacing:
 
     @property
     def is_congested(self) -> bool:
-        """Whether a longer period can save little more."""
-        return self.period >= MAX_PERIOD - 1
+        """Whether a longer period is not available."""
+        return self.period == MAX_PERIOD
 
     def add_sample(self, queueing_s: float, now: float) -> None:
         """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
-        limit_s = (2 ** (MAX_PERIOD - 1) - 1) * self._min_queueing_s
+        limit_s = (2 ** (MAX_PERIOD - 2) + 1) * self._min_queueing_s
         self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now

@@ -44,7 +44,6 @@ class _ReceiverLink:
     health: Health
     next_task_id: int
     """The tasks from this one on have not been sent."""
-    sent_tick: int = 0
     window: CreditWindow = field(default_factory=CreditWindow)
 
 
@@ -74,7 +73,7 @@ class Aggregator(StateMachine):
         self._unreported: dict[NodeId, _Unreported] = {}
         self._coordinator: NodeId | None = None
         self._epoch = NO_EPOCH
-        self._sequence = 0
+        self._sequence = self._forwarded_tick = 0
         self._pacing = LinkPacing(self._tick_period_s)
         self._request_period = 1
         self._queueing_samples_s: deque[float] = deque(maxlen=QUEUEING_SAMPLE_COUNT)
@@ -83,7 +82,7 @@ class Aggregator(StateMachine):
         """That of the last tick, until it is forwarded. The ticks of one step share a request."""
         self._assigned: set[int] = set()
         self._unsent: set[int] = set()
-        """The receivers that have had no request since their last tick."""
+        """The receivers that are due a request, whatever their period."""
         self._partly_asked: set[int] = set()
         """The receivers for which some task that they have not been sent is not meant."""
         self._report_time = math.inf
@@ -164,9 +163,11 @@ class Aggregator(StateMachine):
                     self._record_round_trip(link)
         assigned = _decode_ids(tick.assigned) & self._links.keys()
         lagging = _decode_ids(tick.lagging)
-        self._partly_asked |= self._assigned ^ assigned
-        self._unsent |= assigned
-        self._assigned = assigned
+        if changed := self._assigned ^ assigned:
+            self._partly_asked |= changed
+            self._unsent |= changed
+            self._assigned, self._has_new_round_trips = assigned, True
+            self._update_pacing()
         for task, bitmap in tick.tasks:
             frame, excluded = progress.saved_end_frame + task.frame_offset, _decode_ids(bitmap)
             lead_s = self._band.get_start_time(frame + 1) - progress.clock_time_ms / 1000
@@ -179,18 +180,17 @@ class Aggregator(StateMachine):
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
-        sent, is_due, period = (self._sequence, now), self._pacing.is_due, self._request_period
-        tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
+        sent, tick = (self._sequence, now), int(progress.clock_time_ms / 1000 / self._tick_period_s)
+        skipping = self._pacing.get_skipping(self._request_period, self._forwarded_tick, tick)
+        self._unsent |= self._assigned - skipping
+        self._forwarded_tick = tick
         groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
         for receiver_id in self._unsent & self._links.keys():
             link = self._links[receiver_id]
             window = link.window
-            if len(window.unanswered) >= CREDIT_COUNT or not is_due(
-                receiver_id, period, link.sent_tick, tick
-            ):
+            if len(window.unanswered) >= CREDIT_COUNT:
                 continue
             window.unanswered.append(sent)
-            link.sent_tick = tick
             self._unsent.remove(receiver_id)
             if receiver_id in self._partly_asked:
                 self._partly_asked.remove(receiver_id)
@@ -239,8 +239,10 @@ class Aggregator(StateMachine):
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
         news, self._unreported[coordinator] = self._unreported[coordinator], _Unreported()
         stalled, is_leader = 0, coordinator == self._coordinator
+        limit_time = now - self._latency_budget_s
         for receiver_id, link in self._links.items() if is_leader else ():
-            if link.window.unanswered and link.window.is_stalled(self._latency_budget_s, now):
+            unanswered = link.window.unanswered
+            if unanswered and unanswered[0][1] + link.window.round_trip_s < limit_time:
                 stalled |= 1 << receiver_id
         samples_s = self._queueing_samples_s
         membership = Membership(

@@ -6,8 +6,8 @@ from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.transport.server import Server
 
-STEP_INTERVAL_PER_PEER_S = 5e-6
-MAX_STEP_INTERVAL_S = 0.001
+STEP_INTERVAL_PER_PEER_S = 1e-5
+MAX_STEP_INTERVAL_S = 0.002
 
 
 class _AggregatorServer(Server):

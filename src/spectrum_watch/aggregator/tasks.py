@@ -95,7 +95,9 @@ class TaskTable:
             if entry is not None and receiver_id in entry.pending_receivers:
                 entry.payloads[receiver_id] = payload
                 entry.pending_receivers.remove(receiver_id)
-                self._stop_awaiting(entry, receiver_id)
+                entry.awaited_receivers.discard(receiver_id)
+                if len(entry.awaited_receivers) <= entry.report_count or entry.report_count < 0:
+                    self._stop_awaiting(entry, receiver_id)
         if answer.outcomes:
             for task_id, outcome in answer.outcomes.items():
                 entry = tasks.get(task_id)
@@ -140,7 +142,8 @@ class TaskTable:
         awaited.discard(receiver_id)
         if len(awaited) <= entry.report_count or not entry.pending_receivers:
             entry.report_count = 0 if awaited else -1
-            self._due_frames.add(entry.frame)
+            if entry is self._frames[entry.frame][-1]:
+                self._due_frames.add(entry.frame)
 
     def _report_task(self, entry: OpenTask, message: Sums) -> None:
         task, outcomes = entry.task, entry.outcomes

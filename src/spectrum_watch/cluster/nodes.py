@@ -13,8 +13,6 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
-RECEIVER_NICENESS = 5
-
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     """Import a role and its compiled kernels, and return its entry point.
@@ -49,7 +47,6 @@ def run_node(
         # On a shared machine a woken receiver must not preempt the aggregator that is still
         # sending to the others, nor a holder in the middle of a commit.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-        os.nice(RECEIVER_NICENESS)
     gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
     gc.enable()
     run(cluster, node)
