@@ -180,7 +180,8 @@ class Aggregator(StateMachine):
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""
         self._sequence += 1
-        sent, tick = (self._sequence, now), int(progress.clock_time_ms / 1000 / self._tick_period_s)
+        sent = self._sequence, now
+        tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
         skipping = self._pacing.get_skipping(self._request_period, self._forwarded_tick, tick)
         self._unsent |= self._assigned - skipping
         self._forwarded_tick = tick
