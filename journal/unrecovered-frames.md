@@ -57,3 +57,7 @@ occupancy raises the minimum window.
 With eight aggregators and CPU to spare for the receivers (200), the coordinator is the limit: 0.85 of its
 core at 1.7 to 2.0 times real time. Holding partial sums of recovery frames back for 140 ms in the aggregators
 made no difference beyond the noise of one pair of runs, and was dropped.
+
+A backlog on `field` links was limited by its 96 frames in flight, with half of the coordinator's core idle.
+With 192, `holder-majority` at 400 receivers drained at 2.3 and 2.7 times real time instead of 2.2 and 2.2, and
+the receivers' CPU became the limit.

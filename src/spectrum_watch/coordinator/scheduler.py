@@ -22,6 +22,8 @@ from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
 MAX_UNFINISHED_COUNT = 96
+MAX_BULK_COUNT = 192
+"""Replaces that limit for an old backlog, whose frames wait for retransmissions, if CPU allows."""
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
@@ -142,7 +144,7 @@ class Scheduler:
         return True
 
     def _list_unfinished_jobs(self) -> list[Job]:
-        live = [job for job in self._jobs if job.record is None][:MAX_UNFINISHED_COUNT]
+        live = [job for job in self._jobs if job.record is None][:MAX_BULK_COUNT]
         return live + [job for job in self._recovery_jobs if job.record is None]
 
     def _drop_future_jobs(self, limit_frame: int) -> None:
@@ -154,8 +156,10 @@ class Scheduler:
 
     def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
         unfinished = [job for job in self._jobs if job.record is None]
+        is_draining = unfinished and unfinished[-1].is_bulk
+        has_capacity = is_draining and not self._routing.pacing.is_congested
         free_slot_count = min(
-            MAX_UNFINISHED_COUNT - len(unfinished),
+            (MAX_BULK_COUNT if has_capacity else MAX_UNFINISHED_COUNT) - len(unfinished),
             MAX_JOB_COUNT - len(self._jobs),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
         )
