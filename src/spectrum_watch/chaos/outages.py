@@ -126,7 +126,7 @@ def _record_outage(testbed: Testbed, name: str) -> Iterator[None]:
             RECOVERY_TIMEOUT_S,
         )
         outage.figures.append(
-            Figure("live again in s", time.time() - released_at, 0, RECOVERY_TIMEOUT_S)
+            Figure("maps again in s", time.time() - released_at, 0, RECOVERY_TIMEOUT_S)
         )
     frames = testbed.get_frames_since(outage.started_at)
     baseline_times = outage.started_at - BASELINE_S, outage.started_at

@@ -72,7 +72,7 @@ class Supervisor:
             self._remove_run_files()  # After a SIGKILL, their pids may name other processes.
             for role in list(Role)[::-1]:
                 nodes = [node for node in self._nodes if node.role is role]
-                if nodes and role in (Role.AGGREGATOR, Role.RECEIVER):
+                if nodes and role in (Role.COORDINATOR, Role.AGGREGATOR, Role.RECEIVER):
                     load_role(role)  # Once, here, so that the monitors do not each compile.
                 monitor_count = math.ceil(len(nodes) / NODES_PER_MONITOR)
                 for index in range(monitor_count):
