@@ -28,11 +28,15 @@ def create_constant(frame, value):
     return Measurement(frame, np.full(BAND.projection_count, value, "<f4").tobytes())
 
 
-def create_request(frames, saved_end_frame=0, ranges=(), clock_frame=CLOCK_FRAME, query=QUERY):
+def create_request(
+    frames, saved_end_frame=0, ranges=(), clock_frame=CLOCK_FRAME, query=QUERY, unclosed_count=0
+):
     """A task's id is its first frame."""
     tasks = [Task(frame, frame - saved_end_frame, query.encoded) for frame in frames]
     tasks += [Task(start, start - saved_end_frame, b"", end - start) for start, end in ranges]
-    return Request(1, Progress(clock_frame * BAND.frame_period_ms, saved_end_frame, 0), tasks)
+    return Request(
+        1, Progress(clock_frame * BAND.frame_period_ms, saved_end_frame, unclosed_count), tasks
+    )
 
 
 class Driver:
@@ -45,7 +49,7 @@ class Driver:
 
     def restart(self, peers=(RADIO, AGGREGATOR)):
         wall_clock = BAND.get_start_time(self.configuration.first_frame + CLOCK_FRAME)
-        self.machine = Receiver(self.configuration, 0, dict(self.files), lambda: wall_clock)
+        self.machine = Receiver(self.configuration, 0, self.files, lambda: wall_clock)
         for peer in peers:
             self.machine.handle_connect(peer, self.now)
         self.machine.advance(self.now)

@@ -82,6 +82,24 @@ def test_task_far_ahead_of_the_radio_is_reported_once_and_answered_later():
     assert max(driver.statuses) < INTERRUPTED
 
 
+@pytest.mark.parametrize("saved_end_frame", [0, 110, 300, FIRST_FRAME])
+def test_backlog_and_recovery_frames_are_read_ahead(saved_end_frame):
+    results = []
+    for driver in (ExpressDriver(is_enabled=False), ExpressDriver()):
+        driver.send_frames(*range(100, 150), *range(151, 900))
+        driver.commit()
+        driver.send_frames(FIRST_FRAME)
+        driver.statuses.clear()
+        results.append({})
+        for frame in range(100, 900):
+            request = create_request([frame], saved_end_frame, unclosed_count=saved_end_frame)
+            for answer in driver.deliver(AGGREGATOR, request):
+                results[-1] |= answer.payloads | (answer.outcomes or {})
+    assert results[0] == results[1]
+    assert [frame for frame, result in results[1].items() if type(result) is not bytes] == [150]
+    assert driver.statuses.count(IDLE) >= 790
+
+
 def test_measurement_that_ingest_refuses_is_never_answered():
     driver = ExpressDriver(measurement_log_frames=3)
     replies = driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 3))
@@ -125,7 +143,7 @@ def record_history(driver, events):
         elif kind in ("ask", "save"):
             if kind == "save":
                 saved_end_frame = max(saved_end_frame, frame + offset - 2)
-            request = create_request([max(frame + offset, saved_end_frame)], saved_end_frame)
+            request = create_request([frame + offset], saved_end_frame)
             driver.machine.outbox += [(AGGREGATOR, a) for a in driver.deliver(AGGREGATOR, request)]
         elif kind == "skip":
             replies += driver.deliver(RADIO, Skip(frame + offset))

@@ -67,6 +67,12 @@ class Job:
     def replies(self) -> Replies:
         return self.exchanges[-1].replies
 
+    @property
+    def expects_quorum(self) -> bool:
+        replies = self.replies
+        expected = replies.pending & ~replies.outcomes[Outcome.WAITING]
+        return self.is_quorum(replies.contributors | expected)
+
     def is_quorum(self, receivers: int) -> bool:
         return receivers.bit_count() >= self.roster.quorum
 

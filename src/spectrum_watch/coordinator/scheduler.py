@@ -101,7 +101,7 @@ class Scheduler:
                 self.solver.evaluate_job(job, now, is_tick)
                 if is_oldest and not job.is_recovery:
                     self._outage_timer.note_map(job)
-            elif is_tick:
+            elif is_tick and (is_oldest or job.is_recovery or not job.expects_quorum):
                 self._handle_missing_quorum(job, is_oldest, now)
             is_oldest &= job.record is not None
         updated_jobs.clear()

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 Bytes = NDArray[np.uint8]
 
 FIXED_MAP, FIXED_ARRAY, NIL, BIN_16, MAP_16 = 0x80, 0x90, 0xC0, 0xC5, 0xDE
-_BIN_8, _UINT_8, _ARRAY_16 = 0xC4, 0xCC, 0xDC
+_BIN_8, _UINT_8, _INT_8, _ARRAY_16, _FIXED_NEGATIVE = 0xC4, 0xCC, 0xD0, 0xDC, 0xE0
 
 _compile = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
 
@@ -35,6 +35,19 @@ def read_integer(data: Bytes, offset: int, limit: int) -> tuple[int, int]:
     elif value >= FIXED_MAP:
         value = -1
     return (value, offset) if 0 <= value < limit else (0, len(data) + 1)
+
+
+@_compile
+def read_signed_integer(data: Bytes, offset: int, limit: int) -> tuple[int, int]:
+    """Read an integer from -2**31 up to `limit`."""
+    marker, end = read_big_endian(data, offset, 1)
+    if marker >= _FIXED_NEGATIVE:
+        return marker - 256, end
+    if _INT_8 <= marker < _INT_8 + 3:
+        value, end = read_big_endian(data, end, 1 << marker - _INT_8)
+        sign = 1 << (8 << marker - _INT_8) - 1
+        return (value ^ sign) - sign, end
+    return read_integer(data, offset, limit)
 
 
 @_compile

@@ -32,8 +32,11 @@ class Express:
         self.state["frame_period_ms"] = frame_period_ms
         self.state["imminent_frame_count"] = imminent_frame_count
         self._row_bytes = 4 * pursuit.shape.projection_count
-        rows = np.zeros((CACHED_FRAME_COUNT + NEW_FRAME_COUNT, self._row_bytes), np.uint8)
-        self._measurements = rows.reshape(-1).data
+        self.state["old_frames"], self._invalidation_count = -1, 0
+        row_count = kernel.OLD_FRAME_COUNT + CACHED_FRAME_COUNT + NEW_FRAME_COUNT
+        rows = np.zeros((row_count, self._row_bytes), np.uint8)
+        self._old_measurements = rows.reshape(-1).data
+        self._measurements = rows[kernel.OLD_FRAME_COUNT :].reshape(-1).data
         self._first_frame = self._lent_end_frame = 0
         self.arguments = states, rows, pursuit.kernel_arguments, pursuit.output
         """The first arguments of `express_kernel.respond`."""
@@ -43,6 +46,8 @@ class Express:
     ) -> bool:
         """Borrow the state of `ingest`, and `tasks` with their frames. Return whether all fit."""
         state, end_frame = self.state, window.first_frame
+        if ingest.invalidation_count != self._invalidation_count:
+            state["old_frames"], self._invalidation_count = -1, ingest.invalidation_count
         state["task_count"] = 0
         for frame, task in tasks:
             if not (task.is_live and kernel.add_task(self._states, task.id, frame, task.query)):
@@ -59,6 +64,15 @@ class Express:
         state["saved_end_frame"] = ingest.saved_end_frame
         return True
 
+    def load_old_frames(self, ingest: Ingest, frames: range) -> None:
+        """Copy the valid measurements of `frames`, in place of those loaded longest ago."""
+        size, old_frames = self._row_bytes, self.state["old_frames"].data
+        for frame in frames:
+            row = frame % kernel.OLD_FRAME_COUNT
+            if old_frames[row] != frame and (values := ingest.get_measurement(frame)):
+                old_frames[row] = frame
+                self._old_measurements[row * size : (row + 1) * size] = values
+
     def list_new_measurements(self) -> list[bytes]:
         """Return those of the window's first frames."""
         size, first_frame = self._row_bytes, self._first_frame
@@ -69,8 +83,8 @@ class Express:
     def list_tasks(self) -> list[tuple[int, Task]]:
         """Return the unanswered tasks with their frames."""
         return [
-            (frame, Task(task_id, 0, bytes(self._queries[start:end])))
-            for task_id, frame, start, end in self.state["tasks"][
+            (frame, Task(task_id, 0 if is_live else -1, bytes(self._queries[start:end])))
+            for task_id, frame, start, end, is_live in self.state["tasks"][
                 : self.state["task_count"]
             ].tolist()
         ]

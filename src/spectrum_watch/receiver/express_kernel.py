@@ -1,6 +1,6 @@
 """The compiled half of `express.py`: from the bytes of the two busy links to an encoded `Answer`.
 
-It stops before anything that is not a measurement in sequence or a request for recent live frames,
+It stops before anything that is not a measurement in sequence or a request for single frames,
 so it needs no error handling: the state machine gets the same bytes.
 """
 
@@ -19,6 +19,8 @@ from spectrum_watch.recovery.kernels.answers import write_answer
 from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES, KernelArguments
 
 QUEUE_TASK_COUNT = 256
+OLD_FRAME_COUNT = 512
+"""The first rows of the measurements are a ring of backlog and recovery frames."""
 ANSWER_BUFFER_BYTES = OUTPUT_HEADROOM_BYTES // 2
 """No further task is answered once a message has this size."""
 
@@ -26,7 +28,7 @@ STATE_TYPE = np.dtype(
     [
         ("frame_period_ms", np.int64),
         ("imminent_frame_count", np.int64),
-        ("first_frame", np.int64),  # That of row 0 of the measurements.
+        ("first_frame", np.int64),  # That of the first row after the ring.
         ("end_frame", np.int64),
         ("limit_frame", np.int64),
         ("max_offset_s", np.float64),
@@ -40,8 +42,9 @@ STATE_TYPE = np.dtype(
         ("radio_offset", np.int64),  # How much of each input the last call consumed.
         ("request_offset", np.int64),
         ("task_count", np.int64),
-        ("tasks", np.int64, (QUEUE_TASK_COUNT, 4)),  # Id, frame, and start and end in `queries`.
+        ("tasks", np.int64, (QUEUE_TASK_COUNT, 5)),  # Id, frame, range in `queries`, is_live.
         ("queries", np.uint8, 1 << 16),
+        ("old_frames", np.int64, OLD_FRAME_COUNT),
     ],
     align=True,
 )
@@ -87,16 +90,17 @@ def respond(
     size, payload_count, kept_count, is_blocked, is_overdue = map_offset + 3, 0, 0, False, False
     old_kept_count = 0
     for index in range(state.task_count):
-        task_id, frame, start, end = state.tasks[index]
-        if frame < state.saved_end_frame:
+        task_id, frame, start, end, is_live = state.tasks[index]
+        if is_live and frame < state.saved_end_frame:
             continue
-        if frame >= state.end_frame:
+        row = _find_row(state, frame)
+        if is_live and frame >= state.end_frame:
             is_overdue |= (frame + 1) * state.frame_period_ms <= state.clock_time_ms
-        elif not is_blocked and frame >= state.first_frame and size < ANSWER_BUFFER_BYTES:
+        elif not is_blocked and row >= 0 and size < ANSWER_BUFFER_BYTES:
             offset = framing.write_integer(output, size, task_id)
             payload_size = write_answer(
                 state.queries[start:end].view(np.uint16),
-                measurements[frame - state.first_frame].view(np.float32),
+                measurements[row].view(np.float32),
                 *pursuit,
                 output[offset + 3 :],
             )
@@ -108,7 +112,7 @@ def respond(
             is_blocked = True
         else:
             is_blocked = True
-        _keep_task(state, kept_count, task_id, frame, state.queries[start:end])
+        _keep_task(state, kept_count, task_id, frame, state.queries[start:end], is_live != 0)
         kept_count += 1
         old_kept_count += index < old_task_count
     state.task_count = kept_count
@@ -122,6 +126,14 @@ def respond(
     status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return size * has_answer, status
+
+
+@compile_subroutine
+def _find_row(state: State, frame: int) -> int:
+    if state.first_frame <= frame < state.end_frame:
+        return OLD_FRAME_COUNT + frame - state.first_frame
+    row = frame % OLD_FRAME_COUNT
+    return row if frame < state.first_frame and state.old_frames[row] == frame else -1
 
 
 @compile_subroutine
@@ -155,7 +167,7 @@ def _accept_measurement(state: State, measurements: Bytes, data: Bytes, now: flo
         and offset_s <= state.max_offset_s
     ):
         return 0
-    row, difference = frame - state.first_frame, 0
+    row, difference = OLD_FRAME_COUNT + frame - state.first_frame, 0
     for index in range(len(values)):
         measurements[row, index] = values[index]
         difference |= values[index] ^ measurements[row - 1, index]
@@ -183,10 +195,11 @@ def _accept_request(state: State, data: Bytes, now: float) -> int:
     for index in range(state.task_count, state.task_count + task_count):
         offset = framing.expect_byte(body, offset, framing.FIXED_ARRAY + 4)
         task_id, offset = framing.read_integer(body, offset, NUMBER_LIMIT)
-        frame_offset, offset = framing.read_integer(body, offset, FRAME_LIMIT)
+        frame_offset, offset = framing.read_signed_integer(body, offset, FRAME_LIMIT)
         query, offset = framing.read_binary(body, offset)
         offset = framing.expect_byte(body, offset, 1)
-        if not _keep_task(state, index, task_id, saved_end_frame + frame_offset, query):
+        frame = saved_end_frame + frame_offset
+        if not _keep_task(state, index, task_id, frame, query, frame_offset >= 0):
             return 0
     if offset != len(body):
         return 0
@@ -209,15 +222,18 @@ def _split_message(data: Bytes) -> tuple[Bytes, int]:
 
 @compile_entry_point
 def add_task(states: NDArray[np.void], task_id: int, frame: int, query: bytes) -> bool:
-    """Queue a task of the state machine. Return False if it has no room."""
+    """Queue a live task of the state machine. Return False if it has no room."""
     state: State = states[0]
-    is_kept = _keep_task(state, state.task_count, task_id, frame, np.frombuffer(query, np.uint8))
+    data = np.frombuffer(query, np.uint8)
+    is_kept = _keep_task(state, state.task_count, task_id, frame, data, True)
     state.task_count += is_kept
     return bool(is_kept)
 
 
 @compile_subroutine
-def _keep_task(state: State, index: int, task_id: int, frame: int, query: Bytes) -> bool:
+def _keep_task(
+    state: State, index: int, task_id: int, frame: int, query: Bytes, is_live: bool
+) -> bool:
     """Write entry `index` of the queue. `query` may be that of the same or a later entry."""
     start = state.tasks[index - 1, 3] if index else 0
     end = start + len(query)
@@ -226,5 +242,5 @@ def _keep_task(state: State, index: int, task_id: int, frame: int, query: Bytes)
     for offset in range(len(query)):
         state.queries[start + offset] = query[offset]
     task = state.tasks[index]
-    task[0], task[1], task[2], task[3] = task_id, frame, start, end
+    task[0], task[1], task[2], task[3], task[4] = task_id, frame, start, end, is_live
     return True

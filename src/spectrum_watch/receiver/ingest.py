@@ -74,6 +74,8 @@ class Ingest:
         """Eviction also advances `closed_end_frame`: those frames are closed for this receiver."""
         self.newest_frame = -1
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
+        self.invalidation_count = 0
+        """How often stored measurements have become invalid."""
         self.pursuit: LocalPursuit | None = None
         self.fingerprint: bytes | None = None
         self._diagnostics = RadioDiagnostics(receiver_id)
@@ -343,6 +345,7 @@ class Ingest:
             self._log.invalidate_frames(end_frame, FRAME_LIMIT)
             self._valid = {key: item for key, item in self._valid.items() if key < end_frame}
             self.newest_frame, self._skipped_end_frame = -1, 0
+            self.invalidation_count += 1
 
     def _accept_matrix(self, values: bytes) -> None:
         if hashlib.sha256(values).digest() == self._matrix_digest:

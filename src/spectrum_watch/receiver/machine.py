@@ -10,12 +10,12 @@ from functools import partial
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import Answer, Health, Outcome, Request, Task
+from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Answer, Health, Outcome, Request, Task
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.ingest import Ingest
+from spectrum_watch.receiver.ingest import CACHED_FRAME_COUNT, Ingest
 from spectrum_watch.receiver.levels import LevelMeter
 from spectrum_watch.receiver.storage import Files, Write
 
@@ -30,6 +30,9 @@ SETUP_DELAY_S = 1.5
 spares a returning radio nearly all of its resends. TLS handshakes can queue for about this long."""
 
 MAX_REQUEST_AGE_S = 0.2
+
+READ_AHEAD_COUNT = 128
+"""Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
 
 _ROUNDING_S = 1e-6
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
@@ -96,6 +99,8 @@ class Receiver(StateMachine):
         """The aggregator of the latest request."""
         self._is_paced = False
         """Whether its link skips ticks. A late measurement then waits for the next request."""
+        self.old_frame: int | None = None
+        """The last backlog or recovery frame that was answered since `start_express`."""
         self._express: Express | None = None
         self.express: Express | None = None
         """Set while it holds the waiting tasks and the newest measurements."""
@@ -153,6 +158,7 @@ class Receiver(StateMachine):
     def start_express(self, now: float) -> NodeId | None:
         """Return the aggregator that `express` serves, if the radio is in step with it."""
         ingest, aggregator, tasks = self.ingest, self._requester, self._held + self._tasks
+        old_frame, self.old_frame = self.old_frame, None
         if ingest.pursuit and not (self._express and self._express.pursuit is ingest.pursuit):
             frame_count = int(self._imminent_frame_count)
             self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
@@ -168,6 +174,9 @@ class Receiver(StateMachine):
         queue = [(frame, task) for _, frame, task in tasks]
         if not self._express.load(ingest, window, self._sequences[aggregator], queue):
             return None
+        if old_frame is not None:
+            end_frame = old_frame + int(READ_AHEAD_COUNT * (1 + self.phase))
+            self._express.load_old_frames(ingest, range(old_frame - MAX_TASK_COUNT, end_frame))
         self.express, self._held, self._tasks = self._express, [], []
         return aggregator
 
@@ -263,6 +272,8 @@ class Receiver(StateMachine):
             if pursuit is None or (frame < ingest.saved_end_frame and task.frame_offset >= 0):
                 continue
             if task.query and (measurement := ingest.get_measurement(frame)):
+                if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
+                    self.old_frame = frame
                 try:
                     payload = pursuit.answer_query(task.query, measurement)
                 except ProtocolError:

@@ -1,7 +1,6 @@
 """The receiver process: sockets on the main thread, `fdatasync` on a second one."""
 
 import logging
-import math
 import time
 
 import numpy as np
@@ -39,6 +38,7 @@ class _ReceiverServer(Server):
         self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
         self._express_links: dict[Link, Handle] = {}
         """The aggregator's link and the radio's, while `Receiver.express` is set."""
+        self._has_handles = True
         self._buffers = _create_buffers()
         self._deadline = self._express_time = 0.0
         aggregators = configuration.get_aggregators(node.number)
@@ -81,7 +81,7 @@ class _ReceiverServer(Server):
                 self.close_link(link, create_error(end), now)
             elif start < end:
                 self.deliver_data(link, self._buffers[index, start:end].tobytes(), now)
-        if status == BLOCKED:  # As in a recovery. Changing paths costs more than a request.
+        if status == BLOCKED:  # As for missing frames. Changing paths costs more than a request.
             self._express_time = self._receiver.commit_time
 
     def advance(self, now: float) -> float:
@@ -107,7 +107,13 @@ class _ReceiverServer(Server):
             receiver.writes = []
         if radio is None or receiver.radio not in self.peers:
             return
-        if now >= self._express_time and (peer := receiver.start_express(now)):
+        if receiver.old_frame is not None:  # The next ones are read ahead.
+            self._express_time = now
+        if (
+            now >= self._express_time
+            and self._has_handles
+            and (peer := receiver.start_express(now))
+        ):
             self._select_express_links((self.peers[peer], radio), now)
         radio.is_deferred = bool(receiver.express) or not receiver.is_waiting_for_radio
         self.update_interest(radio)
@@ -118,7 +124,7 @@ class _ReceiverServer(Server):
         if not self._express_links:
             logger.info("this Python hides its OpenSSL, so requests take twice the CPU time")
             self._receiver.stop_express(now)
-            self._express_time = math.inf
+            self._has_handles = False
 
 
 def compile_express_loop() -> None:
