@@ -81,6 +81,9 @@ class Job:
         size = 1
         while size * PART_COUNT < self.end_frame - self.frame:
             size *= PART_COUNT
+        is_stored = self.is_recovery and self.is_quorum(self.replies.outcomes[Outcome.STORED])
+        if is_stored and size <= PART_COUNT**2:  # Its parts need no range query.
+            size = 1
         starts = range(self.frame, self.end_frame, size)
         return [(start, min(start + size, self.end_frame)) for start in starts]
 

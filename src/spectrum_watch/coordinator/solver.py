@@ -193,7 +193,9 @@ class Solver:
         replies = job.replies
         if job.is_recovery:
             return replies.pending
-        ignored = self._routing.stalled if job.is_bulk else self._routing.lagging
+        ignored = self._routing.lagging
+        if job.is_bulk:  # In a congested fleet, an overdue answer may only be queued.
+            ignored = 0 if self._routing.pacing.is_congested else self._routing.stalled
         awaited = replies.pending & ~ignored & ~replies.outcomes[Outcome.WAITING]
         return awaited if job.end_time is None else awaited & ~replies.outcomes[Outcome.DELAYED]
 
