@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -96,9 +97,9 @@ class Testbed:
         phase.ended_at = time.time()
 
     def wait_for_recovery(self) -> None:
-        started_at = time.time()
-        if not wait_until(lambda: not self._list_problems(started_at), RECOVERY_TIMEOUT_S):
-            problems = "; ".join(self._list_problems(started_at)[:8])
+        list_problems = partial(self._list_problems, time.time(), set())
+        if not wait_until(lambda: not list_problems(), RECOVERY_TIMEOUT_S):
+            problems = "; ".join(list_problems()[:8])
             raise RecoveryError(f"not healthy {RECOVERY_TIMEOUT_S} s after the fault: {problems}")
 
     def get_frames_since(self, start_time: float) -> range:
@@ -148,7 +149,8 @@ class Testbed:
                     counters[event] = max(counters[event], int(sample.value))
         return counters
 
-    def _list_problems(self, since: float) -> list[str]:
+    def _list_problems(self, since: float, contributors: set[int]) -> list[str]:
+        """Lossy links make some receiver `late` in most maps, so `contributors` accumulates."""
         configuration = self.cluster.configuration
         band = configuration.band
         frame = band.get_frame(max(since, time.time() - MAX_RECOVERED_LAG_S)) - 1
@@ -164,10 +166,13 @@ class Testbed:
             for holder in status.holders
             if (holder.last_saved_frame or 0) < band.get_frame(since)
         ]
+        if self.network.is_emulated and (fleet.frame or 0) >= frame:
+            contributors.update(item.id for item in fleet.receivers if item.state == "contributing")
         return problems + [
             f"receiver-{receiver.id} is {receiver.state} ({receiver.problem})"
             for receiver in fleet.receivers
             if receiver.state not in ("contributing", "invalid") or receiver.problem
+            if receiver.state != "late" or receiver.id not in contributors or receiver.problem
         ]
 
 
