@@ -53,6 +53,11 @@ class _ReceiverServer(Server):
             )
         super().handle_open(peer, now)
 
+    def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
+        if link.peer == self._receiver.radio:
+            now = time.monotonic()  # After a pause within a step, its frames would seem early.
+        return super().deliver_data(link, data, now)
+
     def step(self, timeout_s: float = 0) -> float:
         # The compiled path reads and writes only whole messages.
         is_aligned = not any(link.unsent or link.reader.buffer for link in self._express_links)

@@ -1,0 +1,25 @@
+import time
+
+from spectrum_watch.client.radio import Radio
+from spectrum_watch.receiver.server import _ReceiverServer
+from tests.live_cluster import wait_until
+from tests.peers import RADIO, RECEIVER, create_tiny_cluster, generate_matrix, generate_values
+
+
+def test_pause_within_a_step_refuses_no_measurement(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    server = _ReceiverServer(cluster, RECEIVER)
+    server.machine.ingest.clock.observe_request(time.time(), time.monotonic())
+    with Radio(cluster, RECEIVER.number, generate_matrix()) as radio:
+
+        def is_settled():
+            server.step()
+            radio.poll()
+            return radio.is_ready and not radio.unacknowledged_count
+
+        wait_until(is_settled)
+        radio.send(cluster.configuration.band.get_frame(time.time()), generate_values(0))
+        wait_until(lambda: server.serve_link(server.peers[RADIO], time.monotonic() - 1))
+        wait_until(is_settled)
+    server.close()
+    assert +radio.counters == {"sent": 1, "acknowledged": 1}
