@@ -15,7 +15,8 @@ test: .venv/dev.stamp
 # Numba's cache does not record whether bounds were checked, so these kernels have their own.
 test-bounds: .venv/dev.stamp
 	NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(CURDIR)/.venv/bounds-checked-kernels \
-	    $(BIN)/pytest --numprocesses auto --dist loadfile tests/recovery tests/location $(ARGS)
+	    $(BIN)/pytest --numprocesses auto --dist loadfile \
+	    tests/recovery tests/location tests/receiver/test_express.py $(ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .

@@ -1,4 +1,4 @@
-"""Measure the figures of docs/performance.md, and print them as Markdown.
+"""Run series of benchmarks and experiments, and print their results as Markdown.
 
     python -m benchmarks.report [SECTION ...]
 
@@ -128,7 +128,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=60, help="seconds per run")
     parser.add_argument("--long-duration", type=float, default=1800, help="seconds of `long`")
     parser.add_argument("--repeats", type=int, default=1, help="passes over each section")
-    parser.add_argument("--plot", type=Path, default=Path("docs/images/scaling.png"))
+    parser.add_argument("--plot", type=Path, default=Path("build/report/scaling.png"))
     parser.add_argument(
         "--remote-result",
         type=lambda path: json.loads(Path(path).read_text()),

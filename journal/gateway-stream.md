@@ -138,6 +138,33 @@ up in 4.2 s, and a page a second after they left took 6 ms (one run). More worke
 In the same set-up, without TLS, 1,000 live subscribers added 3.8, 3.6 and 3.8 ms to p99 over two
 gateways, and 8.0, 8.2 and 9.4 ms on one. So writing from several processes is still not built.
 
+### Relay processes
+
+Those figures were without TLS, and the queries' 113 to 276 ms came from a machine that 800 receivers
+had filled. With 100 receivers, TLS and 500 subscribers on each gateway (Intel Xeon), both gateways used
+their whole core. `perf` gave 56% to `write`, of which 31 points were waking the reader on loopback,
+and the rest to OpenSSL, uvloop and the interpreter. Each figure is the p99 that one round of 3 s added:
+
+| Gateway | 1,000 subscribers | Queries | Both |
+|---|---|---|---|
+| Unchanged | 32, 27 | 22, 7 | 2,196 |
+| A subscriber that has caught up joins the broadcast at once, and readers poll | 87 | | The streams did not open within 6 s |
+| Also relays | 28 | −1 | 0, then 14, 4 and 6 in longer rounds |
+
+The 2 s were, by reading, subscribers that waited for their turn after their last chunk, and were
+behind again by then. The second row showed that neither that nor the wake-ups were the limit: the core
+stayed full. With relays, the gateway's own process uses 22% of a core, or 67% with the queries.
+
+| Option | Why not |
+|---|---|
+| Writing threads | Not built: each TLS write would hand over the GIL |
+| Whole gateways behind `SO_REUSEPORT` | Not built: the index, the limits and the holders' link belong to one process |
+| Relays for every client | The gateway's tests passed that way, but the first subscribers would pay for a hop and a process |
+
+Still open: after 500 connections opened, a full garbage collection paused each gateway once, for 31 and
+48 ms. That may be the one bad round in docs/history.md, which was not traced. The first of those runs
+rebuilt its index and was cut off after one round. Queries keep one holder's core full.
+
 ## Frames in the future
 
 `/v1/maps` answered 503 for any frame that it lacked, so a client retried a mistyped frame until its

@@ -41,3 +41,11 @@ shadowing the region is too large (97%).
 Shadowing is fixed, so a test at 90% would accuse one licensee in ten for ever. At twice the semi-major
 axis, 3 of 5,948 emitters were outside their own site. A pirate 90 km from a 5 km licence is then found
 in at least 99.9% of cases with 800 receivers, 93% at exponent 2.5, and 82% with 100 receivers.
+
+## Bursts outside a licence's area
+
+A level report follows its transmission by up to 2.5 s, so the detector had forgotten a 1 s burst by
+the time that it alerted. The incident had score 0 and only the measured part's duration, and its signed
+summary read "detected in 0 of 39 frames". The tests had only checked that it existed. The indexer now
+rereads those maps when it finds a violation. Keeping ended runs in the detector was rejected: a hopping
+band would put thousands into every checkpoint.

@@ -37,7 +37,7 @@ export function showOrigin(context) {
 export async function renderOrigin(origin) {
   const fleet = await getJson("v1/fleet");
   const heardIds = new Set(origin.receivers.map((item) => item.id));
-  const markers = fleet.receivers.map((item) => ({
+  const markers = selectNeighbourhood(fleet.receivers, origin.receivers).map((item) => ({
     ...item,
     state: heardIds.has(item.id) ? "strongest" : "other",
   }));
@@ -62,6 +62,16 @@ export async function renderOrigin(origin) {
     ),
     createPanel("Strongest receivers", createItemTable(columns, origin.receivers, "Unknown")),
   );
+}
+
+/** Return the `receivers` within one extent of the `strongest`, so that the region is legible. */
+function selectNeighbourhood(receivers, strongest) {
+  for (const axis of strongest.length ? ["latitude", "longitude"] : []) {
+    const values = strongest.map((item) => item[axis]);
+    const [low, high] = [Math.min(...values), Math.max(...values)];
+    receivers = receivers.filter((item) => item[axis] >= 2 * low - high && item[axis] <= 2 * high - low);
+  }
+  return receivers;
 }
 
 function renderPosition({ position, region, unknown_reason }) {
