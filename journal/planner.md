@@ -52,3 +52,30 @@ Share of frames with a fourth iteration, costly round trips, 78%:
 
 A marginal carrier has up to ten near-ties in a row, and SOMP may stop at any. Covering them in one query needs
 hundreds of states, which receivers cannot afford in every frame.
+
+## The fourth iteration
+
+Each failed third query of `limit-20` was traced. In about 4 of 10, a channel near the threshold had shown only a
+weak vote, so it was measured in one state and could not be ruled out in the others. In about as many, SOMP took
+a step that no sample had taken. The variants below change only the plans of iterations 3 to 5 with costly round
+trips, and replay the same first two iterations (seed 1, 800 receivers, plans from 78%). Cells are frames
+with a fourth iteration, and bytes.
+
+| Variant | `limit-20`, 2,100 frames | `surge`, 1,200 | `co-sited`, 1,200 |
+|---|---|---|---|
+| Before | 40; 1,432 | 2; 1,514 | 121; 2,434 |
+| Rivals from a presence of 0.01, not 0.5 | 27; 1,565 | | 120; 2,768 |
+| And three times the samples, a price growth of 10, more state bytes | 17; 1,764 | | 110; 2,829 |
+| Rivals from 0.01, 1.5 times the sampled noise and the state bytes | 19; 1,648 | | |
+| The same, with rivals from 0.1 | 23; 1,506 | 11; 1,624 | 108; 2,571 |
+| **And a likely result's ceiling is the threshold (kept, with rivals from 0.03)** | 23; 1,506 | 0; 1,622 | 107; 2,582 |
+| And twice the samples, a growth of 6, rivals from 0.03 | 19; 1,693 | | 101; 2,668 |
+
+More noise first made `surge` worse. A state's planned ceiling is the mean over its visits, and the samples that
+continued past the true result raised it, so the scan was too narrow or omitted. The correction may also help second
+queries and cheap round trips, where it was not measured. `co-sited` barely responds to effort. About half of its
+failures are a near-tie within a carrier, and most others a vote floor that came out lower than planned.
+
+The receivers' work was left as it is. A `mixed` frame has two scans and 6 states, and the second scan cannot be
+omitted, because strong hopping channels mask the first. The cheap budget's narrower scans take 61 µs a frame
+instead of 73, with twice the third iterations even when plans have all answers (seed 11).

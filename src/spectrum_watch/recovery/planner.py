@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
@@ -53,27 +54,46 @@ _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 _NORMALS = np.random.default_rng(0).standard_normal(2039)
 
 
+class Stage(NamedTuple):
+    """What the plan of one iteration may spend."""
+
+    effort: Effort
+    max_state_byte_count: int
+    min_presence: float = 0.5
+    """A candidate that is less likely to be occupied is measured in few states."""
+
+
 @dataclass(frozen=True, slots=True)
 class Budget:
     iteration_price: float
     """The answer bytes that avoiding a third iteration is worth."""
     price_growth: float
     """The factor on that price for each later iteration, up to the sixth."""
-    max_state_byte_count: int
     first_fraction: float
     """The fraction of the channels that the first scan proposes."""
     min_vote_sigma: float
     """A channel whose vote stands out by this much is a candidate."""
     turnover: float
     """The fraction of the contributors that is assumed to change between iterations."""
-    effort: Effort
+    second_stage: Stage
+    middle_stage: Stage
+    """From the third iteration up to _FIRST_LATE_ITERATION."""
+
+    def get_stage(self, iteration_number: int) -> Stage:
+        if iteration_number >= _FIRST_LATE_ITERATION:
+            return _LATE_STAGE
+        return self.second_stage if iteration_number == 2 else self.middle_stage
 
 
-CHEAP_ROUND_TRIP_BUDGET = Budget(400, 3, 600, 1 / 128, 3.1, 0.005, Effort(2.5, 24, 200, 32))
-COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1000, 1 / 11, 3.0, 0.01, Effort(3.0, 128, 800, 96))
+_CHEAP_STAGE = Stage(Effort(2.5, 24, 200, 32), 600)
+_COSTLY_STAGES = (
+    Stage(Effort(3.0, 128, 800, 96), 1000),
+    Stage(Effort(3.0, 128, 800, 96, noise_scale=1.5, min_result_probability=0.01), 1500, 0.03),
+)
+CHEAP_ROUND_TRIP_BUDGET = Budget(400, 3, 1 / 128, 3.1, 0.005, _CHEAP_STAGE, _CHEAP_STAGE)
+COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, *_COSTLY_STAGES)
 _FIRST_LATE_ITERATION = 6
-_LATE_STATE_BYTE_COUNT = 2000
-_LATE_EFFORT = Effort(3.0, 64, 800, 96)
+_LATE_STAGE = Stage(Effort(3.0, 64, 800, 96), 2000)
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,9 +150,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     criterion = create_criterion(shape, count, number, _PLANNED_RISK_FRACTION)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
-    effort, max_byte_count = budget.effort, budget.max_state_byte_count
-    if number >= _FIRST_LATE_ITERATION:
-        effort, max_byte_count = _LATE_EFFORT, _LATE_STATE_BYTE_COUNT
+    effort, max_byte_count, min_presence = budget.get_stage(number)
     model = _build_model(shape, criterion, iterations, budget)
     candidates, paths = forecast_paths(
         criterion, model, _NORMALS[number:], effort, _STATE_BYTE_COUNT / price
@@ -140,7 +158,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     widths, width_table = get_widths(shape, count)
     channels, states, reports, width_index = assemble_query(
         criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
-        shape.channel_count, price, max_byte_count, 2 < number < MAX_ITERATION_COUNT,
+        shape.channel_count, price, max_byte_count, 2 < number < MAX_ITERATION_COUNT, min_presence,
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)

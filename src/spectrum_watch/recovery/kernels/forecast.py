@@ -53,6 +53,12 @@ class Effort(NamedTuple):
     """The most steps over all paths. Sampling a long one hardly ever finds the true path."""
     state_count: int
     """The most states off the trunk to predict."""
+    noise_scale: float = 1.0
+    """A factor on the sampled errors. Above 1, the samples reach rarer states."""
+    min_result_probability: float = math.inf
+    """A state that is the result with this probability is planned with the threshold as its
+    ceiling. The mean over its visits, which others get, is too high whenever SOMP stops there.
+    Set it with a `noise_scale` over 1; it is unmeasured without one (journal/planner.md)."""
 
 
 class Paths(NamedTuple):
@@ -111,7 +117,8 @@ def forecast_paths(
     max_row_count = len(terms) - trunk.base_size + min(affordable_count, effort.state_count)
     sampler = _create_sampler(criterion, trunk, max_row_count, normals)
     workspace, scratch = create_workspace(model), np.empty((2, column_count + 1))
-    counts, chain = np.zeros((3, 4, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
+    # By kind of path, and by state: visits, stops, summed ceilings, contests and results.
+    counts, chain = np.zeros((3, 5, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
     for step in range(len(chain)):
         chain[step] = step
 
@@ -124,7 +131,7 @@ def forecast_paths(
         if is_sample and not left_weight:
             break
         chosen = _draw_index(weights, left_weight, index) if is_sample else index
-        is_present, scale = hypotheses[chosen], _NOISE_SCALES[kind] * is_sample
+        is_present, scale = hypotheses[chosen], effort.noise_scale * _NOISE_SCALES[kind] * is_sample
         weight = _NOISE_WEIGHTS[kind] if is_sample else weights[index]
         forced_size = 0
         while forced_size < len(terms) - 1 - _TAIL_LENGTH and is_present[forced_size]:
@@ -160,18 +167,21 @@ def forecast_paths(
             _count_visits(
                 criterion, trunk, sampler, 0, trunk.base_ceiling, length, maskings, weight, tally
             )
+        tally[4, sampler.rows[length - 1]] += weight
 
     row_count, totals = sampler.totals[0], counts[1]
     is_trunk = np.empty(row_count, np.bool_)
     for row in range(row_count):
         is_trunk[row] = counts[0, 0, row] > 0
-        for kind in range(4):
+        for kind in range(len(totals)):
             sampled = counts[2, kind, row] * left_weight / max(sampled_weight, 1e-9)
             totals[kind, row] += counts[0, kind, row] + sampled
         ceiling = totals[2, row] / max(totals[0, row], 1e-30)
         dimension = criterion.projection_count - count_flags(sampler.members[row])
         drift = math.sqrt(compute_drift_variance(criterion, ceiling, dimension))
         totals[2, row] = max(ceiling - _CEILING_DRIFT_COUNT * drift, criterion.threshold)
+        if totals[4, row] >= effort.min_result_probability:
+            totals[2, row] = criterion.threshold
     return model.candidates, Paths(
         sampler.members[:row_count], sampler.terms[:row_count], sampler.deviations[:row_count],
         totals[0][:row_count], totals[1][:row_count], totals[3][:row_count], totals[2][:row_count],

@@ -51,6 +51,7 @@ def assemble_query(
     price: float,
     max_state_byte_count: int,
     is_trunk_likely: bool,
+    min_presence: float,
 ) -> tuple[Integers, Flags, Integers, int]:
     """Return the ordered and then the unordered candidates, the states' members among the ordered
     and their reports, and the index of the scans' width. The first state is the predicted result.
@@ -66,8 +67,9 @@ def assemble_query(
     is_crowded = occupied_count > criterion.max_support_size + 1
     trunk_weight = 0.25 if is_trunk_likely and not is_crowded else 1.0
     selection = select_states(
-        criterion, paths, candidates, maskings, price, max_state_byte_count, trunk_weight
-    )
+        criterion, paths, candidates, maskings, price, max_state_byte_count, trunk_weight,
+        min_presence,
+    )  # fmt: skip
     is_suspect = np.zeros(channel_count, np.bool_)
     scans = np.frombuffer(scan_records, SCAN_TYPE)
     open_rows = _apply_old_scans(criterion, scans, channels, maskings, selection, is_suspect)

@@ -51,10 +51,12 @@ def select_states(
     price: float,
     max_byte_count: int,
     trunk_weight: float,
+    min_presence: float,
 ) -> Selection:
     """Return the states whose probability times `price` exceeds their size.
 
     A state on the path without noise counts against `max_byte_count` with `trunk_weight`.
+    A candidate near a ceiling is measured in every state if its presence exceeds `min_presence`.
     """
     max_ordered_count = min(criterion.projection_count * 7 // 8, criterion.projection_count - 2)
     sizes, is_ordered = count_members(paths.members), np.zeros(len(candidates), np.bool_)
@@ -106,7 +108,8 @@ def select_states(
         for chosen in rows:
             upper_term = paths.terms[chosen, column] + 3 * paths.deviations[chosen, column]
             is_close |= upper_term + (criterion.threshold - 1) / 6 >= paths.ceilings[chosen]
-        if is_close and candidate["presence"] > 0.5 and rival_count > 0 and not is_ordered[column]:
+        is_rival = is_close and candidate["presence"] > min_presence
+        if is_rival and rival_count > 0 and not is_ordered[column]:
             is_ordered[column], rival_count = True, rival_count - 1
     _request_unordered_terms(criterion, paths, candidates, maskings, rows, selection)
     return selection
