@@ -129,3 +129,15 @@ pooled sum again, but all four had ended at iteration 3, which only an over-full
 counted 49 channels in a partial sum and sent a last query. With the late answers the verifier counted 48, so it
 ended the frame unverified and tested a state that had no scan. Such a frame now continues. Trusting the
 planner's count instead would have made a status depend on answers that were later refuted.
+
+## Idle votes in the share
+
+6 of 2,000 `surge` frames with 200 receivers were falsely `saturated` (seed 29), with all 45 channels listed. The
+share counted every unmeasured channel with a vote of 3 standard deviations, at the term that the vote implies. In
+a narrow scan many idle channels have such a vote, and with 19 dimensions left they made a share of up to 0.6, where
+the reference had 0.07 at most. Only votes above an idle band's expected maximum count now: 0 of the first 1,000
+frames, which had held 4 of the 6, and a share of at most 0.11. The statuses of `over-full` at 32, 64 and 100
+receivers and of `crowded` at 32 kept their counts.
+
+1 of 1,000 `over-full` frames with 100 receivers is still `ok`: it lists 43 channels and its exact share is only
+0.31. A higher limit on the pooled sum would bridge it, but would also keep `saturated` longer after a band clears.

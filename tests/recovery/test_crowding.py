@@ -70,3 +70,12 @@ def test_overfull_band_of_graded_power_is_saturated_in_every_frame():
     radios = RadioArray(Scenario("over-full", seed=0), range(100))
     frames = [radios.generate_measurements(frame) for frame in range(60)]
     assert all(list_saturated_flags(Fleet(radios.matrices), frames))
+
+
+def test_idle_votes_do_not_saturate_a_nearly_full_band():
+    radios = RadioArray(Scenario("surge", seed=0), range(200))
+    frames = [f for f in range(200) if len(radios.traffic.get_emitters(f).channels) == 45][:20]
+    measurements = np.array([radios.generate_measurements(frame) for frame in frames])
+    solutions = Fleet(radios.matrices).solve_stream(measurements)
+    # An unexplained share of 0.15, a third of the limit.
+    assert max(solution.occupancy.crowding_evidence for solution in solutions) < -7

@@ -8,7 +8,13 @@ from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_en
 from spectrum_watch.recovery.kernels.arrays import count_flags
 from spectrum_watch.recovery.kernels.bounds import VOTE_SIGMA, Criterion
 from spectrum_watch.recovery.kernels.terms import TermTable
-from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, Votes, compute_vote, estimate_term
+from spectrum_watch.recovery.kernels.votes import (
+    SCAN_TYPE,
+    Votes,
+    compute_deviation,
+    estimate_term,
+    remove_skew,
+)
 
 
 @compile_entry_point
@@ -87,9 +93,12 @@ def describe_others(
                 term = other if other < term else term
         if not table.members[row, column]:
             terms[count], count = term, count + 1
-    min_vote = compute_vote(scan, VOTE_SIGMA, scan.voter_count)
+    # An idle channel with a high vote has a far lower term than the vote implies.
+    logarithm = math.log(channel_count)
+    idle_peak_sigma = math.sqrt(2 * logarithm - math.log(4 * math.pi * logarithm))
     for index in range(scan.listed_count):
-        if scan.votes[index] >= min_vote and not is_listed[scan.channels[index]]:
+        sigma = remove_skew(compute_deviation(scan, index), scan.law, scan.voter_count)
+        if sigma >= max(idle_peak_sigma, VOTE_SIGMA) and not is_listed[scan.channels[index]]:
             terms[count], count = estimate_term(scan, index), count + 1
     for index in range(scan.fitted_count):
         is_fitted[scan.fitted[index]] = True
