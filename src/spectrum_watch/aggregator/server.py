@@ -1,9 +1,10 @@
 """The aggregator process. Receivers and coordinators connect to it."""
 
+import select
 import time
 
 from spectrum_watch.aggregator.machine import Aggregator
-from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.transport.server import Server
 
 STEP_INTERVAL_PER_PEER_S = 1e-5
@@ -11,13 +12,20 @@ MAX_STEP_INTERVAL_S = 0.002
 
 
 class _AggregatorServer(Server):
-    """Keeps a minimum interval between steps, because a wake-up costs more than an answer."""
+    """Wakes only for a coordinator soon after a step, since a wake-up costs more than an answer."""
 
-    _next_step_time = 0.0
+    def __init__(self, cluster: Cluster, node: NodeId) -> None:
+        super().__init__(cluster, node, Aggregator(cluster.configuration), listen=True)
+        self._coordinators = cluster.configuration.list_nodes(Role.COORDINATOR)
+        self._next_step_time = 0.0
 
     def step(self, timeout_s: float = 0) -> float:
         if (delay_s := min(self._next_step_time - time.monotonic(), timeout_s)) > 0:
-            time.sleep(delay_s)
+            links = [self.peers[node] for node in self._coordinators if node in self.peers]
+            ticks = select.poll()
+            for link in links:
+                ticks.register(link.descriptor, select.POLLIN)
+            ticks.poll(int(1000 * delay_s + 0.5))
             timeout_s -= delay_s
         return super().step(timeout_s)
 
@@ -28,4 +36,4 @@ class _AggregatorServer(Server):
 
 
 def run_aggregator(cluster: Cluster, node: NodeId) -> None:
-    _AggregatorServer(cluster, node, Aggregator(cluster.configuration), listen=True).run()
+    _AggregatorServer(cluster, node).run()

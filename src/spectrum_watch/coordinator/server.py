@@ -5,6 +5,7 @@ import random
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
+from spectrum_watch.recovery.votes import list_widths
 from spectrum_watch.replication.runnable_time import read_runnable_time
 from spectrum_watch.transport.server import Server
 
@@ -12,6 +13,7 @@ from spectrum_watch.transport.server import Server
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     compile_fusion_kernels()  # After a fork, this takes the page faults of the first frame.
     configuration = cluster.configuration
+    list_widths(configuration.band.projection_count)  # Cached, so that no takeover waits for it.
     machine = Coordinator(configuration, node, random.SystemRandom(), read_runnable_time)
     peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     Server(cluster, node, machine, dial=peers, listen=True).run()

@@ -10,7 +10,15 @@ from functools import partial
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Answer, Health, Outcome, Request, Task
+from spectrum_watch.protocol.fusion import (
+    MAX_TASK_COUNT,
+    PROVISIONAL_OUTCOMES,
+    Answer,
+    Health,
+    Outcome,
+    Request,
+    Task,
+)
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
@@ -99,7 +107,9 @@ class Receiver(StateMachine):
         """The aggregator of the latest request."""
         self._is_paced = False
         """Whether its link skips ticks. A late measurement then waits for the next request."""
-        self.old_frame: int | None = None
+        self._lacks_measurements = False
+        """Whether the last answer had a final outcome, as the next will probably have."""
+        self._old_frame: int | None = None
         """The last backlog or recovery frame that was answered since `start_express`."""
         self._express: Express | None = None
         self.express: Express | None = None
@@ -158,7 +168,7 @@ class Receiver(StateMachine):
     def start_express(self, now: float) -> NodeId | None:
         """Return the aggregator that `express` serves, if the radio is in step with it."""
         ingest, aggregator, tasks = self.ingest, self._requester, self._held + self._tasks
-        old_frame, self.old_frame = self.old_frame, None
+        old_frame, self._old_frame = self._old_frame, None
         if ingest.pursuit and not (self._express and self._express.pursuit is ingest.pursuit):
             frame_count = int(self._imminent_frame_count)
             self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
@@ -167,6 +177,7 @@ class Receiver(StateMachine):
         window = ingest.get_window(now)
         if (
             window is None
+            or self._lacks_measurements
             or self._setup_deadline is not None
             or any(peer != aggregator for peer, _, _ in tasks)
         ):
@@ -228,6 +239,7 @@ class Receiver(StateMachine):
         for aggregator, (payloads, outcomes) in self._answers.items():
             answer = Answer(self._sequences[aggregator], payloads, outcomes or None)
             self.outbox.append((aggregator, answer))
+            self._lacks_measurements = not PROVISIONAL_OUTCOMES.issuperset(outcomes.values())
         self._answers.clear()
         if self._is_radio_sending != (now < self._sending_until):
             self._is_radio_sending = not self._is_radio_sending
@@ -273,7 +285,7 @@ class Receiver(StateMachine):
                 continue
             if task.query and (measurement := ingest.get_measurement(frame)):
                 if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
-                    self.old_frame = frame
+                    self._old_frame = frame
                 try:
                     payload = pursuit.answer_query(task.query, measurement)
                 except ProtocolError:

@@ -8,7 +8,7 @@ import numpy as np
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.express_kernel import BLOCKED, INTERRUPTED, add_task
+from spectrum_watch.receiver.express_kernel import INTERRUPTED, add_task
 from spectrum_watch.receiver.express_loop import REQUEST_TIMEOUT_S, follow_requests
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
@@ -40,7 +40,7 @@ class _ReceiverServer(Server):
         """The aggregator's link and the radio's, while `Receiver.express` is set."""
         self._has_handles = True
         self._buffers = _create_buffers()
-        self._deadline = self._express_time = 0.0
+        self._deadline = 0.0
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
@@ -86,8 +86,6 @@ class _ReceiverServer(Server):
                 self.close_link(link, create_error(end), now)
             elif start < end:
                 self.deliver_data(link, self._buffers[index, start:end].tobytes(), now)
-        if status == BLOCKED:  # As for missing frames. Changing paths costs more than a request.
-            self._express_time = self._receiver.commit_time
 
     def advance(self, now: float) -> float:
         receiver = self._receiver
@@ -112,13 +110,7 @@ class _ReceiverServer(Server):
             receiver.writes = []
         if radio is None or receiver.radio not in self.peers:
             return
-        if receiver.old_frame is not None:  # The next ones are read ahead.
-            self._express_time = now
-        if (
-            now >= self._express_time
-            and self._has_handles
-            and (peer := receiver.start_express(now))
-        ):
+        if self._has_handles and (peer := receiver.start_express(now)):
             self._select_express_links((self.peers[peer], radio), now)
         radio.is_deferred = bool(receiver.express) or not receiver.is_waiting_for_radio
         self.update_interest(radio)

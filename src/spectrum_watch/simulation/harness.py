@@ -20,8 +20,6 @@ from spectrum_watch.simulation.radios import UNBOUNDED_FRAME_COUNT, RadioFleet
 from spectrum_watch.simulation.sources import Source
 
 READY_TIMEOUT_S = 300.0
-MAX_READY_BACKLOG_S = 6.0
-"""Frames from before the radios start are `insufficient`, which can take the outage timeout."""
 START_DELAY_S = 0.45
 """Time to close the frames that precede the first. It must be within the clock tolerance."""
 
@@ -84,7 +82,7 @@ class SimulatedCluster:
         self._stack.close()
 
     def wait_until_ready(self, on_progress: Callable[[int], None] = lambda _: None) -> None:
-        """Wait for every node. `on_progress` gets the number of connected receivers."""
+        """Wait for every node and a current log. `on_progress` gets the receivers' count."""
         configuration = self.cluster.configuration
         deadline = time.monotonic() + READY_TIMEOUT_S
         state = "no gateway answered"
@@ -99,15 +97,14 @@ class SimulatedCluster:
                     continue
                 on_progress(status.connected_receiver_count)
                 state = f"{status.connected_receiver_count} receivers connected; {status.problems}"
-                saved_time = configuration.band.get_start_time(
-                    status.last_saved_frame or status.first_frame
-                )
+                next_frame = (status.last_saved_frame or status.first_frame) + 1
+                backlog_s = time.time() - configuration.band.get_start_time(next_frame + 1)
                 if (
                     are_radios_ready
                     and status.connected_receiver_count == len(configuration.receivers)
                     and status.connected_aggregator_count == len(configuration.aggregators)
                     and all(holder.state == "serving" for holder in status.holders)
-                    and time.time() - saved_time < MAX_READY_BACKLOG_S
+                    and backlog_s < START_DELAY_S + configuration.timing.latency_budget_ms / 1000
                 ):
                     return
         raise TimeoutError(f"the cluster was not ready after {READY_TIMEOUT_S:.0f} s: {state}")
