@@ -5,6 +5,7 @@ import logging
 import os
 import resource
 from collections.abc import Callable
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -12,6 +13,9 @@ from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
+
+NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GATEWAY: -8}
+"""Every frame waits for each of these several times, so they precede a machine's other work."""
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
@@ -47,6 +51,9 @@ def run_node(
         # On a shared machine a woken receiver must not preempt the aggregator that is still
         # sending to the others, nor a holder in the middle of a commit.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    else:
+        with suppress(PermissionError):  # It needs root, CAP_SYS_NICE or RLIMIT_NICE.
+            os.nice(NICENESS[node.role])
     gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
     gc.enable()
     run(cluster, node)

@@ -83,7 +83,7 @@ def serve_jobs(connection: Connection) -> None:
             raise result
         return result
 
-    os.nice(NICENESS)
+    os.nice(max(NICENESS - os.nice(0), 0))
     gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
     configuration, data_directory = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
