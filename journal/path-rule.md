@@ -77,3 +77,25 @@ The aim for costly round trips was two iterations in 99.7% of frames at 800 B, a
 strong new channels are unfitted, a weak new one stands only 3 to 5σ above idle, among the best idle
 channels. Each guess at it needs a state of its own, because a map's scores are leave-one-out at its exact support.
 `experiments/fusion_variants.py` varies the price and the first scan.
+
+## A fresh seed, and the running cluster
+
+Seed 29 gave the tables of `docs/algorithm.md`. Most rows ran the benchmark's runs in separate processes that
+shared one fleet, and `shrinking` was stopped at 1,400 or 1,500 frames for lack of machine time.
+
+`structured` under `shrinking` misses the target of 99.5%. Its mismatches reach iteration 16: each loss of 5% changes
+the near-ties that the last plan followed. By then 46% of the roster is left. A coordinator restarts a frame
+under 60%, and the benchmark does not model that. It was not changed after seeing the result.
+
+`replay` on one 32-core machine, loopback:
+
+| Dataset | Receivers | Maps | p50; p99 ms | Coordinator MB, first and last | Result |
+|---|---|---|---|---|---|
+| A 12-channel carrier at the threshold | 800 | 2,100 | 1,952; 3,578 | 235; 253 | 200 of 200 match over the contributors, 96% over the roster |
+| The same, a later commit | 800 | 2,100 | 2,237; 4,248 | 230; 248 | 99.95% of all over the contributors, 95.3% over the roster |
+| `weak-hopping` | 800 | 4,000 | 51; 484 | 222; 223 | No growing backlog |
+| `weak-hopping` | 100 | 4,000 | 126; 582 | 221; 225 | No growing backlog |
+| A survey with 120 occupied channels, two runs | 100 | 3,600 | 34; 76 | 212; 216 | All `saturated` |
+
+The carrier's frames take 3.7 iterations, and that cluster stays 2 s behind. It then excludes receivers as `late`, up
+to 300 at once, from 13 to 22% of the maps, which costs the match over the roster.

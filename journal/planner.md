@@ -76,6 +76,8 @@ continued past the true result raised it, so the scan was too narrow or omitted.
 queries and cheap round trips, where it was not measured. `co-sited` barely responds to effort. About half of its
 failures are a near-tie within a carrier, and most others a vote floor that came out lower than planned.
 
+On seed 29, the kept variant gave `limit-20` 1.2% fourth iterations, so its p99 is still 4.
+
 The receivers' work was left as it is. A `mixed` frame has two scans and 6 states, and the second scan cannot be
 omitted, because strong hopping channels mask the first. The cheap budget's narrower scans take 61 µs a frame
 instead of 73, with twice the third iterations even when plans have all answers (seed 11).
