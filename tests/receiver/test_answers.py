@@ -143,3 +143,13 @@ def test_radio_whose_frames_are_all_refused_as_future_has_no_measurement():
     driver.send_frames(frame - 50)
     driver.take_answers()
     assert driver.get_outcome(frame - 1) is Outcome.DELAYED
+
+
+def test_values_that_recur_after_a_refused_measurement_are_valid():
+    driver = Driver(measurement_log_frames=1)
+    (refusal,) = driver.send_frames(10, 11)
+    assert refusal.frame == 11
+    driver.commit()
+    driver.report_saved(11)
+    driver.deliver(RADIO, create_measurement(12, seed=10))
+    assert driver.get_outcome(12) is Outcome.STORED

@@ -173,6 +173,8 @@ class Ingest:
         self._radio_offset_s = max(self._radio_offset_s, frame * self._frame_period_s - now)
         if self._admit_measurement(frame, values, now):
             self._store_measurements(frame, [values])
+        elif frame > self.newest_frame and values != self._newest_values:
+            self._newest_values = b""  # They are no longer the radio's previous values.
 
     def get_window(self, now: float) -> Window | None:
         first_frame = self.newest_frame + 1
