@@ -77,4 +77,8 @@ SOMP's, which the documented behaviour needs, and nothing else.
 |---|---|---|
 | `partition` reported no recovery rate, after 17 s of late maps | The recovery phase began when live maps were timely, which a heavy recovery postponed until it was over | The phase also begins with the first recovered map |
 | `power-loss` used 99.2% of the acknowledged measurements | 48 receivers that had just started counted as slow, and the backlog did not wait for slow receivers | An old backlog waits for all whose answers are not overdue |
+| It still used only 99.98% in an overloaded fleet | Probably answers that were overdue only because they were queued | Under congestion it waits for those too. The next run used all |
+| On `field`, a healthy cluster took 35 s to count as recovered | The check needed one map with all 800 receivers | On lossy links, each receiver must have contributed to some current map |
+| Correct radios were refused as ahead, on a starved machine | A step judged measurements by the time of its start, and had waited for the CPU since | The time of the read |
+| Simulator, `outage` seed 319: a valid measurement was `invalid` | After 60 refusals by a full log, the receiver compared it with the last stored one, a workload period earlier | A refused measurement also ends the comparison |
 | Simulator, `full` seed 594: an acknowledged measurement was `invalid` | The workload repeats after 61 frames. A radio skipped one period, so it did repeat its buffer | The checker accepts `invalid` only for a measurement that equals its radio's previous one |
