@@ -95,6 +95,7 @@ def test_streams_that_stop_reading_resume_exactly(gateway):
 def test_requests_are_authorized_and_complete(gateway):
     client = gateway.client
     assert client.get("/v1/status", headers={"host": "example.org"}).status_code == 401
+    wait_until(lambda: client.get("/v1/status").json()["last_indexed_frame"])
     export = client.get(f"/v1/exports/csv?to_frame={FIRST_FRAME + 20_000}")
     assert len(export.text.splitlines()) == 20_001
     rows = "".join(f"L{number},{'x' * 200},1,2\n" for number in range(10_000))
