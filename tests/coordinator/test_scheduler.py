@@ -499,3 +499,14 @@ def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
         cluster.run_for(0.5)
     saved = [item for record in cluster.observer.records for item in record.attachments]
     assert saved == [b"licences"]
+
+
+def test_frame_behind_an_unfinished_one_excludes_no_receiver(cluster):
+    frame = cluster.current_frame + 2
+    cluster.get_outcome = lambda _, key: Outcome.IMMINENT if key == frame else Outcome.STORED
+    cluster.run_for(BUDGET_S / 2)
+    cluster.delays_s[39] = 0.9 * BUDGET_S
+    cluster.run_for(BUDGET_S / 5)
+    cluster.delays_s[39] = 0.001
+    records = cluster.run_for(4 * INSUFFICIENT_TIMEOUT_S)
+    check_maps([record for record in records if record.frame > frame], ((0, 39),))

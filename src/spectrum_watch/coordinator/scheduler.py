@@ -93,12 +93,13 @@ class Scheduler:
         for job in self._list_unfinished_jobs():
             if self.solver.evaluation_count >= (recovery_limit if job.is_recovery else limit):
                 return True
-            if job.needs_task or not (is_tick or job in updated_jobs):
+            is_due = is_tick or job in updated_jobs or (is_oldest and job.result)
+            if job.needs_task or not is_due:
                 pass
             elif job.is_recovery and self._is_resend_pending(job):
                 self._postpone_recovery(job)
             elif job.exchanges[-1].quorum_at is not None:
-                self.solver.evaluate_job(job, now, is_tick)
+                self.solver.evaluate_job(job, now, is_tick, is_oldest)
                 if is_oldest and not job.is_recovery:
                     self._outage_timer.note_map(job)
             elif is_tick and (is_oldest or job.is_recovery or not job.expects_quorum):

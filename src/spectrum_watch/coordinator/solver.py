@@ -34,7 +34,7 @@ MIN_PLANNING_FRACTION = 0.7
 """The shares of the asked receivers from whose answers the next query is planned: at once, and at a
 tick. The first is what all aggregators report together; the second lets one in eight be behind."""
 
-MAX_MISSING_FRACTION = 0.02
+MAX_MISSING_FRACTION = 0.015
 MAX_CHANGE_PROBABILITY = 0.03
 """Excluding the missing receivers is cheap if they are this few, and this unlikely to matter."""
 
@@ -67,6 +67,7 @@ class Solver:
         self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._routing = routing
         self._health = health
         self._counters = counters
@@ -88,6 +89,8 @@ class Solver:
         asked = self.get_usable_receivers(job)
         if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
             asked &= job.replies.asked
+        if job.exchanges and now > job.exchanges[-1].asked_at + self._budget_s:
+            job.end_time, job.is_bulk = None, True  # In an overload, exclusion saves no deadline.
         query, job.next_query = job.next_query, None
         if query is None and not job.is_range:
             recent = self._histories[job.is_recovery].list_results()
@@ -143,7 +146,7 @@ class Solver:
         for _, exchange, assignments in self._tasks.values():
             exchange.replies.remove_receivers(receivers & assignments.get(aggregator, 0))
 
-    def evaluate_job(self, job: Job, now: float, is_tick: bool) -> None:
+    def evaluate_job(self, job: Job, now: float, is_tick: bool, is_oldest: bool) -> None:
         """Set `job.next_query` or `job.record` if it is time. Its last iteration has a quorum."""
         exchange, replies = job.exchanges[-1], job.replies
         awaited = self.get_awaited_receivers(job)
@@ -161,6 +164,8 @@ class Solver:
             return
 
         def may_end() -> bool:
+            if job.result and awaited and not (is_oldest or job.is_recovery):
+                return False  # Maps leave in order, so waiting costs nothing yet.
             return is_due or job.result is None or _is_cheap(job.result, missing_count)
 
         if may_end() and (count != exchange.evaluated_count or job.result is None):
@@ -193,9 +198,7 @@ class Solver:
         replies = job.replies
         if job.is_recovery:
             return replies.pending
-        ignored = self._routing.lagging
-        if job.is_bulk:  # In a congested fleet, an overdue answer may only be queued.
-            ignored = 0 if self._routing.pacing.is_congested else self._routing.stalled
+        ignored = 0 if job.is_bulk else self._routing.lagging  # A backlog makes answers overdue.
         awaited = replies.pending & ~ignored & ~replies.outcomes[Outcome.WAITING]
         return awaited if job.end_time is None else awaited & ~replies.outcomes[Outcome.DELAYED]
 
@@ -205,7 +208,8 @@ class Solver:
         asked_at, quorum_at = exchange.asked_at, exchange.quorum_at or exchange.asked_at
         if job.end_time is None:
             limit_time = deadlines.get_backlog_time(asked_at, quorum_at)
-            if job.is_recovery:  # Only a receiver that keeps its link without answering gets here.
+            if job.is_recovery or (job.is_bulk and exchange.quorum_at is not None):
+                # Only a receiver that keeps its link without answering gets here.
                 limit_time += 2 * self._link_timeout_s
             return limit_time, limit_time
         return (
