@@ -382,7 +382,7 @@ setting is slower than separate machines were: 800 receivers and the delaying ag
 
 - **Wrong guess: a core for each aggregator is enough.** Five on an 8-core machine left 38% of it idle,
   but its tunnel's one thread ran at 78 to 92%, and TCP's round trips were about twice the configured
-  ones. One aggregator to a machine took the median from 192 to 150 ms. The code's share of that is nil:
+  ones. One aggregator to a machine took the median from 192 to 150 ms. The newer code does not explain it:
   one run of 6b8f501 on the first layout gave 200/344 ms (p50/p99).
 - **A first run of 10,000, at 542b1a1, had a stale host list**, so 1,992 receivers had no radio and
   four aggregator machines were overloaded. It ran 13 to 18 s behind, with 77% participation.
@@ -390,3 +390,4 @@ setting is slower than separate machines were: 800 receivers and the delaying ag
   successor started behind. A coordinator receives about 22 kB per aggregator and frame at 4,000.
 - A receiver machine that runs out of cores stays excluded for minutes: one contributed to 27 and 33% of
   two runs, the second with only 2% steal. So the 10% steal filter does not remove every slow machine.
+- A first series of 800 on 8-core receiver machines, at 68f7de4, was stopped unread to take newer code.
