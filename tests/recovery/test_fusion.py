@@ -155,6 +155,23 @@ def test_result_equals_the_reference_over_the_last_contributors(band):
     assert sum(actual != expected for actual, expected in results) <= 1
 
 
+@pytest.mark.parametrize("is_round_trip_costly", [False, True])
+def test_frame_verifies_if_awaited_receivers_miss_every_deadline(large_band, is_round_trip_costly):
+    frames = np.array([large_band.create_co_sited_frame(seed) for seed in range(25)])
+    is_timely = np.arange(300) % 6 > 0
+    expected = large_band.reference.run(frames, np.tile(is_timely, (len(frames), 1)))
+    policy = Policy(300, is_round_trip_costly)
+    for frame, result in zip(frames, expected, strict=True):
+        timely = {r: data for r, data in encode_measurements(frame).items() if is_timely[r]}
+
+        def collect(query, _, measurements=timely):
+            return large_band.fleet.collect(query, measurements)
+
+        occupancy, iterations = run_iterations(large_band.shape, policy, collect)
+        assert (occupancy.channels, occupancy.is_verified) == (result.channels, True)
+        assert len(iterations) <= 8
+
+
 @pytest.mark.parametrize("missed_iterations", [(2,), (1, 2), (1, 3), (2, 4)], ids=str)
 def test_local_emitter_survives_iterations_that_its_receivers_miss(large_band, missed_iterations):
     for seed in range(15):

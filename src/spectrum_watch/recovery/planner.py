@@ -99,7 +99,7 @@ _LATE_STAGE = Stage(Effort(3.0, 64, 800, 96), 2000)
 @dataclass(frozen=True, slots=True)
 class Policy:
     expected_count: int
-    """The number of receivers that will probably answer the query."""
+    """The number of receivers that have answered or are still awaited."""
     is_round_trip_costly: bool
 
     @property
@@ -113,6 +113,8 @@ class _AnnotatedQuery(Query):
 
     hints: Hints | None = field(default=None, compare=False)
     prediction: Occupancy | None = field(default=None, compare=False)
+    timely_count: int | None = field(default=None, compare=False)
+    """The preceding iteration's contributors at its deadline. None if the plan may be early."""
 
 
 def get_prediction(query: Query) -> Occupancy | None:
@@ -146,7 +148,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         state = State((1 << len(support)) - 1, REPORT_ORDERED)
         return Query(tuple(support), (), (state, _FALLBACK_STATE), is_last=True)
     number, budget = len(iterations) + 1, policy.budget
-    count = max(policy.expected_count, iterations[-1].decode_evidence(shape).contributor_count)
+    count = _predict_contributor_count(iterations[-1], policy)
     criterion = create_criterion(shape, count, number, _PLANNED_RISK_FRACTION)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
@@ -162,6 +164,8 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)
+    if len(iterations) > _MAX_EARLY_PLAN_COUNT:
+        query = replace(query, timely_count=iterations[-1].total.contributors.bit_count())
     if number < MAX_ITERATION_COUNT:
         return query
     # The predicted result may hold a channel that no term confirms, which makes it ineligible.
@@ -182,6 +186,17 @@ def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: 
     )
     scans = join_usable_scans(shape, iterations)
     return len(verify_path(criterion, evidence.table, scans, shape.channel_count)) > 0
+
+
+def _predict_contributor_count(iteration: Iteration, policy: Policy) -> int:
+    """Return the count to plan for. It sets the threshold, and so the state where SOMP stops.
+
+    Awaited receivers count unless they missed the deadlines of `iteration` and its predecessor.
+    """
+    query, count = iteration.query, policy.expected_count
+    if isinstance(query, _AnnotatedQuery) and query.timely_count is not None:
+        count = min(count, query.timely_count)
+    return max(count, iteration.total.contributors.bit_count())
 
 
 def _build_model(
@@ -205,7 +220,7 @@ def _build_query(
     flags: Integers,
     width: ProposalWidth,
     predicted: Floats | None,
-) -> Query:
+) -> _AnnotatedQuery:
     digits, count = members.tobytes().translate(_BINARY_DIGITS), members.shape[1]
     reports: defaultdict[bytes, int] = defaultdict(int)
     for row, flag in enumerate(flags.tolist()):
