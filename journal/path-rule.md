@@ -99,3 +99,27 @@ under 60%, and the benchmark does not model that. It was not changed after seein
 
 The carrier's frames take 3.7 iterations, and that cluster stays 2 s behind. It then excludes receivers as `late`, up
 to 300 at once, from 13 to 22% of the maps, which costs the match over the roster.
+
+## Planning for receivers that never arrive
+
+On separate machines (commit 086c64b, 800 receivers, `co-sited`, seed 9105), 44 of 3,000 frames reached iteration 16, and
+195 of 200 sampled maps matched over their contributors, under the target of 99.5%. The sample held exactly five of the 44.
+All 44 lie in 1.1 s of one overload (frames 179948637226 to 179948637334), with about 538 or 669 contributors.
+
+The planner used the threshold for all awaited receivers, and the verifier the one for the contributors, which is higher as
+a mean term. With a carrier between the two, no query measured the state where SOMP stops. The benchmark's schedules
+never showed it, because they tell the planner the next count to within 1%.
+
+The 44 frames offline, without recent results, and with a random subset of the receivers in time from iteration 3
+while all 800 are awaited. Late answers join two iterations later. Cells are matches; unverified frames:
+
+| In time | Plan for the awaited (before) | For the last count | For the larger of the last two (kept) |
+|---|---|---|---|
+| All (`complete`), or `early` with costly round trips | 44; 0 | | |
+| 538 | 22; 25 | 44; 0 | 44; 0, in at most 7 iterations |
+| 669 | 26; 27 | 44; 0 | 44; 0, in at most 8 |
+| 538 and 800 alternately | 44; 0 | 32; 14 | 44; 0 |
+| 538, 669 or 800 at random | 44; 0 | 44; 1 | 44; 1 |
+
+The kept rule changes none of a frame's first four queries. The cycle 538, 538, 800 would defeat it; a query that
+covers both counts was not built. The run on separate machines was not repeated.
