@@ -47,7 +47,7 @@ radio. On 20 cores of a slow host the minimum work is still too much: p99 2.7 s.
 
 **Wrong guess: that priorities would fix it.** Receivers at niceness 15 or 19 avoided the collapse, but a few
 then starved for 100 ms, and the last iteration waits for them (p99 423 to 919 against 392). Servers at −10
-made it far worse (2,040 against 321): the load balancer crowded the radios onto the other cores. Niceness stays 5.
+made it far worse (2,040 against 321): the load balancer crowded the radios onto the other cores. `compiled-links.md` revises this.
 
 ## Deadlines
 

@@ -165,5 +165,5 @@ def test_bench_reports_every_frame_and_removes_its_cluster(tmp_path):
     assert report["statuses"] == {"ok": 100}
     assert report["agreement"]["match_rate_over_contributors"] >= 0.95
     assert report["latency"]["p50_ms"] <= report["latency"]["p99_ms"]
-    assert report["traffic_per_frame"]["receiver_bytes_to_aggregator"] > 0
+    assert report["traffic_per_frame"]["receiver_bytes_to_aggregator"] > 32 * 200
     assert not list(tmp_path.iterdir())

@@ -502,11 +502,9 @@ def test_repeated_change_that_crosses_its_result_is_saved_once(cluster):
 
 
 def test_frame_behind_an_unfinished_one_excludes_no_receiver(cluster):
-    frame = cluster.current_frame + 2
-    cluster.get_outcome = lambda _, key: Outcome.IMMINENT if key == frame else Outcome.STORED
-    cluster.run_for(BUDGET_S / 2)
-    cluster.delays_s[39] = 0.9 * BUDGET_S
-    cluster.run_for(BUDGET_S / 5)
-    cluster.delays_s[39] = 0.001
-    records = cluster.run_for(4 * INSUFFICIENT_TIMEOUT_S)
-    check_maps([record for record in records if record.frame > frame], ((0, 39),))
+    frame = cluster.current_frame + 1
+    delayed = {(number, frame) for number in range(40)} | {(39, frame + 1)}
+    cluster.get_outcome = lambda *key: Outcome.IMMINENT if key in delayed else Outcome.STORED
+    cluster.run_for(2 * BUDGET_S)
+    delayed.clear()
+    check_maps(cluster.run_for(1), ((0, 39),))

@@ -31,6 +31,15 @@ class LinkState(NamedTuple):
     """In the link's buffer. Negative if the link has failed."""
 
 
+class Output(NamedTuple):
+    sent_at: float
+    """0 if nothing was answered."""
+    message_count: int
+    byte_count: int
+    unsent: tuple[int, int]
+    """A range of the output buffer."""
+
+
 @compile_cached(nogil=True)
 def follow_requests(
     states: NDArray[np.void],
@@ -41,13 +50,14 @@ def follow_requests(
     radio: Handle,
     buffers: Bytes,
     deadline: float,
-) -> tuple[int, float, tuple[int, int], tuple[LinkState, LinkState]]:
+) -> tuple[int, Output, tuple[LinkState, LinkState]]:
     """Block on the aggregator's link alone, until `deadline`, silence or other work.
 
-    Return the last status of `respond`, the time of the last answer, the unsent range of `output`,
-    and the state of the aggregator's and the radio's link, which have a row of `buffers` each.
+    Return the last status of `respond`, what was sent, and the state of the aggregator's and the
+    radio's link, which have a row of `buffers` each.
     """
     status, sent_at, request_time, radio_time = IDLE, 0.0, 0.0, 0.0
+    message_count = byte_count = 0
     while True:
         request_size, was_idle, unsent = 0, status == IDLE, (0, 0)
         if was_idle or poll_links(aggregator, radio, REQUEST_TIMEOUT_S, output):
@@ -57,6 +67,7 @@ def follow_requests(
         size, status = respond(states, measurements, pursuit, output, *inputs, now)
         if size:
             unsent, sent_at = write_link(aggregator, output, size), now
+            message_count, byte_count = message_count + 1, byte_count + size
             if unsent[1] < 0:
                 unsent, request_size = (0, 0), unsent[1]
         request_time = now if request_size else request_time
@@ -68,4 +79,4 @@ def follow_requests(
                 LinkState(request_time, states[0].request_offset, request_size),
                 LinkState(radio_time, states[0].radio_offset, radio_size),
             )
-            return status, sent_at, unsent, links
+            return status, Output(sent_at, message_count, byte_count, unsent), links

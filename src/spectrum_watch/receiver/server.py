@@ -69,12 +69,14 @@ class _ReceiverServer(Server):
     def _follow_requests(self, express: Express, deadline: float) -> None:
         aggregator, radio = links = self._express_links
         set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
-        status, sent_at, unsent, link_states = follow_requests(
+        status, output, link_states = follow_requests(
             *express.arguments, *links.values(), self._buffers, deadline
         )
         aggregator.socket.setblocking(False)
-        aggregator.sent_at = max(aggregator.sent_at, sent_at)
-        aggregator.unsent += express.pursuit.output.data[slice(*unsent)]
+        aggregator.sent_at = max(aggregator.sent_at, output.sent_at)
+        aggregator.sent_messages += output.message_count
+        aggregator.sent_bytes += output.byte_count
+        aggregator.unsent += express.pursuit.output.data[slice(*output.unsent)]
         self.update_interest(aggregator)
         now = time.monotonic()
         if status >= INTERRUPTED:
