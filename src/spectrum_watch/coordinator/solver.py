@@ -67,7 +67,6 @@ class Solver:
         self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
-        self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._routing = routing
         self._health = health
         self._counters = counters
@@ -89,8 +88,6 @@ class Solver:
         asked = self.get_usable_receivers(job)
         if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
             asked &= job.replies.asked
-        if job.exchanges and now > job.exchanges[-1].asked_at + self._budget_s:
-            job.end_time, job.is_bulk = None, True  # In an overload, exclusion saves no deadline.
         query, job.next_query = job.next_query, None
         if query is None and not job.is_range:
             recent = self._histories[job.is_recovery].list_results()
