@@ -391,3 +391,11 @@ setting is slower than separate machines were: 800 receivers and the delaying ag
 - A receiver machine that runs out of cores stays excluded for minutes: one contributed to 27 and 33% of
   two runs, the second with only 2% steal. So the 10% steal filter does not remove every slow machine.
 - A first series of 800 on 8-core receiver machines, at 68f7de4, was stopped unread to take newer code.
+- **The checker had a gap.** With `--radios` under 60% of the roster, no frame ever counted as due a
+  recovered map. The rehearsal's four recorders reported no violation with 1,385 due frames unrecovered. The
+  30-minute run therefore summed their acknowledgements for each frame. For an external cluster, `chaos` also reads no
+  holder alone and cannot know when a majority was down; backups and the faults' times covered those.
+- The run changed to 9b5f987 at its first total power loss. Its faults were scheduled by hand, further apart than the
+  rehearsal's, whose backlog had not drained. Receivers refused 0.2% of the measurements; the record has no reasons.
+- 1,972 acknowledged measurements were excluded as `no_measurement`, all within 2 s of the end of a cut between
+  400 radios and their receivers. The documented limit allows that for a late or unconnected radio.
