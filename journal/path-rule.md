@@ -113,13 +113,16 @@ never showed it, because they tell the planner the next count to within 1%.
 The 44 frames offline, without recent results, and with a random subset of the receivers in time from iteration 3
 while all 800 are awaited. Late answers join two iterations later. Cells are matches; unverified frames:
 
-| In time | Plan for the awaited (before) | For the last count | For the larger of the last two (kept) |
-|---|---|---|---|
-| All (`complete`), or `early` with costly round trips | 44; 0 | | |
-| 538 | 22; 25 | 44; 0 | 44; 0, in at most 7 iterations |
-| 669 | 26; 27 | 44; 0 | 44; 0, in at most 8 |
-| 538 and 800 alternately | 44; 0 | 32; 14 | 44; 0 |
-| 538, 669 or 800 at random | 44; 0 | 44; 1 | 44; 1 |
+| In time | Plan for the awaited (before) | For the last count | For the larger of the last two | For the largest of the later half (kept) |
+|---|---|---|---|---|
+| All (`complete`), or `early` with costly round trips | 44; 0 | | | |
+| 538 | 22; 25 | 44; 0 | 44; 0 | 44; 0, in at most 7 iterations |
+| 669 | 26; 27 | 44; 0 | 44; 0 | 44; 0, in at most 8 |
+| 538 and 800 alternately | 44; 0 | 32; 14 | 44; 0 | 44; 0 |
+| The cycle 538, 538, 800 | 44; 0 | | 33; 14 | 43; 2 |
+| 538, 669 or 800 at random (draws differ) | 44; 0 | 44; 1 | 44; 1 | 44; 0 |
+| 538, on 150 frames of seed 41 | 120; 54 | | 150; 0 | 150; 0, in at most 9 |
 
-The kept rule changes none of a frame's first four queries. The cycle 538, 538, 800 would defeat it; a query that
-covers both counts was not built. The run on separate machines was not repeated.
+The kept rule changes none of a frame's first four queries. The cycle is a little worse than before: at most every third plan
+has the right count, and its test case is an expected failure. A query that covers both counts was not built. The run on
+separate machines was not repeated.

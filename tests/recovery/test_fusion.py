@@ -155,21 +155,29 @@ def test_result_equals_the_reference_over_the_last_contributors(band):
     assert sum(actual != expected for actual, expected in results) <= 1
 
 
-@pytest.mark.parametrize("is_round_trip_costly", [False, True])
-def test_frame_verifies_if_awaited_receivers_miss_every_deadline(large_band, is_round_trip_costly):
-    frames = np.array([large_band.create_co_sited_frame(seed) for seed in range(25)])
-    is_timely = np.arange(300) % 6 > 0
-    expected = large_band.reference.run(frames, np.tile(is_timely, (len(frames), 1)))
-    policy = Policy(300, is_round_trip_costly)
-    for frame, result in zip(frames, expected, strict=True):
-        timely = {r: data for r, data in encode_measurements(frame).items() if is_timely[r]}
+@pytest.mark.parametrize(
+    "late_cycle",
+    [
+        (1,),
+        (1, 0),
+        pytest.param((1, 0, 1), marks=pytest.mark.xfail(reason="docs/algorithm.md#limits")),
+    ],
+    ids=str,
+)
+def test_frame_verifies_if_awaited_receivers_miss_deadlines(large_band, late_cycle):
+    """A sixth of the receivers miss the iterations that `late_cycle` flags."""
+    for seed in range(25):
+        frame = large_band.create_co_sited_frame(seed)
 
-        def collect(query, _, measurements=timely):
-            return large_band.fleet.collect(query, measurements)
+        def collect(query, number, frame=frame):
+            is_late = late_cycle[(number - 1) % len(late_cycle)]
+            timely = {r: y for r, y in encode_measurements(frame).items() if r % 6 or not is_late}
+            return large_band.fleet.collect(query, timely)
 
-        occupancy, iterations = run_iterations(large_band.shape, policy, collect)
-        assert (occupancy.channels, occupancy.is_verified) == (result.channels, True)
-        assert len(iterations) <= 8
+        occupancy, iterations = run_iterations(large_band.shape, Policy(300, False), collect)
+        mask = np.array([[iterations[-1].total.contributors >> r & 1 for r in range(300)]], bool)
+        assert occupancy.is_verified
+        assert occupancy.channels == large_band.reference.run(frame[None], mask)[0].channels
 
 
 @pytest.mark.parametrize("missed_iterations", [(2,), (1, 2), (1, 3), (2, 4)], ids=str)

@@ -113,8 +113,7 @@ class _AnnotatedQuery(Query):
 
     hints: Hints | None = field(default=None, compare=False)
     prediction: Occupancy | None = field(default=None, compare=False)
-    timely_count: int | None = field(default=None, compare=False)
-    """The preceding iteration's contributors at its deadline. None if the plan may be early."""
+    timely_counts: tuple[int, ...] = field(default=(), compare=False)
 
 
 def get_prediction(query: Query) -> Occupancy | None:
@@ -148,7 +147,8 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         state = State((1 << len(support)) - 1, REPORT_ORDERED)
         return Query(tuple(support), (), (state, _FALLBACK_STATE), is_last=True)
     number, budget = len(iterations) + 1, policy.budget
-    count = _predict_contributor_count(iterations[-1], policy)
+    timely_counts = _list_timely_counts(iterations[-1])
+    count = _predict_contributor_count(timely_counts, policy)
     criterion = create_criterion(shape, count, number, _PLANNED_RISK_FRACTION)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
@@ -164,8 +164,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)
-    if len(iterations) > _MAX_EARLY_PLAN_COUNT:
-        query = replace(query, timely_count=iterations[-1].total.contributors.bit_count())
+    query = replace(query, timely_counts=timely_counts)
     if number < MAX_ITERATION_COUNT:
         return query
     # The predicted result may hold a channel that no term confirms, which makes it ineligible.
@@ -188,15 +187,24 @@ def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: 
     return len(verify_path(criterion, evidence.table, scans, shape.channel_count)) > 0
 
 
-def _predict_contributor_count(iteration: Iteration, policy: Policy) -> int:
+def _list_timely_counts(iteration: Iteration) -> tuple[int, ...]:
+    """Return each iteration's contributor count up to `iteration`, without the answers that
+    arrived after the next query was planned."""
+    query = iteration.query
+    earlier_counts = query.timely_counts if isinstance(query, _AnnotatedQuery) else ()
+    return *earlier_counts, iteration.total.contributors.bit_count()
+
+
+def _predict_contributor_count(timely_counts: Sequence[int], policy: Policy) -> int:
     """Return the count to plan for. It sets the threshold, and so the state where SOMP stops.
 
-    Awaited receivers count unless they missed the deadlines of `iteration` and its predecessor.
+    Awaited receivers count unless they missed every deadline in the later half of the iterations.
+    With a fixed window, a periodic count could differ from every prediction.
     """
-    query, count = iteration.query, policy.expected_count
-    if isinstance(query, _AnnotatedQuery) and query.timely_count is not None:
-        count = min(count, query.timely_count)
-    return max(count, iteration.total.contributors.bit_count())
+    start, count = (len(timely_counts) + 1) // 2, policy.expected_count
+    if len(timely_counts) >= _MAX_EARLY_PLAN_COUNT + 2:  # Two ran to their deadlines.
+        count = min(count, max(timely_counts[start:]))
+    return max(count, timely_counts[-1])
 
 
 def _build_model(
