@@ -61,3 +61,7 @@ A co-sited replay that overloaded the machine lacked whole aggregators in a tent
 the roster in 96%. **Wrong guesses:** silent aggregators, then overdue receivers in backlog frames. A log showed live
 frames ending at their deadlines, and then waiting seconds behind an older frame. Now only the oldest frame excludes
 anyone: 3 of 2,100 maps were incomplete, and all 200 sampled ones matched.
+
+A rule from the wrong guesses stayed in for half an hour: a frame with an iteration longer than the budget waited for
+everyone. Three runs with it had p99 of 387 to 896 ms, and it was removed; other work disturbed two of them, so its own
+cost is unknown. Alternating the oldest-frame rule within one run showed no cost: p99 249 against 251 ms.
