@@ -95,9 +95,7 @@ class TaskTable:
             if entry is not None and receiver_id in entry.pending_receivers:
                 entry.payloads[receiver_id] = payload
                 entry.pending_receivers.remove(receiver_id)
-                entry.awaited_receivers.discard(receiver_id)
-                if len(entry.awaited_receivers) <= entry.report_count or entry.report_count < 0:
-                    self._stop_awaiting(entry, receiver_id)
+                self._stop_awaiting(entry, receiver_id)
         if answer.outcomes:
             for task_id, outcome in answer.outcomes.items():
                 entry = tasks.get(task_id)

@@ -50,8 +50,8 @@ STATE_TYPE = np.dtype(
 )
 State = Any
 
-IDLE, WAITING_FOR_RADIO, INTERRUPTED, BLOCKED = range(4)
-"""The last two need the state machine: for the unconsumed input, or for a task."""
+IDLE, WAITING_FOR_RADIO, INTERRUPTED = range(3)
+"""The last needs the state machine: for the unconsumed input, or for a task."""
 
 _DELAYED = int(Outcome.DELAYED)
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
@@ -123,7 +123,7 @@ def respond(
     # Each request of a link that skips no tick may cost one more wake-up.
     is_urgent = is_overdue and state.sequence != sequence and not state.is_paced
     status = WAITING_FOR_RADIO if is_urgent else IDLE
-    status = BLOCKED if is_blocked else status if is_consumed else INTERRUPTED
+    status = status if is_consumed and not is_blocked else INTERRUPTED
     has_answer = payload_count > 0 or state.sequence != sequence
     return size * has_answer, status
 

@@ -74,7 +74,7 @@ def follow_requests(
         radio_time = now if radio_size else radio_time
         is_silent = not request_size and (was_idle or not radio_size)
         is_link_ready = min(request_size, radio_size) >= 0 and unsent[0] == unsent[1]
-        if status >= INTERRUPTED or now >= deadline or is_silent or not is_link_ready:
+        if status == INTERRUPTED or now >= deadline or is_silent or not is_link_ready:
             links = (
                 LinkState(request_time, states[0].request_offset, request_size),
                 LinkState(radio_time, states[0].radio_offset, radio_size),

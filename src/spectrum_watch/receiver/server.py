@@ -79,7 +79,7 @@ class _ReceiverServer(Server):
         aggregator.unsent += express.pursuit.output.data[slice(*output.unsent)]
         self.update_interest(aggregator)
         now = time.monotonic()
-        if status >= INTERRUPTED:
+        if status == INTERRUPTED:
             self._receiver.stop_express(now)
         for index, link in ((1, radio), (0, aggregator)):
             received_at, start, end = link_states[index]
