@@ -22,6 +22,7 @@ from spectrum_watch.protocol.fusion import (
     Answer,
     Health,
     Membership,
+    OpenFrames,
     Poll,
     Progress,
     Request,
@@ -86,6 +87,7 @@ class Aggregator(StateMachine):
         self._partly_asked: set[int] = set()
         """The receivers for which some task that they have not been sent is not meant."""
         self._report_time = math.inf
+        self._open_frames: OpenFrames | None = None
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.COORDINATOR:
@@ -97,7 +99,7 @@ class Aggregator(StateMachine):
         if peer.role is Role.COORDINATOR:
             del self._unreported[peer]
             if peer == self._coordinator:  # Holders restored from a backup may issue lower epochs.
-                self._coordinator, self._epoch = None, NO_EPOCH
+                self._coordinator, self._epoch, self._open_frames = None, NO_EPOCH, None
                 self._table.close_all_tasks()
         elif self._links.pop(peer.number, None):
             self._table.remove_receiver(peer.number)
@@ -119,6 +121,9 @@ class Aggregator(StateMachine):
         elif type(message) is Poll:
             self._report_membership(peer, message.sent_at, now)
             self._update_pacing()
+        elif type(message) is OpenFrames:
+            self._open_frames = message
+            self._send_open_frames(self._assigned & self._links.keys())
         elif type(message) is LevelAnswer:
             self._levels.handle_answer(peer.number, message)
         elif type(message) is LevelQuery:
@@ -166,6 +171,7 @@ class Aggregator(StateMachine):
         if changed := self._assigned ^ assigned:
             self._partly_asked |= changed
             self._unsent |= changed
+            self._send_open_frames(changed & assigned)
             self._assigned, self._has_new_round_trips = assigned, True
             self._update_pacing()
         for task, bitmap in tick.tasks:
@@ -176,6 +182,10 @@ class Aggregator(StateMachine):
             tardy = None if is_bulk else self._pacing.tardy
             self._table.open_task(task, frame, assigned - excluded, lagging, tardy, deadline)
             self._partly_asked |= excluded & assigned
+
+    def _send_open_frames(self, receivers: set[int]) -> None:
+        if self._open_frames:
+            self.outbox += [(self._links[key].node, self._open_frames) for key in receivers]
 
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""

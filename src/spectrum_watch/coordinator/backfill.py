@@ -13,13 +13,15 @@ from collections.abc import Container
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
-from spectrum_watch.coordinator.frame_set import FrameSet
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import MAX_RECOVERED_COUNT, MapRecord, Status, decode_record
 from spectrum_watch.replication.reader import RotatingReader
 
 MAX_LISTED_RANGE_COUNT = 32
+ANNOUNCEMENT_PERIOD_S = 0.5
 
 
 class Backfill:
@@ -41,6 +43,11 @@ class Backfill:
         self._maps: list[MapRecord] = []
         self._closed_end_frame = 0
         self._unsaved: deque[MapRecord] = deque([last_record] if last_record else [])
+        self._announcement: tuple[int, OpenFrames] | None = None
+        """The frame up to which the log must be saved first, and the receivers' next message."""
+        self._announcement_time = -math.inf
+        self._is_announcement_due = False
+        self._unannounced_frame = 0
 
     def create_read(self, connected: Container[NodeId], now: float) -> tuple[NodeId, Read] | None:
         if not self._unread:
@@ -95,12 +102,23 @@ class Backfill:
             self._counters["recovered_maps"] += len(maps)
             record = replace(record, recovered=tuple(maps))
         if is_recoverable:
-            self._unrecovered.append_range(record.frame, record.end_frame)
+            self._unrecovered.add_range(record.frame, record.end_frame)
             self._unrecovered_count += record.frame_count
         if self._unrecovered.range_count:
             record = self._list_unrecovered_frames(record)
         self._unsaved.append(record)
+        if self._is_announcement_due and record.unrecovered and self._announcement is None:
+            self._announcement = record.end_frame, self._describe_open_frames(record.end_frame)
         return record
+
+    def take_announcement(self, saved_end_frame: int, now: float) -> OpenFrames | None:
+        """Return a message for every receiver, periodically while any frame is unrecovered."""
+        message = None
+        if self._announcement and self._announcement[0] <= saved_end_frame:
+            message, self._announcement = self._announcement[1], None
+            self._announcement_time = now + ANNOUNCEMENT_PERIOD_S
+        self._is_announcement_due = now >= self._announcement_time
+        return message
 
     def get_closed_end_frame(self, saved_end_frame: int) -> int:
         """Return the frame before which receivers may discard. Only saved records count."""
@@ -109,6 +127,15 @@ class Backfill:
             ranges = record.unrecovered
             self._closed_end_frame = ranges[0][0] if ranges else record.end_frame
         return self._closed_end_frame
+
+    def _describe_open_frames(self, end_frame: int) -> OpenFrames:
+        """Successive calls cycle through the ranges, if one message cannot hold them all."""
+        start_frame, self._unannounced_frame = self._unannounced_frame, 0
+        frames = self._unrecovered.intersect_range(start_frame, end_frame)
+        ranges = frames.list_ranges(MAX_OPEN_RANGE_COUNT)
+        if len(ranges) < frames.range_count:
+            end_frame = self._unannounced_frame = ranges[-1][1]
+        return OpenFrames(start_frame, end_frame, ranges)
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
         ranges = self._unrecovered.list_ranges(MAX_LISTED_RANGE_COUNT)

@@ -12,10 +12,11 @@ from msgspec import Meta, Struct
 from spectrum_watch.protocol.control import ReceiverId
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery, LevelRequest, LevelSummary
-from spectrum_watch.protocol.records import FRAME_LIMIT, Frame
+from spectrum_watch.protocol.records import FRAME_LIMIT, Frame, FrameRanges
 from spectrum_watch.protocol.replication import Epoch
 
 MAX_TASK_COUNT = 64
+MAX_OPEN_RANGE_COUNT = 256
 """In one message."""
 
 NUMBER_LIMIT = 2**62
@@ -148,7 +149,18 @@ class Membership(Message, frozen=True, tag=26):
     """By how much the median recent answer exceeded its link's shortest round trip."""
 
 
-CoordinatorToAggregator = Tick | Poll | LevelQuery
+class OpenFrames(Message, frozen=True, tag=27):
+    """From `start_frame` up to `end_frame`, only the frames of `ranges` may still get a map.
+
+    It follows from saved records, so it stays true in whatever order it arrives.
+    """
+
+    start_frame: Frame
+    end_frame: Frame
+    ranges: Annotated[FrameRanges, Meta(max_length=MAX_OPEN_RANGE_COUNT)]
+
+
+CoordinatorToAggregator = Tick | Poll | LevelQuery | OpenFrames
 AggregatorToCoordinator = Sums | Membership | LevelSummary
-AggregatorToReceiver = Request | LevelRequest
+AggregatorToReceiver = Request | LevelRequest | OpenFrames
 ReceiverToAggregator = Answer | Health | LevelAnswer

@@ -15,6 +15,7 @@ from spectrum_watch.protocol.fusion import (
     PROVISIONAL_OUTCOMES,
     Answer,
     Health,
+    OpenFrames,
     Outcome,
     Request,
     Task,
@@ -148,6 +149,8 @@ class Receiver(StateMachine):
             self._sequences[peer], self._answers[peer] = message.sequence, ({}, {})
             for task in message.tasks:
                 self._tasks.append((peer, saved_end_frame + task.frame_offset, task))
+            return
+        if type(message) is OpenFrames:
             return
         if type(message) is LevelRequest:
             if self.ingest.pursuit:
