@@ -44,5 +44,19 @@ class HolderStatus(Message, frozen=True, tag=43):
     signs_checkpoints: bool = True
 
 
-GatewayToHolder = Subscribe | Read
-HolderToGateway = Segment | HolderStatus
+class EndQuery(Message, frozen=True, tag=44):
+    """Ask where the saved log ends. A recovering holder does not answer."""
+
+    sent_at: float
+
+
+class EndReport(Message, frozen=True, tag=45):
+    sent_at: float
+    """Copied from the `EndQuery`, so that a report which waited in a buffer is known to be old."""
+    saved_end_frame: Frame
+    is_confirmed: bool
+    """A leader holds this holder's lease, and has announced no later saved frame."""
+
+
+GatewayToHolder = Subscribe | Read | EndQuery
+HolderToGateway = Segment | HolderStatus | EndReport
