@@ -15,7 +15,14 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.reads import (
+    EndQuery,
+    EndReport,
+    HolderStatus,
+    Read,
+    Segment,
+    Subscribe,
+)
 from spectrum_watch.protocol.records import encode_record
 from spectrum_watch.protocol.replication import (
     Accepted,
@@ -226,3 +233,14 @@ def test_continuous_writes_starve_neither_reads_nor_compaction(tmp_path):
         holder.advance(driver.now)
     assert (GATEWAY, Segment(1, GENESIS.hash, log.records[:512])) in holder.outbox
     assert driver.store.load()[0].start == log.positions[512]
+
+
+def test_log_end_is_confirmed_only_under_a_leader_and_without_lag(tmp_path):
+    driver, query = Driver(tmp_path), EndQuery(1.0)
+    assert not driver.exchange(GATEWAY, query)
+    driver.synchronize()
+    assert driver.exchange(GATEWAY, query) == [EndReport(1.0, GENESIS.frame, False)]
+    driver.exchange(LEADER, Prepare(EPOCH, 3, 2, 60, False, 3))
+    assert driver.exchange(GATEWAY, query) == [EndReport(1.0, GENESIS.frame, True)]
+    driver.exchange(LEADER, Commit(LOG.end))
+    assert EndReport(1.0, GENESIS.frame, False) in driver.exchange(GATEWAY, query)

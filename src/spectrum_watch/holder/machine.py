@@ -21,7 +21,14 @@ from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, Store, StoreError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.reads import (
+    EndQuery,
+    EndReport,
+    HolderStatus,
+    Read,
+    Segment,
+    Subscribe,
+)
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
     Append,
@@ -148,6 +155,8 @@ class Holder(StateMachine):
                 self.send(peer, Segment(message.request_id, b"", []))
         elif type(message) is Subscribe:
             self._handle_subscribe(peer)
+        elif type(message) is EndQuery:
+            self._handle_end_query(peer, message, now)
         elif self._write_error is not None:
             return  # The remaining messages need the disk.
         elif type(message) is Prepare:
@@ -291,6 +300,17 @@ class Holder(StateMachine):
         window = self.log.window
         if window.saved_count and not self.recovering:
             self.send(peer, Segment(0, *self.log.read_saved(window.saved.frame - 1)))
+
+    def _handle_end_query(self, peer: NodeId, query: EndQuery, now: float) -> None:
+        if self.recovering:
+            return
+        saved_frame = self.log.window.saved.frame
+        is_confirmed = (
+            self._lease.has_leader(now)
+            and self._write_error is None
+            and saved_frame >= self._fetcher.target_frame
+        )
+        self.send(peer, EndReport(query.sent_at, saved_frame, is_confirmed))
 
     def _publish(self) -> bool:
         """Send newly saved records to the subscribers, and return whether any were sent."""

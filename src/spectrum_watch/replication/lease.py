@@ -25,6 +25,10 @@ class Lease:
         if peer == self._owner:
             self._owner, self._expires_at = None, min(self._expires_at, now)
 
+    def has_leader(self, now: float) -> bool:
+        """Return whether an elected leader holds an unexpired lease."""
+        return self._renewal.confirmed_round > 0 and now < self._expires_at
+
     def discount_stall(self, now: float) -> None:
         """Limit how much of the lease one gap between this holder's events uses up.
 
