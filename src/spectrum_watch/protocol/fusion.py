@@ -112,12 +112,14 @@ Counters = Annotated[
     dict[Annotated[str, Meta(pattern="^[a-z_]{1,48}$")], Annotated[int, Meta(ge=0, lt=2**48)]],
     Meta(max_length=32),
 ]
+Fingerprint = Annotated[bytes, Meta(max_length=128)]
+FingerprintRanges = Annotated[tuple[tuple[Frame, Frame, Fingerprint], ...], Meta(max_length=64)]
 
 
 class Health(Message, frozen=True, tag=24):
     """A receiver's state, sent on connection and on change."""
 
-    fingerprint: Annotated[bytes, Meta(max_length=128)] | None
+    fingerprint: Fingerprint | None
     """None until the radio has supplied a matrix."""
     problem: Annotated[str, Meta(max_length=256)] | None
     counters: Counters
@@ -126,6 +128,8 @@ class Health(Message, frozen=True, tag=24):
     radio_condition: Annotated[str, Meta(max_length=32)] | None = None
     package_version: Annotated[str, Meta(max_length=64)] = ""
     """Set by the aggregator, from the receiver's `Hello`."""
+    previous_fingerprints: FingerprintRanges = ()
+    """(first frame, end frame, fingerprint) of the open frames measured with an earlier matrix."""
 
 
 class Poll(Message, frozen=True, tag=25):
