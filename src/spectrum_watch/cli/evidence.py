@@ -33,11 +33,13 @@ def report_bundle(
             "disk, or saved by version 0.1.0 or just before the holders restarted. "
             "--allow-unsigned only compares them with the service"
         )
+    manifest, summary = bundle.manifest, bundle.summary
+    may_lack_signature = subscriber and (allow_unsigned or manifest.format_version == 1)
+    if authority_path and not (bundle.signed_by or may_lack_signature):
+        options = "--url or -C" if manifest.format_version == 1 else "--allow-unsigned"
+        raise InputError(f"{path} has no signature; {options} only compares it with the service")
     if subscriber:
         _compare_with_service(bundle, subscriber)
-    elif authority_path and not bundle.signed_by:
-        raise InputError(f"{path} is intact, but has no signature; verify it with --url or -C")
-    manifest, summary = bundle.manifest, bundle.summary
     if as_json:
         print_json(
             {
@@ -80,6 +82,9 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
             print(f"  {replace_unprintable(line)}")
     elif is_compared:
         print("The receivers' locations match too. No signature was checked.")
+        print(
+            "NOT verified: the exporter, the export's time, and that no recovered map is omitted."
+        )
     elif summary.signature:
         print("Its origin is NOT verified: repeat with --authority to check the signatures.")
     else:

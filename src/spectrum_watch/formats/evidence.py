@@ -10,7 +10,7 @@ import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
-from itertools import chain, tee
+from itertools import chain, pairwise, tee
 from pathlib import Path
 from typing import Annotated, Any, BinaryIO, Literal, NamedTuple
 
@@ -34,6 +34,8 @@ from spectrum_watch.signatures import Authority, Signer
 
 MAX_LINE_BYTES = 64 * 2**20
 _SUMMARY_PREFIX = b'{"record_count":'
+_VERSION_1_RECORD_HEADER = 0x9B
+"""A MessagePack array of 11 fields. A relabelled bundle would need no signature."""
 
 _encode = msgspec.json.Encoder().encode
 
@@ -211,17 +213,31 @@ def _decode_manifest(line: bytes) -> Manifest:
         manifest = msgspec.json.decode(line, type=Manifest)
     except msgspec.DecodeError as error:
         raise InputError(f"line 1 is not an evidence manifest of version 1 or 2: {error}") from None
+    if line != _encode(manifest) + b"\n":
+        raise InputError("line 1 has an unknown or repeated field, or was reformatted")
     start, end = manifest.from_frame, manifest.to_frame
-    manifest.sections = manifest.sections or [Section(start, end, manifest.previous_hash)]
+    if manifest.format_version == 1:
+        fields = msgspec.structs.fields(Manifest)
+        if any(getattr(manifest, field.name) for field in fields if not field.required):
+            raise InputError("line 1 has format_version 1, but fields of version 2")
+        manifest.sections = [Section(start, end, manifest.previous_hash)]
     if not any(item.from_frame <= start < end <= item.to_frame for item in manifest.sections):
         raise InputError(f"no section holds frames {start} to {end}")
+    for earlier, later in pairwise(manifest.sections):
+        if later.from_frame < earlier.to_frame:
+            raise InputError(
+                f"a section starts at frame {later.from_frame}, before the previous one's "
+                f"to_frame {earlier.to_frame}"
+            )
+    if manifest.previous_hash != manifest.sections[0].previous_hash:
+        raise InputError("the manifest's previous_hash differs from that of its first section")
     return manifest
 
 
 def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
-    manifest = _decode_manifest(manifest_line := file.readline(MAX_LINE_BYTES))
-    if manifest_line.endswith(b"\r\n"):
+    if (manifest_line := file.readline(MAX_LINE_BYTES)).endswith(b"\r\n"):
         raise InputError("its line endings were converted to CRLF; verify the file as exported")
+    manifest = _decode_manifest(manifest_line)
     lines, unread_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
     section_hashes: dict[int, str] = {}
     unsigned_frames: list[range] = []
@@ -232,6 +248,10 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
             audit = CheckpointAudit(authority, compute_genesis_hash(manifest), section.from_frame)
             segments = _read_segments(numbered_lines, bytes.fromhex(section.previous_hash))
             for entry in iterate_entries(segments, section.from_frame, section.to_frame):
+                if manifest.format_version == 1 and entry.data[0] != _VERSION_1_RECORD_HEADER:
+                    raise InputError(
+                        f"it has format_version 1, but frame {entry.record.frame} has a newer one"
+                    )
                 yield entry
                 audit.add_entry(entry)
             section_hashes[section.to_frame - 1] = entry.hash.hex()
