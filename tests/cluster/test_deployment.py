@@ -98,6 +98,14 @@ def test_certify_names_every_node_to_restart(directory, capsys):
     assert capsys.readouterr().out == "Issued 13: receiver 0-11; holder 3\n"
 
 
+def test_package_without_tls_has_the_signing_keys(tmp_path):
+    layout = Layout([(0, 0, "north")] * 12, BAND, base_port=20_000)
+    directory = create_cluster(tmp_path / "cluster", layout).directory
+    package_machine(directory, tmp_path / "a", ["holder-1", "coordinator-0"])
+    with tarfile.open(tmp_path / "a") as archive:
+        assert set(archive.getnames()) == COMMON_FILES | {"tls/holder-1.pem"}
+
+
 def test_rehearsal_on_loopback_is_packaged_by_host(tmp_path):
     hosts = [f"127.0.0.{number}" for number in range(11, 16)]
     layout = Layout([(0, 0, "north")] * 12, BAND, hosts=hosts, base_port=20_000, tls=True)

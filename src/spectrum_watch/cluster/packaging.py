@@ -27,10 +27,11 @@ def write_package(cluster: Cluster, nodes: Sequence[NodeId], path: Path) -> None
 
 def _list_paths(cluster: Cluster, nodes: Sequence[NodeId]) -> list[Path]:
     paths = [cluster.directory / "cluster.toml"]
-    if cluster.configuration.tls:
-        radios = [NodeId(Role.RADIO, node.number) for node in nodes if node.role is Role.RECEIVER]
-        paths += [cluster.authority_path.parent, cluster.authority_path]
-        paths += [cluster.get_certificate_path(node) for node in (*nodes, *radios)]
+    radios = [NodeId(Role.RADIO, node.number) for node in nodes if node.role is Role.RECEIVER]
+    tls_paths = [cluster.authority_path.parent, cluster.authority_path]
+    tls_paths += map(cluster.get_certificate_path, (*nodes, *radios))
+    # Without TLS, only holders and gateways have keys, with which they sign evidence.
+    paths += [path for path in tls_paths if cluster.configuration.tls or path.exists()]
     if any(node.role is Role.GATEWAY for node in nodes):
         tokens = [cluster.get_token_path("read"), cluster.get_token_path("admin")]
         paths += [tokens[0].parent, *tokens, *tokens[0].parent.glob("webhook")]
