@@ -256,9 +256,9 @@ class Holder(StateMachine):
             return
         granted = self._lease.evaluate_probe(peer, probe, now) and self._write_error is None
         unix_time = self._read_wall_clock()
-        self.send(
-            peer, PreVote(probe.sent_at, unix_time, granted, self.recovering, self.log.promise)
-        )
+        saved_frame = 0 if self.recovering else self.log.window.saved.frame
+        state = self.recovering, self.log.promise, saved_frame
+        self.send(peer, PreVote(probe.sent_at, unix_time, granted, *state))
 
     def _handle_prepare(self, peer: NodeId, prepare: Prepare, now: float) -> None:
         if not self._check_holder_count(peer, prepare.holder_count):

@@ -50,6 +50,8 @@ class PreVote(Message, frozen=True, tag=31):
     granted: bool
     recovering: bool
     promise: Epoch
+    saved_end_frame: Frame = 0
+    """Zero while the holder is recovering."""
 
 
 class Prepare(Message, frozen=True, tag=32):

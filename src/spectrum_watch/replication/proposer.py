@@ -95,6 +95,8 @@ class Proposer(StateMachine):
         """Set by the coordinator: it reaches 60% of the receivers."""
         self.last_record: MapRecord | None = None
         """The end of the adopted and proposed log. Valid while `epoch` is not None."""
+        self.adopted_record: bytes | None = None
+        """The encoding of the last record at the election."""
         self.saved_end_frame = self._first_frame = configuration.first_frame
         self._node = node
         self._random = random
@@ -324,6 +326,7 @@ class Proposer(StateMachine):
         self._log = log = LogWindow(best.saved, best.records)
         term.adopted_end_frame = log.end.frame
         last_record = best.records[-1] if best.records else best.last_saved_record
+        self.adopted_record = last_record
         self.last_record = None if last_record is None else decode_record(last_record)
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
         self._heartbeat_time = now
