@@ -112,7 +112,7 @@ class Peer:
         self.connection.close()
 
     def send_hello(self, node, instance=1, peer_role=Role.RECEIVER):
-        self.send(create_hello(self.cluster.configuration.cluster_id, node, instance, peer_role))
+        self.send(create_hello(self.cluster.configuration, node, instance, peer_role))
 
     def open_session(self, node, instance=1):
         self.send_hello(node, instance)

@@ -160,6 +160,10 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
             if owner != node:
                 raise InputError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
 
+    def get_fixed_keys(self) -> dict[str, int | float]:
+        """Return the settings besides `cluster_id` on which all nodes must agree."""
+        return {"first_frame": self.first_frame} | msgspec.structs.asdict(self.band)
+
     def get_endpoints(self, role: Role) -> tuple[Endpoint, ...]:
         endpoints: tuple[Endpoint, ...] = () if role is Role.RADIO else getattr(self, f"{role}s")
         return endpoints

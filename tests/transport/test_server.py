@@ -16,10 +16,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Health, Poll, Progress, Request, Task
-from spectrum_watch.protocol.session import NODE_PROTOCOL_VERSION, PACKAGE_VERSION, Hello
+from spectrum_watch.protocol.session import (
+    NODE_PROTOCOL_VERSION,
+    PACKAGE_VERSION,
+    Hello,
+    IngestHello,
+    create_hello,
+)
 from spectrum_watch.transport.server import Server
 from tests.live_cluster import wait_until
 from tests.peers import (
@@ -105,7 +111,7 @@ def test_backlog_is_read_in_one_step(tmp_path, tls):
 def test_messages_sent_together_with_hello_arrive_in_order(tmp_path, start_server, tls):
     cluster = create_tiny_cluster(tmp_path, tls=tls)
     events = start_server(cluster).machine.events
-    hello = Hello(NODE_PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    hello = create_hello(cluster.configuration, RECEIVER, 1, Role.AGGREGATOR)
     messages = [Health(None, "x" * 200, {"count": count}) for count in range(500)]
     with connect_peer(cluster) as peer:
         peer.send(hello, *messages)
@@ -135,6 +141,33 @@ def test_bad_hello_is_refused_with_its_cause(cluster, start_server, fields, caus
         assert cause in peer.read_refusal()
     assert machine.events == []
     assert machine.counters["refused_connections"] == 1
+
+
+@pytest.mark.parametrize(
+    "key",
+    ["first_frame", "start_hz", "width_hz", "channel_count", "projection_count", "frame_period_ms"],
+)
+def test_nodes_that_disagree_on_a_fixed_key_refuse_each_other(cluster, start_server, key):
+    configuration = cluster.configuration
+    edit = {key: configuration.get_fixed_keys()[key] + 1}
+    if key != "first_frame":
+        edit = {"band": replace(configuration.band, **edit)}
+    listener = start_server(cluster).machine
+    edited = Cluster(cluster.directory, replace(configuration, **edit))
+    dialer = start_server(edited, RECEIVER, dial=[AGGREGATOR]).machine
+    assert key in wait_until(lambda: dialer.peer_refusals.get(AGGREGATOR))
+    assert key in wait_until(lambda: listener.peer_refusals.get(RECEIVER))
+    assert listener.events == dialer.events == []
+
+
+def test_extra_elements_of_a_radio_hello_are_ignored(cluster, start_server):
+    class ExtendedHello(IngestHello, frozen=True, tag=0):
+        extension: int
+
+    start_server(cluster, RECEIVER)
+    with Peer.connect(cluster, RECEIVER) as peer:
+        peer.send(ExtendedHello(1, cluster.configuration.cluster_id, *RADIO, 1, 7))
+        assert peer.receive(IngestHello).role is Role.RECEIVER
 
 
 def test_radio_may_connect_only_to_its_own_receiver(cluster, start_server):

@@ -29,6 +29,7 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     problems: list[str | None] = [
         *_list_node_problems(configuration, status, record, follower.get_fleet_status(now)),
         *list_log_problems(follower.holders, now, unix_time),
+        *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
     ]
     if status.last_saved_frame is not None:
         problems.append(describe_map_age(configuration, status.last_saved_frame, unix_time))

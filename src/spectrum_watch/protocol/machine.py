@@ -21,6 +21,8 @@ class StateMachine(ABC):
         self.counters: Counter[str] = Counter()
         self.peer_versions: dict[NodeId, str] = {}
         """Each connected node's package version. A driver sets it before `handle_connect`."""
+        self.peer_refusals: dict[NodeId, str] = {}
+        """Why the handshakes with each of these nodes currently fail. A driver maintains it."""
 
     def send(self, peer: NodeId, message: Message) -> None:
         self.outbox.append((peer, message))

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
-from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
@@ -53,6 +53,8 @@ class Hello(IngestHello, frozen=True, tag=0):
 
     package_version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{0,64}\Z")] = ""
     """Absent on a radio's link, and from nodes of version 0.1.0."""
+    fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
+    """The sender's `Configuration.get_fixed_keys`."""
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -65,21 +67,40 @@ class PeerRefusedError(ProtocolError):
     """The peer sent `Goodbye`."""
 
 
+class FixedKeyError(ProtocolError):
+    """An authenticated peer has another value for a fixed key of `cluster.toml`."""
+
+    def __init__(self, peer: NodeId, reason: str) -> None:
+        super().__init__(reason)
+        self.peer = peer
+
+
 @cache
 def _get_decoder(message_types: Any) -> Callable[[bytes | bytearray], Message]:
     return msgspec.msgpack.Decoder(message_types | Goodbye).decode
 
 
-def create_hello(cluster_id: str, node: NodeId, instance: int, peer_role: Role) -> IngestHello:
+def _decode_hello(data: bytes | bytearray) -> Message:
+    """Decode a link's first message. Further elements of a radio's `IngestHello` are ignored."""
+    message = _get_decoder(IngestHello)(data)
+    if type(message) is IngestHello and message.role is Role.RADIO:
+        return Hello(*msgspec.structs.astuple(message))
+    return _get_decoder(Hello)(data)
+
+
+def create_hello(
+    configuration: Configuration, node: NodeId, instance: int, peer_role: Role
+) -> IngestHello:
     """Return the `Hello` that `node` sends to a peer of `peer_role`."""
+    identity = configuration.cluster_id, *node, instance
     if Role.RADIO in (node.role, peer_role):
-        return IngestHello(INGEST_PROTOCOL_VERSION, cluster_id, *node, instance)
-    return Hello(NODE_PROTOCOL_VERSION, cluster_id, *node, instance, PACKAGE_VERSION)
+        return IngestHello(INGEST_PROTOCOL_VERSION, *identity)
+    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, configuration.get_fixed_keys())
 
 
 def create_reader() -> MessageReader:
     """Return a reader for a new link. It accepts only `Hello` until `accept_hello` succeeds."""
-    return MessageReader(_get_decoder(Hello), KIB)
+    return MessageReader(_decode_hello, KIB)
 
 
 def accept_hello(
@@ -106,6 +127,18 @@ def accept_hello(
     channel = _CHANNELS.get((peer.role, own.role))
     if channel is None or (Role.RADIO in (peer.role, own.role) and peer.number != own.number):
         raise ProtocolError(f"{peer} may not connect to {NodeId(own.role, own.number)}")
+    if isinstance(own, Hello):
+        _compare_fixed_keys(peer, hello, own)
     reader.decode, reader.limit_bytes = _get_decoder(channel[0]), channel[1]
     reader.is_opening = False
     return peer
+
+
+def _compare_fixed_keys(peer: NodeId, hello: Hello, own: Hello) -> None:
+    for key, expected in own.fixed_keys.items():
+        if (actual := hello.fixed_keys.get(key)) != expected:
+            raise FixedKeyError(
+                peer,
+                f"{key} is {actual} in the cluster.toml of {peer}, but {expected} in that of "
+                f"{NodeId(own.role, own.number)}; it is fixed, so undo the edit and restart",
+            )

@@ -21,7 +21,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.session import Goodbye, Hello, PeerRefusedError
+from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
 from spectrum_watch.transport.link import Link, TlsLink
@@ -31,6 +31,8 @@ MAX_HANDSHAKE_COUNT = 1024
 MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
 WARNING_INTERVAL_S = 5.0
+REFUSAL_LIFETIME_S = 2.0
+"""How long a refusal stays in `peer_refusals`. A running peer repeats it sooner."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +52,9 @@ class Server:
         configuration = cluster.configuration
         self.dialers = {peer: Dialer(peer, configuration.get_endpoint(peer)) for peer in dial}
         self.last_refusal: str | None = None
+        self._refusal_times: dict[NodeId, float] = {}
         self._create_hello = partial(
-            session.create_hello, configuration.cluster_id, node, secrets.randbits(63)
+            session.create_hello, configuration, node, secrets.randbits(63)
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._epoll = select.epoll()
@@ -287,6 +290,9 @@ class Server:
     def _report_refusal(self, link: Link, error: Exception, now: float) -> None:
         self.machine.counters["refused_connections"] += 1
         self.last_refusal = str(error)
+        peer = error.peer if isinstance(error, FixedKeyError) else link.dialed
+        if peer is not None and link.peer is None:
+            self.machine.peer_refusals[peer], self._refusal_times[peer] = str(error), now
         if now - self._warned_at >= WARNING_INTERVAL_S:
             self._warned_at = now
             logger.warning("closed link to %s: %s", link.peer or link.dialed or "a peer", error)
@@ -308,6 +314,9 @@ class Server:
                 self.close_link(link, TimeoutError(f"silent for {timeout} s"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
                 self._send(link, HEARTBEAT, now)
+        for peer, refused_at in list(self._refusal_times.items()):
+            if now - refused_at > REFUSAL_LIFETIME_S or peer in self.peers:
+                del self._refusal_times[peer], self.machine.peer_refusals[peer]
         for dialer in self.dialers.values():
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
