@@ -61,21 +61,18 @@ class Webhook:
 
     async def deliver_forever(self) -> None:
         delay_s = POLL_INTERVAL_S
-        async with httpx.AsyncClient() as client:
-            while True:
-                await asyncio.sleep(delay_s)
-                try:
-                    await self._deliver_backlog(client)
-                    self.problem, delay_s = None, POLL_INTERVAL_S
-                except (InputError, UnavailableError, OSError) as error:
-                    if str(error) != self.problem:
-                        logger.warning("cannot deliver incidents: %s", error)
-                    delay_s = min(
-                        2 * delay_s if self.problem else POLL_INTERVAL_S, MAX_RETRY_DELAY_S
-                    )
-                    self.problem = str(error)
+        while True:
+            await asyncio.sleep(delay_s)
+            try:
+                await self._deliver_backlog()
+                self.problem, delay_s = None, POLL_INTERVAL_S
+            except (InputError, UnavailableError, OSError) as error:
+                if str(error) != self.problem:
+                    logger.warning("cannot deliver incidents: %s", error)
+                delay_s = min(2 * delay_s if self.problem else POLL_INTERVAL_S, MAX_RETRY_DELAY_S)
+                self.problem = str(error)
 
-    async def _deliver_backlog(self, client: httpx.AsyncClient) -> None:
+    async def _deliver_backlog(self) -> None:
         if not read_webhook_url(self._cluster) or not (batch := await self._list_undelivered()):
             return
         if self._standby_delay_s:
@@ -84,7 +81,8 @@ class Webhook:
             if batch and batch[0].id != oldest_id:
                 return
         while batch and (url := read_webhook_url(self._cluster)):
-            await self._deliver_batch(client, url, batch)
+            async with await asyncio.to_thread(_create_client, url) as client:
+                await self._deliver_batch(client, url, batch)
             self.problem = None
             await asyncio.sleep(POLL_INTERVAL_S)  # Bounds the rate of writes to the log.
             batch = await self._list_undelivered()
@@ -111,6 +109,17 @@ class Webhook:
         self._saved_key = parse_key(last_id)
 
 
+def _create_client(url: httpx.URL) -> httpx.AsyncClient:
+    """Only a remote `url` may use a proxy. It is HTTPS, so the proxy sees only its host."""
+    transport = httpx.AsyncHTTPTransport() if Endpoint(url.host, 80).is_loopback else None
+    try:
+        return httpx.AsyncClient(transport=transport)  # A transport overrides the proxy variables.
+    except (ImportError, ValueError, httpx.InvalidURL):
+        raise InputError(
+            "http_proxy, https_proxy and all_proxy must be http:// or https:// URLs, or unset"
+        ) from None
+
+
 async def _post_incident(
     client: httpx.AsyncClient, url: httpx.URL, incident: Incident
 ) -> str | None:
@@ -118,8 +127,10 @@ async def _post_incident(
     headers = {"content-type": "application/json", "idempotency-key": incident.id}
     body = msgspec.json.encode(incident)
     try:
-        async with asyncio.timeout(REQUEST_TIMEOUT_S):
-            response = await client.post(url, content=body, headers=headers)
+        async with (
+            asyncio.timeout(REQUEST_TIMEOUT_S),
+            client.stream("POST", url, content=body, headers=headers) as response,
+        ):
+            return None if response.is_success else f"HTTP status {response.status_code}"
     except (httpx.HTTPError, TimeoutError) as error:
         return type(error).__name__
-    return None if response.is_success else f"HTTP status {response.status_code}"
