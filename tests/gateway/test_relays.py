@@ -129,3 +129,13 @@ def test_relay_is_replaced_and_ends_with_its_gateway(gateway):
     gateway.mock.gateways[0].terminate()
     assert gateway.mock.gateways[0].wait(30) == 0
     wait_until(lambda: not is_relay(pid))
+
+
+@pytest.mark.parametrize("gateway", [False], indirect=True)
+def test_frozen_relay_is_replaced(gateway):
+    stream = gateway.open_stream()
+    os.kill(*gateway.list_relay_pids(), signal.SIGSTOP)
+    with pytest.raises(httpx.RemoteProtocolError):
+        next(stream)
+    stream = gateway.open_stream()
+    assert gateway.mock.log.append([3]).frame == next(stream)

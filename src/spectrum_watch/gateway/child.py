@@ -15,7 +15,14 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
+
+WATCHDOG_INTERVAL_S = 1.0
+MAX_STALLED_INTERVAL_COUNT = 8
+"""A child that is awaited, but neither sends a message nor runs for this long, is killed."""
+
+logger = logging.getLogger(__name__)
 
 
 class ChildProcess:
@@ -24,6 +31,7 @@ class ChildProcess:
     def __init__(self, serve: Callable[[Connection], None], *inherited_descriptors: int) -> None:
         self._socket, child_socket = socket.socketpair()
         self._writer: asyncio.StreamWriter | None = None
+        self._is_awaited, self._stalled_count = False, 0
         program = (
             f"from {__name__} import run_child; from {serve.__module__} import {serve.__name__}; "
             f"run_child({serve.__name__}, {child_socket.fileno()})"
@@ -36,6 +44,7 @@ class ChildProcess:
                 pass_fds=[child_socket.fileno(), *inherited_descriptors],
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
             )
+        self._watchdog = asyncio.create_task(self._kill_if_stalled())
 
     @property
     def is_running(self) -> bool:
@@ -52,13 +61,46 @@ class ChildProcess:
 
     async def receive_message(self) -> Any:
         """Raises `EOFError` or `ConnectionError` if the child has ended."""
-        size = int.from_bytes(await self._reader.readexactly(4))
-        return pickle.loads(await self._reader.readexactly(size))
+        self._is_awaited, self._stalled_count = True, 0
+        try:
+            size = int.from_bytes(await self._reader.readexactly(4))
+            return pickle.loads(await self._reader.readexactly(size))
+        finally:
+            self._is_awaited = False
+
+    def request_progress(self) -> None:
+        """Make the child send a message, if it can be awaited while it has no work."""
+
+    async def _kill_if_stalled(self) -> None:
+        """Intervals are counted instead of time, so a pause of the gateway itself kills nothing."""
+        previous_ticks = 0
+        while self._stalled_count < MAX_STALLED_INTERVAL_COUNT:
+            await asyncio.sleep(WATCHDOG_INTERVAL_S)
+            if not self.is_running:
+                return
+            if self._is_awaited:
+                try:
+                    is_runnable, ticks = _read_cpu_usage(self._process.pid)
+                except OSError:  # The gateway has no free descriptor.
+                    continue
+                has_run, previous_ticks = is_runnable or ticks > previous_ticks, ticks
+                self._stalled_count = 0 if has_run else self._stalled_count + 1
+                self.request_progress()
+        logger.warning("killing child process %d, which has stalled", self._process.pid)
+        self._reader.set_exception(ConnectionAbortedError())
+        self._process.kill()
 
     def kill(self) -> None:
+        self._watchdog.cancel()
         self._process.kill()
         (self._writer or self._socket).close()
         asyncio.get_running_loop().run_in_executor(None, self._process.communicate)
+
+
+def _read_cpu_usage(pid: int) -> tuple[bool, int]:
+    """Return whether the process is runnable, and its user and system time in clock ticks."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return fields[0] == "R", int(fields[11]) + int(fields[12])
 
 
 def run_child(serve: Callable[[Connection], None], descriptor: int) -> None:

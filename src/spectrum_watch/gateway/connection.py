@@ -1,51 +1,133 @@
-"""uvicorn's HTTP connection, with limits on a request's head and a synchronous write.
+"""uvicorn's HTTP connection, with limits on heads and pipelining, and a synchronous write.
 
 The head arrives before any token is checked, and parsing it holds up the live stream.
 """
 
 import asyncio
+import select
 from collections import defaultdict
 from collections.abc import Iterable
 
+import httptools
+from uvicorn.protocols.http.flow_control import FlowControl
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 from spectrum_watch.gateway.relay_transport import Relay, RelayTransport
 
 MAX_HEAD_BYTES = 1 << 16
 HEAD_TIMEOUT_S = 10.0
+PARSE_BYTES = 4096
+"""Parsed at once, which bounds the pipelined requests that one connection can queue."""
 
 Stream = RequestResponseCycle
 """`request.state.stream`: the response that `write_streams` appends to."""
 
 
+class _FlowControl(FlowControl):
+    """Keeps reading paused while received data is unparsed."""
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        super().__init__(transport)
+        self.unparsed = bytearray()
+
+    def resume_reading(self) -> None:
+        if not self.unparsed:
+            super().resume_reading()
+
+
 class HttpConnection(HttpToolsProtocol):
+    flow: _FlowControl
     _head_bytes = 0
-    """Received since the last complete head or piece of a body."""
+    """Parsed since the last complete head or piece of a body."""
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
-        self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, transport.close)
+        self.flow = _FlowControl(transport)
+        self._unanswered: list[Stream] = []
+        self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, self._expire_head)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._head_timer.cancel()
+        self.flow.unparsed.clear()
+        for stream in self._unanswered:  # uvicorn notifies only the last of a pipeline.
+            stream.disconnected = True
+            stream.message_event.set()
+        super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
+        unparsed = self.flow.unparsed
+        unparsed += data
+        while unparsed and not (self.pipeline or self.transport.is_closing()):
+            piece = bytes(unparsed[: min(PARSE_BYTES, MAX_HEAD_BYTES - self._head_bytes)])
+            del unparsed[: len(piece)]
+            self._parse_data(piece)
+        if unparsed and not self.transport.is_closing():
+            self.flow.pause_reading()
+
+    def _parse_data(self, data: bytes) -> None:
+        self._unset_keepalive_if_required()
         self._head_bytes += len(data)
-        super().data_received(data)
-        if self._head_bytes > MAX_HEAD_BYTES and not self.transport.is_closing():
+        try:
+            self.parser.feed_data(data)
+        except httptools.HttpParserError:
+            self.send_400_response("The request is not valid HTTP/1.1.")
+        except httptools.HttpParserUpgrade as upgrade:
+            self._decline_upgrade(data[upgrade.args[0] :])
+        if self._head_bytes >= MAX_HEAD_BYTES and not self.transport.is_closing():
             self.send_400_response(f"The URL and headers exceed {MAX_HEAD_BYTES} bytes.")
+
+    def _decline_upgrade(self, remainder: bytes) -> None:
+        """Parse the request again without `Upgrade`, for which httptools skips the body."""
+        if (method := self.parser.get_method()) == b"CONNECT":
+            self.send_400_response("The method CONNECT is not supported.")
+            return
+        lines = [b"%b %b HTTP/%b" % (method, self.url, self.parser.get_http_version().encode())]
+        lines += [b"%b: %b" % header for header in self.headers if header[0] != b"upgrade"]
+        self.flow.unparsed[:0] = b"\r\n".join([*lines, b"", remainder])
+        self.parser = httptools.HttpRequestParser(self)
+
+    def _expire_head(self) -> None:
+        if self.pipeline:  # The rest of the head is not being read.
+            self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, self._expire_head)
+        else:
+            self.transport.close()
 
     def on_message_begin(self) -> None:
         super().on_message_begin()
         self._head_timer.cancel()
-        self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, self.transport.close)
+        self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, self._expire_head)
 
     def on_headers_complete(self) -> None:
         self._head_bytes = 0
         self._head_timer.cancel()
-        super().on_headers_complete()
-        self.scope["state"]["stream"] = self.cycle
+        if not self.parser.should_upgrade():
+            super().on_headers_complete()
+            self.scope["state"]["stream"] = self.cycle
+            self._unanswered.append(self.cycle)
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0
         super().on_body(body)
+
+    def on_message_complete(self) -> None:
+        if not self.parser.should_upgrade():
+            super().on_message_complete()
+
+    def on_response_complete(self) -> None:
+        del self._unanswered[0]
+        super().on_response_complete()
+        self.data_received(b"")
+        if not self.transport.is_closing():
+            self.flow.resume_reading()
+
+
+def is_disconnected(stream: Stream) -> bool:
+    """Ask the kernel, because the event loop or a relay may not have read the client's FIN yet."""
+    if stream.disconnected or stream.transport.is_closing():
+        return True
+    poller = select.poll()
+    poller.register(stream.transport.get_extra_info("socket"), select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 def write_streams(streams: Iterable[Stream], data: bytes) -> list[Stream]:

@@ -107,6 +107,8 @@ class _Relay:
             self.gateway.send(("connection_lost", connection_id, None))
 
     def _apply_call(self, method: str, connection_ids: list[int], *arguments: Any) -> None:
+        if method == "ping":
+            self.gateway.send((method, 0))
         for client in filter(None, map(self.clients.get, connection_ids)):
             if method == "confirm_writes":
                 client.confirm_writes()

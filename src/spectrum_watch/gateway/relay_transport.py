@@ -56,6 +56,7 @@ class RelayTransport(asyncio.Transport):
             self._is_connected, arguments = True, (self,)
         elif method == "connection_lost":
             self._is_closing = True
+            self.get_extra_info("socket").close()
         if self._is_connected and not (self._is_closing and method == "data_received"):
             getattr(self._protocol, method)(*arguments)
 
@@ -64,7 +65,7 @@ class RelayTransport(asyncio.Transport):
 
 
 class Relay(ChildProcess):
-    """When the process ends, its clients lose their connections."""
+    """When the process ends or stalls, its clients lose their connections."""
 
     def __init__(self, gateway_name: str, certificate_path: Path | None) -> None:
         self._handover_socket, child_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -78,14 +79,19 @@ class Relay(ChildProcess):
         self._has_tls = certificate_path is not None
 
     def hand_over(self, client: socket.socket, protocol: asyncio.Protocol) -> None:
-        """Move `client` to the relay. After an `OSError`, it is still the caller's."""
+        """Let the relay serve `client`. After an `OSError`, it is still the caller's.
+
+        The gateway keeps its descriptor, but only to poll for a disconnection.
+        """
         connection_id = next(self._connection_ids)
         addresses = {"peername": client.getpeername(), "sockname": client.getsockname()}
         message = [connection_id.to_bytes(ID_BYTES)]
         socket.send_fds(self._handover_socket, message, [client.fileno()])
-        client.close()
-        extra = addresses | {"sslcontext": self._has_tls}
+        extra = addresses | {"sslcontext": self._has_tls, "socket": client}
         self.transports[connection_id] = RelayTransport(self, connection_id, protocol, extra)
+
+    def request_progress(self) -> None:
+        self.send_message(("ping", []))
 
     async def _receive_calls(self, settings: object) -> None:
         call_soon = asyncio.get_running_loop().call_soon  # It isolates each call's exceptions.
@@ -94,6 +100,8 @@ class Relay(ChildProcess):
             self.send_message(settings)
             while True:
                 method, connection_id, *arguments = await self.receive_message()
+                if method == "ping":
+                    continue
                 call_soon(self.transports[connection_id].call_protocol, method, *arguments)
                 if method == "connection_lost":
                     del self.transports[connection_id]
