@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.changes import MAX_RESULT_COUNT, ChangeSchedule
@@ -59,3 +60,42 @@ def test_refused_change_stays_refused(schedule):
         schedule.accept(GATEWAY, release, FRAME)
         ((_, result),) = schedule.confirm_changes(FRAME)
         assert result.error == "receiver 7 is not in the roster"
+
+
+def request_ticket(schedule, change):
+    schedule.accept(GATEWAY, replace(change, ticket=()), FRAME)
+    ((_, reply),) = schedule.confirm_changes(FRAME)
+    return replace(change, ticket=reply.ticket)
+
+
+def test_copies_from_two_gateways_are_saved_once(schedule):
+    other_gateway = NodeId(Role.GATEWAY, 1)
+    first, second = (replace(create_change(number), id=b"id") for number in (1, 2))
+    schedule.accept(GATEWAY, first, FRAME)
+    schedule.accept(other_gateway, second, FRAME)
+    assert schedule.confirm_changes(FRAME + 9) == [(GATEWAY, ChangeResult(1, FRAME))]
+    schedule.accept(other_gateway, second, FRAME + 9)
+    assert schedule.confirm_changes(FRAME_LIMIT) == [(other_gateway, ChangeResult(2, FRAME))]
+
+
+@pytest.mark.parametrize("has_new_term", [False, True])
+def test_delayed_change_does_not_overtake_a_later_one(schedule, has_new_term):
+    for _ in range(2):
+        delayed = request_ticket(schedule, create_change(1, RosterAction.RELEASE))
+    if has_new_term:
+        schedule = ChangeSchedule(create_configuration(1, 1), create_record(FRAME - 1), (2, 0))
+    later = request_ticket(schedule, create_change(2, RosterAction.QUARANTINE))
+    request_ticket(schedule, create_change(3))
+    for change in later, delayed:
+        schedule.accept(GATEWAY, change, FRAME)
+    assert schedule.get_roster(FRAME_LIMIT).quarantined == 1 << 7
+
+
+def test_long_frame_carries_several_changes():
+    configuration = create_configuration(1, 1)
+    band = replace(configuration.band, frame_period_ms=3000)
+    schedule = ChangeSchedule(replace(configuration, band=band), create_record(FRAME - 1))
+    for number in range(4):
+        schedule.accept(GATEWAY, create_change(number), FRAME)
+    records = [schedule.annotate_record(create_record(frame)) for frame in (FRAME, FRAME + 1)]
+    assert [record.attachments for record in records] == [(b"0", b"1", b"2"), (b"3",)]

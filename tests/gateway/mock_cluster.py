@@ -23,7 +23,14 @@ from spectrum_watch.configuration import (
 )
 from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.reads import (
+    EndQuery,
+    EndReport,
+    HolderStatus,
+    Read,
+    Segment,
+    Subscribe,
+)
 from spectrum_watch.protocol.records import (
     Exclusion,
     MapRecord,
@@ -134,6 +141,7 @@ class MockPeer(StateMachine):
         self.peers, self.sent_counts, self.changes = set(), {}, []
         self.status_time = 0
         self.is_frozen = self.is_recovering = False
+        self.has_leader = True
 
     def handle_connect(self, peer, now):
         self.peers.add(peer)
@@ -149,6 +157,8 @@ class MockPeer(StateMachine):
                 self.sent_counts[peer] = max(len(self.log.records) - 1, 0)
             case Read():
                 self.send(peer, self.log.read_segment(message.frame, message.request_id))
+            case EndQuery() if not self.is_recovering:
+                self.send(peer, EndReport(message.sent_at, self.log.end_frame, self.has_leader))
             case Change():
                 self.changes.append(message)
                 record = self.log.append(attachments=[message.attachment])

@@ -79,7 +79,8 @@ def test_event_source_learns_its_position_and_is_told_to_retry(mock, client):
     for path in ("/v1/maps/stream", "/v1/alerts/stream"):
         response = client.get(path, headers=EVENT_SOURCE).raise_for_status()
         assert response.headers["content-type"].startswith("text/event-stream")
-        assert response.text == ": this gateway reaches no serving holder\nretry: 1000\n\n"
+        cause = "this gateway reaches no serving holder that knows where the log ends"
+    assert response.text == f": {cause}\nretry: 1000\n\n"
 
 
 @pytest.mark.parametrize(

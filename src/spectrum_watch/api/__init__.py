@@ -15,7 +15,13 @@ from spectrum_watch.api.analysis import (
     Verdict,
     Waterfall,
 )
-from spectrum_watch.api.common import FROM_FRAME_HEADER, MAX_LIST_SIZE, ErrorBody, ExportFormat
+from spectrum_watch.api.common import (
+    CHANGE_ID_HEADER,
+    FROM_FRAME_HEADER,
+    MAX_LIST_SIZE,
+    ErrorBody,
+    ExportFormat,
+)
 from spectrum_watch.api.enforcement import (
     ACTION_STATES,
     Alert,

@@ -118,7 +118,7 @@ class RegionCoverage(Struct):
 
 
 class Fleet(Struct):
-    """Every configured receiver, as of the map of `frame`."""
+    """Every configured receiver, as of the map of `frame`, which can be old unless `serving`."""
 
     frame: int | None
     roster_size: int
@@ -127,6 +127,7 @@ class Fleet(Struct):
     quorum_margin: int
     regions: list[RegionCoverage]
     receivers: list[ReceiverReport]
+    serving: bool
 
 
 class MeasurementSpan(Interval):

@@ -14,7 +14,7 @@ from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
 from spectrum_watch.cli.options import JsonOption, format_json, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
-from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
 
 LOAD_TIMEOUT_S = 600.0
@@ -132,12 +132,7 @@ def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> 
     """A wrong address fails at once; a later outage is waited out."""
     from_frame = queries.resolve_frame(subscriber, start)
     if from_frame is None and after_id is None:
-        status = subscriber.get_status()
-        if not status.serving:
-            raise GatewayUnavailableError(
-                "the gateway reaches no holder, so give --from or --after"
-            )
-        from_frame = (status.last_saved_frame or 0) + 1
+        from_frame = subscriber.get_end_frame()
     return queries.follow_stream(
         lambda last: subscriber.stream_alerts(from_frame, after_id=last.id if last else after_id)
     )

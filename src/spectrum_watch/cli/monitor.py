@@ -43,9 +43,9 @@ def show_status(subscriber: Subscriber, as_json: JsonOption = False) -> None:
 
 def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[OccupancyMap]:
     """A wrong address fails at once; a later outage is reported and waited out."""
-    last_saved_frame = subscriber.get_status().last_saved_frame
-    if from_frame is None and last_saved_frame is not None:
-        from_frame = last_saved_frame + 1
+    status = subscriber.get_status()
+    if from_frame is None and status.serving and status.last_saved_frame is not None:
+        from_frame = status.last_saved_frame + 1
     return follow_stream(lambda last: subscriber.stream_maps(from_frame, after=last))
 
 

@@ -1,9 +1,10 @@
 """Reads maps and reports from a cluster's gateways, failing over between them."""
 
+import secrets
 import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
@@ -12,6 +13,7 @@ import httpx
 import msgspec
 
 from spectrum_watch.api import (
+    CHANGE_ID_HEADER,
     FROM_FRAME_HEADER,
     Alert,
     ClusterStatus,
@@ -31,6 +33,7 @@ RETRY_DELAY_S = 0.1
 RECONNECT_DELAY_S = 0.01
 
 T = TypeVar("T")
+Report = TypeVar("Report", ClusterStatus, Fleet)
 Parameters = Mapping[str, Any]
 
 _decode_map = msgspec.json.Decoder(OccupancyMap).decode
@@ -87,10 +90,27 @@ class Subscriber:
         self._client.close()
 
     def get_status(self) -> ClusterStatus:
-        return self.get_object("/v1/status", ClusterStatus)
+        return self._get_report("/v1/status", ClusterStatus)
 
     def get_fleet(self) -> Fleet:
-        return self.get_object("/v1/fleet", Fleet)
+        return self._get_report("/v1/fleet", Fleet)
+
+    def _get_report(self, path: str, report_type: type[Report]) -> Report:
+        """Return the report of a gateway whose log is current, or of any if there is none."""
+        report = self.get_object(path, report_type)
+        last_index = self._url_index + len(self._urls) - 1
+        with suppress(InputError, GatewayUnavailableError):
+            while not report.serving and self._url_index < last_index:
+                self._url_index += 1
+                report = self.get_object(path, report_type)
+        return report
+
+    def get_end_frame(self) -> int:
+        """Return the first frame that is not saved yet."""
+        response = self.open_response("GET", "/readyz", stream=False)
+        if FROM_FRAME_HEADER not in response.headers:
+            raise _create_version_error(response, f"no header {FROM_FRAME_HEADER}")
+        return int(response.headers[FROM_FRAME_HEADER])
 
     def get_maps(self, from_frame: int, to_frame: int) -> list[OccupancyMap]:
         """Return the maps of `[from_frame, to_frame)`, waiting for those not yet saved."""
@@ -105,6 +125,8 @@ class Subscriber:
             page = self.get_object("/v1/maps", MapPage, parameters)
             yield from _check_chain(page.maps, last_map)
             last_map = page.maps[-1] if page.maps else None
+            if page.next_frame == from_frame:  # Without the repeated map, a gateway waits or fails.
+                self.get_object("/v1/maps", MapPage, {"from_frame": from_frame, "limit": 1})
             from_frame = page.next_frame
 
     def stream_maps(
@@ -136,7 +158,7 @@ class Subscriber:
         last_id: str | None = None,
         get_resume_id: Callable[[str], str] = str,
     ) -> Iterator[bytes]:
-        timeout_s = MIN_STALL_TIMEOUT_S
+        timeout_s, was_steady = MIN_STALL_TIMEOUT_S, False
         while True:
             response = self.open_response(
                 "GET",
@@ -147,13 +169,20 @@ class Subscriber:
             )
             from_frame = int(response.headers[FROM_FRAME_HEADER])
             timeout_s = min(2 * timeout_s, MAX_STALL_TIMEOUT_S)
+            # A connection's timeout is fixed, so one with a long timeout is replaced once it is
+            # steady, unless it is such a replacement: then the network is too slow for the minimum.
+            is_long = response.request.extensions["timeout"]["read"] > MIN_STALL_TIMEOUT_S
+            events = _EventReader(response, ends_when_steady=is_long and not was_steady)
             with closing(response):
-                for event_id, data in _iterate_events(response):
+                for event_id, data in events:
                     if event_id != last_id:
                         last_id, timeout_s = event_id, MIN_STALL_TIMEOUT_S
                     yield data
-            self._url_index += 1
-            time.sleep(RECONNECT_DELAY_S)
+            if was_steady := events.is_steady:
+                timeout_s = MIN_STALL_TIMEOUT_S
+            else:
+                self._url_index += 1
+                time.sleep(RECONNECT_DELAY_S)
 
     def get_object(
         self,
@@ -168,9 +197,7 @@ class Subscriber:
         try:
             return msgspec.json.decode(response.content, type=object_type)
         except msgspec.DecodeError as error:
-            raise InputError(
-                f"{response.url} is not a gateway of this client's version or a later one: {error}"
-            ) from None
+            raise _create_version_error(response, error) from None
 
     def open_response(
         self,
@@ -183,7 +210,13 @@ class Subscriber:
         timeout_s: float = READ_TIMEOUT_S,
         stream: bool = True,
     ) -> httpx.Response:
-        """Return the first successful response of any gateway. The caller closes it."""
+        """Return the first successful response of any gateway. The caller closes it.
+
+        A change has one id at every gateway, so it is saved at most once.
+        """
+        if method in ("POST", "PUT") and CHANGE_ID_HEADER not in httpx.Headers(headers):
+            change_id = f"{self.get_end_frame()}-{secrets.token_hex(16)}"
+            headers = {CHANGE_ID_HEADER: change_id, **(headers or {})}
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + self._retry_timeout_s
         while True:
@@ -207,10 +240,10 @@ class Subscriber:
                         raise InputError(failure)
                 except httpx.TransportError as error:
                     failure = f"{url}: {error}"
-                    if "CERTIFICATE_VERIFY_FAILED" in failure:
-                        raise InputError(f"{failure}; check authority_path") from None
                 failures.append(failure)
                 self._url_index += 1
+            if all("CERTIFICATE_VERIFY_FAILED" in failure for failure in failures):
+                raise InputError("; ".join([*failures, "check authority_path"]))
             if time.monotonic() >= deadline:
                 raise GatewayUnavailableError("no gateway is available: " + "; ".join(failures))
             timeout_s = max(timeout_s, MAX_STALL_TIMEOUT_S)
@@ -234,6 +267,12 @@ def _check_chain(
             )
 
 
+def _create_version_error(response: httpx.Response, cause: object) -> InputError:
+    return InputError(
+        f"{response.url} is not a gateway of this client's version or a later one: {cause}"
+    )
+
+
 def _read_error(response: httpx.Response) -> str:
     with closing(response):
         try:
@@ -242,15 +281,26 @@ def _read_error(response: httpx.Response) -> str:
             return f"HTTP status {response.status_code}"
 
 
-def _iterate_events(response: httpx.Response) -> Iterator[tuple[str, bytes]]:
-    """Yield each event's id and data until the connection ends, fails or stalls."""
-    partial_event = b""
-    try:
-        for chunk in response.iter_bytes():
-            *events, partial_event = (partial_event + chunk).split(b"\n\n")
-            for event in events:
-                id_line, separator, data = event.partition(b"\ndata: ")
-                if separator:
-                    yield id_line.removeprefix(b"id: ").decode(), data
-    except httpx.TransportError:
-        return
+class _EventReader:
+    def __init__(self, response: httpx.Response, *, ends_when_steady: bool) -> None:
+        self.is_steady = False
+        """Whether iteration ended after `MAX_STALL_TIMEOUT_S` without a stall."""
+        self._response, self._ends_when_steady = response, ends_when_steady
+
+    def __iter__(self) -> Iterator[tuple[str, bytes]]:
+        """Yield each event's id and data until the connection ends, fails or stalls."""
+        partial_event = b""
+        stalled_at = read_at = time.monotonic()
+        with suppress(httpx.TransportError):
+            for chunk in self._response.iter_bytes():
+                if (now := time.monotonic()) - read_at > MIN_STALL_TIMEOUT_S:
+                    stalled_at = now
+                *events, partial_event = (partial_event + chunk).split(b"\n\n")
+                for event in events:
+                    id_line, separator, data = event.partition(b"\ndata: ")
+                    if separator:
+                        yield id_line.removeprefix(b"id: ").decode(), data
+                if self._ends_when_steady and now - stalled_at > MAX_STALL_TIMEOUT_S:
+                    self.is_steady = True
+                    return
+                read_at = time.monotonic()

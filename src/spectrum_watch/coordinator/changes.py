@@ -3,6 +3,9 @@
 A change is saved at most once, however often it is repeated. The gateway vouches for the records
 before `Change.checked_end_frame`, and this schedule for the records from `_known_start_frame` on.
 A change is accepted only if those two parts cover the whole log.
+
+An abandoned change overtakes no later one. The gateway gets a ticket, and only then checks that its
+client is still connected. Accepting a change invalidates every earlier ticket, as does a new term.
 """
 
 from bisect import bisect_right
@@ -16,11 +19,24 @@ from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
-from spectrum_watch.protocol.control import Change, ChangeResult
+from spectrum_watch.protocol.control import (
+    Change,
+    ChangeResult,
+    ChangeTicket,
+    count_changes_per_frame,
+)
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
+from spectrum_watch.protocol.replication import NO_EPOCH, Epoch
 
 MAX_UNSAVED_CHANGE_COUNT = 64
 MAX_RESULT_COUNT = 4096
+
+_Key = bytes | tuple[NodeId, int]
+_Reply = tuple[NodeId, ChangeResult | ChangeTicket]
+
+
+def _get_key(gateway: NodeId, change: Change) -> _Key:
+    return change.id or (gateway, change.request_id)
 
 
 class _UnsavedChange(NamedTuple):
@@ -30,7 +46,12 @@ class _UnsavedChange(NamedTuple):
 
 
 class ChangeSchedule:
-    def __init__(self, configuration: Configuration, last_record: MapRecord | None) -> None:
+    def __init__(
+        self,
+        configuration: Configuration,
+        last_record: MapRecord | None,
+        epoch: Epoch | None = None,
+    ) -> None:
         self._band = configuration.band
         if last_record is None:
             roster, frame = Roster.from_configuration(configuration), configuration.first_frame
@@ -40,22 +61,25 @@ class ChangeSchedule:
         self._rosters = [(0, roster)]
         self._known_start_frame = self._next_free_frame = frame
         self._unsaved: deque[_UnsavedChange] = deque()
-        self._results: dict[tuple[NodeId, int], ChangeResult] = {}
-        self._replies: list[tuple[NodeId, ChangeResult]] = []
+        self._results: dict[_Key, ChangeResult] = {}
+        self._replies: list[_Reply] = []
+        self._accepted_ticket: tuple[int, ...] = (*(epoch or NO_EPOCH), 0)
+        self._issued_ticket: tuple[int, ...] = self._accepted_ticket
 
     def accept(self, gateway: NodeId, change: Change, earliest_frame: int) -> None:
         """Schedule `change` at `earliest_frame` or later. No such frame may be open yet.
 
         A change that cannot be scheduled now gets no reply, and the gateway repeats it.
         """
-        key = gateway, change.request_id
-        if key in self._results:
-            self._replies.append((gateway, self._results[key]))
+        key = _get_key(gateway, change)
+        if result := self._results.get(key):
+            self._replies.append((gateway, replace(result, request_id=change.request_id)))
             return
         if (
             change.checked_end_frame < self._known_start_frame
             or len(self._unsaved) >= MAX_UNSAVED_CHANGE_COUNT
-            or any((item.gateway, item.change.request_id) == key for item in self._unsaved)
+            or any(_get_key(item.gateway, item.change) == key for item in self._unsaved)
+            or not self._redeem_ticket(gateway, change)
         ):
             return
         frame = max(earliest_frame, self._next_free_frame)
@@ -64,11 +88,24 @@ class ChangeSchedule:
             try:
                 roster = self.get_roster(frame).apply_action(change.action, receivers, self._band)
             except InputError as error:
-                self._add_result(gateway, ChangeResult(change.request_id, None, str(error)))
+                self._add_result(gateway, change, None, str(error))
                 return
             self._rosters.append((frame, roster))
         self._unsaved.append(_UnsavedChange(frame, gateway, change))
-        self._next_free_frame = frame + 1
+        change_count = sum(item.frame == frame for item in self._unsaved)
+        self._next_free_frame = frame + (change_count >= count_changes_per_frame(self._band))
+
+    def _redeem_ticket(self, gateway: NodeId, change: Change) -> bool:
+        """Return whether `change` may follow the accepted changes. If not, issue a new ticket."""
+        if change.ticket is None:
+            return True
+        if self._accepted_ticket < change.ticket <= self._issued_ticket:
+            self._accepted_ticket = change.ticket
+            return True
+        *epoch, number = self._issued_ticket
+        self._issued_ticket = *epoch, number + 1
+        self._replies.append((gateway, ChangeTicket(change.request_id, self._issued_ticket)))
+        return False
 
     def get_roster(self, frame: int) -> Roster:
         """Return the roster at `frame`. Frames before the term get the term's first roster."""
@@ -79,24 +116,27 @@ class ChangeSchedule:
         return next((item.frame for item in self._unsaved if item.frame > frame), FRAME_LIMIT)
 
     def annotate_record(self, record: MapRecord) -> MapRecord:
-        """Return `record` with the attachment of the change at its first frame, if any."""
+        """Return `record` with the attachments of the changes at its first frame."""
         assert record.end_frame <= self.get_next_change_frame(record.frame)
-        for item in self._unsaved:
-            if item.frame == record.frame:
-                return replace(record, attachments=(item.change.attachment,))
-        return record
+        changes = [item.change for item in self._unsaved if item.frame == record.frame]
+        if not changes:
+            return record
+        return replace(record, attachments=tuple(change.attachment for change in changes))
 
-    def confirm_changes(self, saved_end_frame: int) -> list[tuple[NodeId, ChangeResult]]:
+    def confirm_changes(self, saved_end_frame: int) -> list[_Reply]:
         """Return the replies that are due: for saved, refused and repeated changes."""
         while self._unsaved and self._unsaved[0].frame < saved_end_frame:
             frame, gateway, change = self._unsaved.popleft()
-            self._add_result(gateway, ChangeResult(change.request_id, frame))
+            self._add_result(gateway, change, frame)
         replies, self._replies = self._replies, []
         return replies
 
-    def _add_result(self, gateway: NodeId, result: ChangeResult) -> None:
+    def _add_result(
+        self, gateway: NodeId, change: Change, frame: int | None, error: str | None = None
+    ) -> None:
+        result = ChangeResult(change.request_id, frame, error)
         self._replies.append((gateway, result))
-        self._results[gateway, result.request_id] = result
+        self._results[_get_key(gateway, change)] = result
         if len(self._results) > MAX_RESULT_COUNT:
             evicted = self._results.pop(next(iter(self._results)))
             if evicted.frame is not None:

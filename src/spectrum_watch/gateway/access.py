@@ -34,8 +34,11 @@ CurrentGateway = Annotated[Gateway, Depends(get_gateway)]
 
 
 async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
-    if not _is_local(request, gateway) and _identify_token(gateway.cluster, credentials) is None:
+    if _is_local(request, gateway):
+        return
+    if credentials is None or _identify_token(gateway.cluster, credentials) is None:
         raise _create_challenge("a read or admin")
+    gateway.token_watcher.tokens[request.state.stream] = credentials.credentials
 
 
 async def require_admin(gateway: CurrentGateway, credentials: Credentials) -> None:

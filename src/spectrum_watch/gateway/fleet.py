@@ -45,7 +45,8 @@ def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
     quorum = compute_quorum(roster_size)
     count = api.count_ids(record.contributors) if record else 0
     frame = record.end_frame - 1 if record else None
-    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers)
+    serving = follower.is_serving(now)
+    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers, serving)
 
 
 def _describe_region(name: str, members: list[api.ReceiverReport]) -> api.RegionCoverage:

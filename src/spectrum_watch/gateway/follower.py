@@ -2,11 +2,13 @@
 
 It subscribes at every holder and keeps the first copy of each record, so a frozen holder delays
 nothing. Reads go to one holder at a time, which leaves a majority free for commits, and move to
-the next holder when it is slow. Every request ends in `results` before its deadline.
+the next holder only while no answer is arriving. Every request ends in `results`.
 """
 
 import itertools
+import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -14,21 +16,40 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.tail import Tail
-from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus, RosterAction
+from spectrum_watch.protocol.control import (
+    Change,
+    ChangeResult,
+    ChangeTicket,
+    CoordinatorStatus,
+    RosterAction,
+)
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.reads import HolderStatus, Read, Segment, Subscribe
+from spectrum_watch.protocol.reads import (
+    EndQuery,
+    EndReport,
+    HolderStatus,
+    Read,
+    Segment,
+    Subscribe,
+)
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.replication.quorum import compute_majority
 
 STATUS_TIMEOUT_S = 1.0
 """A peer without a status message for this long counts as unreachable."""
-READ_RETRY_S = 0.05
+END_QUERY_INTERVAL_S = 0.25
+POLL_INTERVAL_S = 0.05
+"""Of a request that no peer can take now."""
+READ_RETRY_S = 0.5
 READ_TIMEOUT_S = 2.0
+"""Both count only the time in which no part of an answer arrives."""
 CHANGE_RETRY_S = 1.0
 CHANGE_TIMEOUT_S = 10.0
+"""In addition to two frame periods: a change is saved once the next frame has ended."""
 DISK_SAMPLE_INTERVAL_S = 10.0
 DISK_SAMPLE_COUNT = 360
 
@@ -44,6 +65,7 @@ class HolderView:
     status_received_at: float = 0.0
     end_frame: int = 0
     """The holder serves every frame before this one. Zero while it serves none."""
+    end_report: EndReport = field(default_factory=lambda: EndReport(-math.inf, 0, False))
     disk_samples: deque[tuple[float, int]] = field(
         default_factory=lambda: deque(maxlen=DISK_SAMPLE_COUNT)
     )
@@ -62,10 +84,18 @@ class _Request:
     retry_time: float = 0.0
     holder_number: int | None = None
     was_sent: bool = False
+    is_abandoned: Callable[[], bool] = bool
 
 
 class Follower(StateMachine):
-    def __init__(self, configuration: Configuration, gateway_number: int, random: Random) -> None:
+    def __init__(
+        self,
+        configuration: Configuration,
+        gateway_number: int,
+        random: Random,
+        get_transfer_time: Callable[[NodeId], float] = lambda _: -math.inf,
+    ) -> None:
+        """`get_transfer_time` returns when a peer's incomplete message, if any, last grew."""
         super().__init__()
         self.tail = Tail(configuration)
         self.saved_end_frame = configuration.first_frame
@@ -79,12 +109,23 @@ class Follower(StateMachine):
         self._request_ids = itertools.count(1 + random.getrandbits(62))
         self._gap_request_id = 0
         self._preferred_holder = ~gateway_number % len(self.holders)
+        self._get_transfer_time = get_transfer_time
+        self._frame_period_s = configuration.band.frame_period_ms / 1000
+        self._connected_holders: list[NodeId] = []
+        self._end_query_time = self._transferred_at = -math.inf
 
     def is_serving(self, now: float) -> bool:
-        return any(holder.is_serving(now) for holder in self.holders)
+        """Return whether `saved_end_frame` is current.
+
+        Holders without a leader may be partitioned from it, so they count only as a majority.
+        """
+        reports = [holder.end_report for holder in self.holders if holder.is_serving(now)]
+        recent = [report for report in reports if now - report.sent_at < STATUS_TIMEOUT_S]
+        is_majority = len(recent) >= compute_majority(len(self.holders))
+        return is_majority or any(report.is_confirmed for report in recent)
 
     def is_isolated(self, now: float) -> bool:
-        """Return whether no holder serves this gateway, and most do not even reach it."""
+        """Return whether this gateway is not serving, and most holders do not even reach it."""
         if self.is_serving(now):
             return False
         reachable_count = sum(holder.is_reachable(now) for holder in self.holders)
@@ -114,20 +155,38 @@ class Follower(StateMachine):
         return request_id
 
     def request_change(
-        self, attachment: bytes, action: RosterAction | None, ids: tuple[int, ...], now: float
+        self,
+        attachment: bytes,
+        action: RosterAction | None,
+        ids: tuple[int, ...],
+        now: float,
+        client: ChangeRequest | None = None,
     ) -> int:
+        """Without a `client`, the change must commute with all others."""
         request_id = next(self._request_ids)
         change = Change(request_id, attachment, self.saved_end_frame, action, ids)
-        self._requests[request_id] = _Request(change, now + CHANGE_TIMEOUT_S)
+        request = _Request(change, now + CHANGE_TIMEOUT_S + 2 * self._frame_period_s)
+        if client is not None:
+            request.is_abandoned = client.is_abandoned
+            request.message = replace(
+                change, id=client.id, checked_end_frame=client.from_frame, ticket=()
+            )
+        self._requests[request_id] = request
         return request_id
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
             self.send(peer, Subscribe())
+            self._connected_holders.append(peer)
+            self._end_query_time = now
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
             self.holders[peer.number] = HolderView()
+            self._connected_holders.remove(peer)
+            for request in self._requests.values():
+                if request.holder_number == peer.number:
+                    request.retry_time, request.was_sent = now, False
         else:
             self._coordinators.pop(peer.number, None)
 
@@ -137,20 +196,35 @@ class Follower(StateMachine):
                 self._handle_segment(peer.number, message, now)
             case HolderStatus():
                 self._handle_holder_status(self.holders[peer.number], message, now)
+            case EndReport():
+                self.holders[peer.number].end_report = message
+                self._note_holder_end(peer.number, message.saved_end_frame, now)
             case CoordinatorStatus():
                 self._coordinators.pop(peer.number, None)
                 self._coordinators[peer.number] = now, message
             case ChangeResult() if message.request_id in self._requests:
                 self._finish(message.request_id, message)
+            case ChangeTicket() if request := self._requests.get(message.request_id):
+                if isinstance(request.message, Change):
+                    request.message = replace(request.message, ticket=message.ticket)
+                    request.retry_time = now
 
     def advance(self, now: float) -> float:
+        if now >= self._end_query_time:
+            self._end_query_time = now + END_QUERY_INTERVAL_S
+            self.outbox += [(holder, EndQuery(now)) for holder in self._connected_holders]
         has_gap = self.tail.end_frame < self.saved_end_frame
         if has_gap and self._gap_request_id not in self._requests:
             self._gap_request_id = self.request_read(self.tail.end_frame, now)
         for request in list(self._requests.values()):
             if now >= request.retry_time:
                 self._retry(request, now)
-        return min((request.retry_time for request in self._requests.values()), default=now + 1)
+        return min([self._end_query_time, *(item.retry_time for item in self._requests.values())])
+
+    def _note_holder_end(self, holder_number: int, end_frame: int, now: float) -> None:
+        holder = self.holders[holder_number]
+        holder.heard_at, holder.end_frame = now, max(holder.end_frame, end_frame)
+        self.saved_end_frame = max(self.saved_end_frame, end_frame)
 
     def _handle_holder_status(self, holder: HolderView, status: HolderStatus, now: float) -> None:
         holder.status, holder.heard_at, holder.status_received_at = status, now, now
@@ -165,15 +239,17 @@ class Follower(StateMachine):
             samples.append((now, status.used_bytes))
 
     def _handle_segment(self, holder_number: int, segment: Segment, now: float) -> None:
+        request = self._requests.get(segment.request_id)
         if not segment.records:
-            return  # The request's retry timer moves it to another holder.
+            if request is not None and request.holder_number == holder_number:
+                request.retry_time, request.was_sent = now + POLL_INTERVAL_S, False
+            return
+        if segment.request_id:
+            self._transferred_at = now
         end_frame = decode_record(segment.records[-1]).end_frame
         if segment.request_id in (0, self._gap_request_id) and end_frame > self.tail.end_frame:
             self.tail.extend(segment)
-        holder = self.holders[holder_number]
-        holder.heard_at, holder.end_frame = now, max(holder.end_frame, end_frame)
-        self.saved_end_frame = max(self.saved_end_frame, end_frame)
-        request = self._requests.get(segment.request_id)
+        self._note_holder_end(holder_number, end_frame, now)
         if request is not None and isinstance(request.message, Read):
             if not decode_record(segment.records[0]).frame <= request.message.frame < end_frame:
                 raise ProtocolError(f"segment does not hold frame {request.message.frame}")
@@ -182,8 +258,12 @@ class Follower(StateMachine):
 
     def _retry(self, request: _Request, now: float) -> None:
         message = request.message
-        request.retry_time = now + READ_RETRY_S
-        if now >= request.deadline:
+        request.retry_time = now + POLL_INTERVAL_S
+        if self._is_answer_arriving(request, now):
+            request.deadline = now + READ_TIMEOUT_S
+        elif request.is_abandoned():
+            self._finish(message.request_id, UnavailableError(ABANDONED_REASON))
+        elif now >= request.deadline:
             reason = (
                 f"no holder serves frame {message.frame}"
                 if isinstance(message, Read)
@@ -196,16 +276,29 @@ class Follower(StateMachine):
         else:
             self._send_change(request, message, now)
 
+    def _is_answer_arriving(self, request: _Request, now: float) -> bool:
+        """Any holder's transfer counts, since the links can share one bottleneck."""
+        if request.holder_number is None or not request.was_sent:
+            return False
+        for peer in self._connected_holders:
+            holder, transferred_at = self.holders[peer.number], self._get_transfer_time(peer)
+            holder.heard_at = max(holder.heard_at, transferred_at)
+            self._transferred_at = max(self._transferred_at, transferred_at)
+        is_reachable = self.holders[request.holder_number].is_reachable(now)
+        return is_reachable and now - self._transferred_at < READ_RETRY_S
+
     def _send_change(self, request: _Request, change: Change, now: float) -> None:
         """Send `change`, unless a record that was saved since the last attempt carries it."""
         frame, tail = change.checked_end_frame, self.tail
         if frame in tail:
             for entry in tail.get_entries(frame, len(tail.entries)):
-                if change.attachment in entry.record.attachments:
+                if change.attachment in entry.record.attachments or has_change(
+                    entry.record, change.id
+                ):
                     self._finish(change.request_id, ChangeResult(change.request_id, entry.frame))
                     return
             request.message = replace(change, checked_end_frame=tail.end_frame)
-        if not request.was_sent:
+        if not (request.was_sent or change.id):
             if not self.is_serving(now):
                 return  # `saved_end_frame` may be too old for the tail ever to hold it.
             request.message = replace(change, checked_end_frame=self.saved_end_frame)
@@ -221,6 +314,7 @@ class Follower(StateMachine):
             holder = self.holders[number]
             if holder.is_serving(now) and holder.end_frame > read.frame:
                 request.holder_number = number
+                request.retry_time, request.was_sent = now + READ_RETRY_S, True
                 self.counters["holder_reads"] += 1
                 self.send(NodeId(Role.HOLDER, number), read)
                 return

@@ -13,6 +13,7 @@ from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
+from spectrum_watch.gateway.revocation import TokenWatcher
 from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.webhook import Webhook
 
@@ -36,6 +37,7 @@ class Gateway:
         self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
+        self.token_watcher = TokenWatcher(cluster)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
 
@@ -44,6 +46,7 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
+        self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         self._preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),
             self.report_pool.preload("spectrum_watch.gateway.history.occupancy"),
@@ -52,6 +55,7 @@ class Gateway:
     def stop(self) -> None:
         self._preloads.cancel()
         self._webhook_task.cancel()
+        self._token_task.cancel()
         self.index.stop()
         for pool in (self.stream_pool, self.report_pool, self.export_pool):
             pool.close()

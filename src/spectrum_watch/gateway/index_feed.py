@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import AsyncGenerator, Callable
 
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.blocks import MAX_KEY_NUMBER, Key, format_key
+from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.pool import WorkerPool
-from spectrum_watch.gateway.stream import HEARTBEAT
+from spectrum_watch.gateway.stream import HEARTBEAT, generate_heartbeats
 from spectrum_watch.gateway.worker import LogReader
 
 PROGRESS_TIMEOUT_S = 10.0
@@ -27,15 +27,15 @@ class IndexFeed:
 
     async def generate_events(self, cursor: Key) -> AsyncGenerator[bytes]:
         """Yield events from `cursor`, or a comment for progress. Ends if the index stalls."""
-        # An id without data dispatches no event, but sets an EventSource's `Last-Event-ID`.
-        previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
-        yield f"id: {format_key(max(previous_key, (0, 0)))}\n\n".encode()
         try:
             while True:
                 async with asyncio.timeout(PROGRESS_TIMEOUT_S):
                     while self._index.end_frame <= cursor[0]:
                         await self._index.changed.wait()
-                events, cursor = await asyncio.shield(self._get_job(cursor))
+                job = self._get_job(cursor)
+                async for heartbeat in generate_heartbeats(job):
+                    yield heartbeat
+                events, cursor = job.result()
                 yield events or HEARTBEAT
         except (UnavailableError, TimeoutError):
             return

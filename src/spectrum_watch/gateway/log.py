@@ -1,6 +1,7 @@
 """The map log as asyncio tasks see it: runs the `Follower` on the event loop."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -9,10 +10,12 @@ from random import Random
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.follower import Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
@@ -39,7 +42,7 @@ class Signal:
 class MapLog:
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
         self.configuration = configuration = cluster.configuration
-        self.follower = Follower(configuration, node.number, Random())
+        self.follower = Follower(configuration, node.number, Random(), self._get_transfer_time)
         self.tail = self.follower.tail
         self.changed = Signal()
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
@@ -59,8 +62,11 @@ class MapLog:
         self._step()
 
     def require_holder(self) -> None:
+        """Fail unless this gateway knows where the log ends now."""
         if not self.follower.is_serving(time.monotonic()):
-            raise UnavailableError("this gateway reaches no serving holder")
+            raise UnavailableError(
+                "this gateway reaches no serving holder that knows where the log ends"
+            )
 
     async def wait_for_holder(self, is_abandoned: Callable[[], bool] = bool) -> None:
         """Like `require_holder`, but fail only if another gateway may do better.
@@ -94,11 +100,33 @@ class MapLog:
         assert isinstance(result, Segment)
         return result
 
+    async def find_change(self, client: ChangeRequest) -> tuple[bool, int]:
+        """Return whether the log has the change, and its frame or else the end of the search."""
+        self.require_holder()
+        frame = max(client.from_frame, self.configuration.first_frame)
+        while frame < self.follower.saved_end_frame:
+            if client.is_abandoned():
+                raise UnavailableError(ABANDONED_REASON)
+            for record in map(decode_record, (await self.read_segment(frame)).records):
+                if has_change(record, client.id):
+                    return True, record.frame
+                frame = record.end_frame
+        return False, self.follower.saved_end_frame
+
     async def save_change(
-        self, attachment: bytes, action: RosterAction | None = None, ids: tuple[int, ...] = ()
+        self,
+        attachment: bytes,
+        client: ChangeRequest | None = None,
+        action: RosterAction | None = None,
+        ids: tuple[int, ...] = (),
     ) -> int:
         """Save an administrative change in the log, and return the frame that carries it."""
-        request_id = self.follower.request_change(attachment, action, ids, time.monotonic())
+        if client is not None and client.id:
+            is_saved, frame = await self.find_change(client)
+            if is_saved:
+                return frame
+            client = client._replace(from_frame=frame)
+        request_id = self.follower.request_change(attachment, action, ids, time.monotonic(), client)
         result = await self._wait_for_result(request_id)
         assert isinstance(result, ChangeResult)
         if result.frame is None:
@@ -115,6 +143,10 @@ class MapLog:
         if isinstance(result, UnavailableError):
             raise result
         return result
+
+    def _get_transfer_time(self, peer: NodeId) -> float:
+        link = self._server.peers[peer]
+        return link.received_at if link.reader.buffer else -math.inf
 
     def _step(self) -> None:
         previous_end_frame = self.tail.end_frame

@@ -9,6 +9,7 @@ import asyncio
 import time
 from collections.abc import AsyncGenerator
 from contextlib import suppress
+from typing import Any
 
 from spectrum_watch.api import expand_record
 from spectrum_watch.gateway.connection import Stream, write_streams
@@ -49,8 +50,8 @@ class MapFeed:
                 elif frame < tail.end_frame:
                     read = asyncio.create_task(self._replay.read_chunk(frame, tail.end_frame))
                     try:
-                        while (await asyncio.wait([read], timeout=REPLAY_HEARTBEAT_INTERVAL_S))[1]:
-                            yield HEARTBEAT
+                        async for heartbeat in generate_heartbeats(read):
+                            yield heartbeat
                     finally:
                         read.cancel()
                     events, end_frame = read.result()
@@ -92,6 +93,12 @@ class MapFeed:
         for cursor in map(self._live.pop, skipped):
             if not cursor.cancelled():
                 cursor.set_result(frame)
+
+
+async def generate_heartbeats(task: asyncio.Task[Any]) -> AsyncGenerator[bytes]:
+    """Yield heartbeats until `task` is done."""
+    while (await asyncio.wait([task], timeout=REPLAY_HEARTBEAT_INTERVAL_S))[1]:
+        yield HEARTBEAT
 
 
 def _encode_tail(log: MapLog, from_frame: int, to_frame: int) -> bytes:

@@ -5,14 +5,20 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.versions import VersionGroups
 
 MAX_ATTACHMENT_BYTES = 1 << 20
+MAX_CHANGES_PER_FRAME = 8
 
 ReceiverId = Annotated[int, Meta(ge=0, lt=MAX_RECEIVER_COUNT)]
+
+
+def count_changes_per_frame(band: Band) -> int:
+    """Return how many changes one record may carry: one per second of the frame period."""
+    return min(max(band.frame_period_ms // 1000, 1), MAX_CHANGES_PER_FRAME)
 
 
 class RosterAction(IntEnum):
@@ -35,6 +41,17 @@ class Change(Message, frozen=True, tag=50):
     """No record before this frame carries the change."""
     action: RosterAction | None = None
     receiver_ids: tuple[ReceiverId, ...] = ()
+    id: bytes = b""
+    """Equal in every gateway's copy of a client's request. Empty if no other gateway has one."""
+    ticket: tuple[int, ...] | None = None
+    """From the latest `ChangeTicket`, or empty to ask for one. None if order is irrelevant."""
+
+
+class ChangeTicket(Message, frozen=True, tag=53):
+    """The reply to a `Change` without a valid ticket."""
+
+    request_id: int
+    ticket: tuple[int, ...]
 
 
 class ChangeResult(Message, frozen=True, tag=51):
@@ -73,4 +90,4 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
 
 
 GatewayToCoordinator = Change
-CoordinatorToGateway = ChangeResult | CoordinatorStatus
+CoordinatorToGateway = ChangeResult | ChangeTicket | CoordinatorStatus

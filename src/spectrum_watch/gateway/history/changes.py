@@ -1,6 +1,6 @@
 """Administrative changes as attachments of log records (version 1).
 
-A change that is saved twice has the same random id, which makes the second copy a no-op.
+A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
 import logging
@@ -45,8 +45,8 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     delivered_incident_id: str | None = None
 
 
-def encode_attachment(**fields: Any) -> bytes:
-    attachment = Attachment(1, secrets.token_bytes(16), **fields)
+def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
+    attachment = Attachment(1, change_id or secrets.token_bytes(16), **fields)
     return compress(msgspec.msgpack.encode(attachment))
 
 

@@ -76,7 +76,7 @@ def _decode_licensing(
 
 
 def prepare_licences(
-    reader: LogReader, csv_data: bytes, author: str
+    reader: LogReader, csv_data: bytes, author: str, change_id: bytes
 ) -> tuple[list[bytes], api.LicenceLoad]:
     """Return the attachments to save, in order, and the report of a dry run."""
     licences, ignored_columns, warnings = parse_register(csv_data)
@@ -85,7 +85,7 @@ def prepare_licences(
     if outside_count := sum(item.high_hz <= low_hz or item.low_hz >= high_hz for item in licences):
         warnings.append(f"{outside_count:,} of {count:,} licences lie outside the monitored band")
     report = api.LicenceLoad(None, None, count, ignored_columns, warnings)
-    data = encode_attachment(licences=licences, author=author)
+    data = encode_attachment(change_id, licences=licences, author=author)
     if len(data) <= PART_BYTES:
         return [data], report
     offsets = range(0, len(data), PART_BYTES)
@@ -93,7 +93,7 @@ def prepare_licences(
     part_ids = [decode_attachment(part).id for part in parts]
     return [
         *parts,
-        encode_attachment(part_ids=part_ids, licence_count=count, author=author),
+        encode_attachment(change_id, part_ids=part_ids, licence_count=count, author=author),
     ], report
 
 

@@ -1,11 +1,13 @@
 """Changes to the roster. Each is saved in the map log before it is confirmed."""
 
+import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 
 from spectrum_watch.api import RosterChange, SavedChange
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import RosterAction
@@ -22,8 +24,10 @@ router = APIRouter(
 @router.post(
     "/v1/roster", openapi_extra={"requestBody": {"required": True, **describe_type(RosterChange)}}
 )
-async def change_roster(gateway: CurrentGateway, request: Request, author: TokenName) -> Response:
-    """Add, retire, quarantine or release receivers. Repeating a change is harmless."""
+async def change_roster(
+    gateway: CurrentGateway, request: Request, author: TokenName, client: ChangeClient
+) -> Response:
+    """Add, retire, quarantine or release receivers."""
     change = await read_json(request, RosterChange, MAX_ROSTER_BODY_BYTES)
     configuration = gateway.load_configuration()
     if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
@@ -32,8 +36,9 @@ async def change_roster(gateway: CurrentGateway, request: Request, author: Token
             "provision the receiver, and copy the file to the gateway's machine"
         )
     action, ids = RosterAction[change.action.upper()], tuple(change.receiver_ids)
-    attachment = encode_attachment(roster_change=change, author=author)
-    frame = await gateway.log.save_change(attachment, action, ids)
+    identity = await client.identify_change(msgspec.json.encode(change))
+    attachment = encode_attachment(identity.id, roster_change=change, author=author)
+    frame = await gateway.log.save_change(attachment, identity, action, ids)
     return JsonResponse(
         SavedChange(frame, configuration.band.format_time(frame), change, author=author)
     )

@@ -2,6 +2,7 @@
 
 from typing import Annotated, Literal
 
+import msgspec
 from fastapi import APIRouter, Depends, Path, Query, Request, Response
 from pydantic import Field
 
@@ -11,6 +12,7 @@ from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.history import Cursor, OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
     SpectrumParameters,
@@ -80,13 +82,20 @@ async def get_incident(gateway: CurrentGateway, incident_id: IncidentId) -> Resp
     openapi_extra={"requestBody": {"required": True, **describe_type(api.IncidentAction)}},
 )
 async def change_incident(
-    gateway: CurrentGateway, request: Request, incident_id: IncidentId, author: TokenName
+    gateway: CurrentGateway,
+    request: Request,
+    incident_id: IncidentId,
+    author: TokenName,
+    client: ChangeClient,
 ) -> Response:
     """Acknowledge, annotate, suppress or reopen an incident, and return it."""
     action = await read_json(request, api.IncidentAction, MAX_BODY_BYTES)
     await load_incident(gateway, incident_id)
-    attachment = encode_attachment(incident_action=(incident_id, action), author=author)
-    await gateway.index.wait_for_end(await gateway.log.save_change(attachment) + 1)
+    identity = await client.identify_change(msgspec.json.encode(action))
+    attachment = encode_attachment(
+        identity.id, incident_action=(incident_id, action), author=author
+    )
+    await gateway.index.wait_for_end(await gateway.log.save_change(attachment, identity) + 1)
     return JsonResponse(await load_incident(gateway, incident_id))
 
 
@@ -97,11 +106,13 @@ async def change_incident(
     openapi_extra={"requestBody": {"required": True, **describe_type(api.IncidentSettings)}},
 )
 async def replace_incident_settings(
-    gateway: CurrentGateway, request: Request, author: TokenName
+    gateway: CurrentGateway, request: Request, author: TokenName, client: ChangeClient
 ) -> Response:
     """Set the hold time from now on. Earlier incidents keep their ids and alerts."""
     settings = await read_json(request, api.IncidentSettings, MAX_BODY_BYTES)
-    await gateway.log.save_change(encode_attachment(incident_settings=settings, author=author))
+    identity = await client.identify_change(msgspec.json.encode(settings))
+    attachment = encode_attachment(identity.id, incident_settings=settings, author=author)
+    await gateway.log.save_change(attachment, identity)
     return JsonResponse(settings)
 
 

@@ -1,5 +1,6 @@
 """The licence table."""
 
+import asyncio
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, Query, Request, Response
@@ -9,10 +10,15 @@ from spectrum_watch.api import LicenceList, LicenceLoad
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.licences import MAX_FILE_BYTES
 from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
+from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.licences import LicenceQuery, prepare_licences, read_licences
+from spectrum_watch.gateway.log import MapLog
+from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.parameters import Hertz, Parameters, read_body
 from spectrum_watch.gateway.routes.queries import run_query
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
+from spectrum_watch.protocol.control import count_changes_per_frame
 
 router = APIRouter(tags=["licences"])
 
@@ -51,19 +57,38 @@ async def replace_licences(
     gateway: CurrentGateway,
     request: Request,
     author: TokenName,
+    client: ChangeClient,
     query: Annotated[LoadParameters, Query()],
 ) -> Response:
     """Replace the licence table with a CSV file's. Earlier frames keep their alerts."""
     if request.headers.get("content-type", "").startswith("multipart/"):
         raise InputError("send the CSV file itself as the request body, not a multipart form")
     body = await read_body(request, MAX_FILE_BYTES)
-    attachments, report = await gateway.report_pool.call(prepare_licences, body, author)
+    identity = await client.identify_change(body)
+    attachments, report = await gateway.report_pool.call(
+        prepare_licences, body, author, identity.id
+    )
     if not report.licence_count and not query.allow_empty:
         raise InputError(
             "; ".join([*report.warnings, "the file has no licence, so every emission would alert"])
             + "; to remove every licence, give --allow-empty (HTTP: allow_empty=true)"
         )
-    for attachment in () if query.dry_run else attachments:
-        report.frame = await gateway.log.save_change(attachment)
+    if not query.dry_run:
+        report.frame = await _save_table(gateway.log, attachments, identity)
         report.time = gateway.log.configuration.band.format_time(report.frame)
     return JsonResponse(report)
+
+
+async def _save_table(log: MapLog, attachments: list[bytes], identity: ChangeRequest) -> int:
+    """Save the parts, as many at once as one frame takes, and then the last attachment."""
+    *parts, last_attachment = attachments
+    if parts and identity.id:
+        is_saved, frame = await log.find_change(identity)
+        if is_saved:
+            return frame
+    batch_size = count_changes_per_frame(log.configuration.band)
+    for index in range(0, len(parts), batch_size):
+        if identity.is_abandoned():
+            raise UnavailableError(ABANDONED_REASON)
+        await asyncio.gather(*map(log.save_change, parts[index : index + batch_size]))
+    return await log.save_change(last_attachment, identity)

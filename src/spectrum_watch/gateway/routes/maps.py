@@ -19,6 +19,7 @@ from spectrum_watch.gateway.routes.responses import (
     EventResponse,
     JsonResponse,
     describe_responses,
+    encode_position,
     is_event_source,
 )
 
@@ -70,7 +71,6 @@ async def stream_maps(
     from_frame = max(from_frame, log.configuration.first_frame)
     refuse_future(log, from_frame, MAP_HORIZON_S)
     events = gateway.maps.generate_events(from_frame, request.state.stream)
-    # An id without data lets an `EventSource` resume here if it reconnects before the first map.
     needs_id = is_event_source(request) and query.from_frame is None and last_event_id is None
-    preamble = b"id: %d\n\n" % (from_frame - 1) if needs_id else b""
+    preamble = encode_position(request, from_frame - 1) if needs_id else b""
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)}, preamble)

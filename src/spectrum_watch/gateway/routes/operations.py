@@ -2,13 +2,14 @@
 
 import time
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Depends, Response
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from spectrum_watch.api import ClusterStatus, Fleet
+from spectrum_watch.api import FROM_FRAME_HEADER, ClusterStatus, Fleet
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.metrics import ClusterCollector
+from spectrum_watch.gateway.routes.parameters import refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
 from spectrum_watch.gateway.status import build_status
 
@@ -17,13 +18,19 @@ health_router = APIRouter(tags=["operations"])
 """Needs no token, and reveals nothing about the band."""
 
 
-@router.get("/v1/status", responses=describe_responses(ClusterStatus))
+@router.get(
+    "/v1/status",
+    responses=describe_responses(ClusterStatus),
+    dependencies=[Depends(refuse_parameters)],
+)
 async def get_status(gateway: CurrentGateway) -> Response:
     """Return the cluster's state as this gateway sees it. Answers even if all else is down."""
     return JsonResponse(build_status(gateway, time.monotonic()))
 
 
-@router.get("/v1/fleet", responses=describe_responses(Fleet))
+@router.get(
+    "/v1/fleet", responses=describe_responses(Fleet), dependencies=[Depends(refuse_parameters)]
+)
 async def get_fleet(gateway: CurrentGateway) -> Response:
     """Return each receiver's location and state, and the coverage of each region."""
     return JsonResponse(build_fleet(gateway, time.monotonic()))
@@ -45,6 +52,7 @@ async def check_liveness() -> Response:
 @health_router.head("/readyz", include_in_schema=False)
 @health_router.get("/readyz")
 async def check_readiness(gateway: CurrentGateway) -> Response:
-    """Succeed if the gateway reaches a serving holder, and so can serve maps."""
+    """Succeed if the gateway's log is current. `Spectrum-From-Frame` is the first unsaved frame."""
     gateway.log.require_holder()
-    return Response("ok\n", media_type="text/plain")
+    headers = {FROM_FRAME_HEADER: str(gateway.log.follower.saved_end_frame)}
+    return Response("ok\n", headers=headers, media_type="text/plain")

@@ -9,7 +9,7 @@ from fastapi import Header, Request, Response
 
 from spectrum_watch.api import FROM_FRAME_HEADER
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.history.blocks import KEY_PATTERN, MAX_KEY_NUMBER, parse_key
+from spectrum_watch.gateway.history.blocks import KEY_PATTERN, MAX_KEY_NUMBER, format_key, parse_key
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.problems import get_stale_age
 from spectrum_watch.gateway.routes.parameters import (
@@ -17,7 +17,7 @@ from spectrum_watch.gateway.routes.parameters import (
     IntervalParameters,
     refuse_future,
 )
-from spectrum_watch.gateway.routes.responses import EventResponse, JsonResponse
+from spectrum_watch.gateway.routes.responses import EventResponse, JsonResponse, encode_position
 from spectrum_watch.gateway.worker import LogReader
 
 P = ParamSpec("P")
@@ -67,4 +67,7 @@ async def open_feed(
         cursor = (frame + 1, 0) if number == MAX_KEY_NUMBER else (frame, number + 1)
     cursor = max(cursor, (log.configuration.first_frame, 0))
     refuse_future(log, cursor[0], MAP_HORIZON_S)
-    return EventResponse(gateway, feed.generate_events(cursor), {FROM_FRAME_HEADER: str(cursor[0])})
+    previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
+    preamble = encode_position(request, format_key(max(previous_key, (0, 0))))
+    headers = {FROM_FRAME_HEADER: str(cursor[0])}
+    return EventResponse(gateway, feed.generate_events(cursor), headers, preamble)

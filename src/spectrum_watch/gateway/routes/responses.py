@@ -117,6 +117,15 @@ def is_event_source(request: Request) -> bool:
     return request.headers.get("accept") == EVENT_STREAM and request.url.path.endswith("/stream")
 
 
+def encode_position(request: Request, event_id: object) -> bytes:
+    """Return a stream's opening, which lets a client resume even before its first event.
+
+    Some `EventSource` libraries ignore an id without data. All ignore an unknown event type.
+    """
+    fields = "event: position\ndata:{}\n" if is_event_source(request) else ""
+    return f"id: {event_id}\n{fields}\n".encode()
+
+
 def create_retry_response(request: Request, error: UnavailableError) -> Response:
     """An `EventSource` stops for good at any status but 200, and reconnects when a stream ends."""
     if is_event_source(request):

@@ -1,0 +1,30 @@
+"""A client's request for an administrative change, and how to recognize it in the log."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from spectrum_watch.gateway.history.changes import decode_attachment
+from spectrum_watch.protocol.records import MapRecord
+
+ABANDONED_REASON = "the client closed its connection before the change was confirmed"
+
+
+class ChangeRequest(NamedTuple):
+    is_abandoned: Callable[[], bool]
+    """Returns whether the client has closed its connection."""
+    id: bytes = b""
+    """The attachment's id, if the client can repeat the request with the same one."""
+    from_frame: int = 0
+    """No earlier record carries `id`."""
+
+
+def has_change(record: MapRecord, change_id: bytes) -> bool:
+    for data in record.attachments if change_id else ():
+        with suppress(zstandard.ZstdError, msgspec.DecodeError):
+            if decode_attachment(data).id == change_id:
+                return True
+    return False
