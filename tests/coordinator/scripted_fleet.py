@@ -147,7 +147,8 @@ class Observer(StateMachine):
 class ScriptedCluster:
     """Tests set `healths` (by connected id), `delays_s`, `get_outcome` and `alter_sums`."""
 
-    def __init__(self, receiver_count=40, timing=TIMING):
+    def __init__(self, receiver_count=40, timing=TIMING, band=BAND):
+        self.band = band
         self.delays_s, self.closed_end_frames = {}, Counter()
         self.get_outcome = lambda number, frame: Outcome.STORED
         self.alter_sums = lambda sums: sums
@@ -155,13 +156,13 @@ class ScriptedCluster:
         self.world = world = World(Random(0))
         configuration = replace(
             create_configuration(1, 1),
-            band=BAND,
+            band=band,
             timing=timing,
-            first_frame=get_first_frame(BAND, START_TIME + 0.5),
+            first_frame=get_first_frame(band, START_TIME + 0.5),
             receivers=tuple(ReceiverSite("127.0.0.1", 1000 + n) for n in range(receiver_count)),
         )
         aggregators = configuration.list_nodes(Role.AGGREGATOR)
-        self.observer = Observer()
+        self.configuration, self.observer = configuration, Observer()
 
         def create_holder(process):
             return Holder(configuration, HOLDER, process.store, process.read_wall_clock, Random(0))
@@ -180,7 +181,7 @@ class ScriptedCluster:
 
     @property
     def current_frame(self):
-        return BAND.get_frame(UNIX_OFFSET_S + self.world.now)
+        return self.band.get_frame(UNIX_OFFSET_S + self.world.now)
 
     def set_connected(self, numbers):
         self.healths = {
@@ -194,7 +195,7 @@ class ScriptedCluster:
         return [record for record in self.observer.records if record.frame > frame]
 
     def get_latency_s(self, record):
-        return self.observer.saved_times[record.frame] - BAND.get_start_time(record.frame + 1)
+        return self.observer.saved_times[record.frame] - self.band.get_start_time(record.frame + 1)
 
     def change_roster(self, action, *numbers):
         self.observer.send(

@@ -1,6 +1,7 @@
 from collections import Counter
 from random import Random
 
+import msgspec
 import pytest
 
 from spectrum_watch.configuration import NodeId, Role
@@ -23,21 +24,26 @@ class BackfillDriver:
 
     def __init__(self, records=()):
         self.log = [encode_record(record) for record in records]
+        self.now = 0.0
         self.replace_coordinator()
 
     def replace_coordinator(self):
-        last_record = decode_record(self.log[-1]) if self.log else None
-        self.backfill = Backfill(last_record, HOLDERS, Counter())
+        self.backfill = Backfill(self.log[-1] if self.log else None, 0, HOLDERS, Counter())
 
-    def run_frame(self, has_quorum, is_solvable):
-        backfill, now = self.backfill, float(len(self.log))
+    def serve_read(self):
+        self.now += 1
+        backfill, now = self.backfill, self.now
         if request := backfill.create_read(HOLDERS, now):
             holder, read = request
             start = read.frame - read.frame % SEGMENT_RECORD_COUNT
             records = self.log[start : start + SEGMENT_RECORD_COUNT] if holder.number else []
             for _ in range(2):
                 backfill.handle_segment(holder, Segment(0, b"", records), now)
-        backfill.start_pass(len(self.log), now)
+
+    def run_frame(self, has_quorum, is_solvable):
+        self.serve_read()
+        backfill = self.backfill
+        backfill.start_pass(len(self.log), self.now)
         while frames := backfill.take_range():
             for frame in filter(is_solvable, range(*frames)):
                 backfill.add_map(MapRecord(frame, 1, Status.OK, (), ()))
@@ -83,3 +89,33 @@ def test_longest_list_of_the_format_is_recovered():
     for _ in range(20):
         driver.run_frame(True, lambda _: True)
     assert driver.list_mapped_frames() == list(range(len(driver.log)))
+
+
+@pytest.mark.parametrize("last_map_frame", [-1, 0, 137, 298, 299])
+def test_frames_after_the_last_map_of_a_format_1_log_are_recovered(last_map_frame):
+    driver = BackfillDriver()
+    statuses = [Status.OK if key == last_map_frame else Status.INSUFFICIENT for key in range(300)]
+    driver.log = [
+        msgspec.msgpack.encode([frame, 1, status, [], [], [], [], [], 0, 0, []])
+        for frame, status in enumerate(statuses)
+    ]
+    driver.replace_coordinator()
+    while not driver.backfill.can_annotate:
+        assert driver.backfill.get_closed_end_frame(len(driver.log)) <= last_map_frame + 1
+        driver.serve_read()
+    for _ in range(20):
+        driver.run_frame(True, lambda _: True)
+    assert driver.list_mapped_frames() == list(range(max(last_map_frame, 0), len(driver.log)))
+
+
+def test_announcements_close_exactly_the_frames_with_saved_maps():
+    driver, closed = BackfillDriver(), set()
+    for frame in range(2000):
+        driver.run_frame(frame % 2 == 1 or frame > 1500, lambda key: key % 10 == 2)
+        saved_end_frame = frame - 2
+        if message := driver.backfill.take_announcement(saved_end_frame, float(frame)):
+            assert message.end_frame <= saved_end_frame
+            listed = {key for item in message.ranges for key in range(*item)}
+            closed |= set(range(message.start_frame, message.end_frame)) - listed
+    assert sorted(closed) == [key for key in driver.list_mapped_frames() if key <= max(closed)]
+    assert max(closed) > 1980

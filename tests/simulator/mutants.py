@@ -76,9 +76,10 @@ def keep_recovered_frames_open(backfill, original, frame, end_frame):
     backfill.queue_range(frame, end_frame)
 
 
-def adopt_merged_range(backfill, original, *arguments):
-    original(backfill, *arguments)
-    backfill._unread = range(0)
+def ignore_saved_maps(backfill, original, record):
+    original(
+        backfill, msgspec.structs.replace(record, status=job.Status.INSUFFICIENT, recovered=())
+    )
 
 
 def skip_some_fsyncs(holder, original, now):
@@ -131,7 +132,7 @@ FULL_MUTANTS = {
 OUTAGE_MUTANTS = {
     "no-recovery": (Backfill, "annotate_record", omit_unrecovered_frames),
     "repeated-recovery": (Backfill, "close_range", keep_recovered_frames_open),
-    "unread-log": (Backfill, "__init__", adopt_merged_range),
+    "unread-log": (Backfill, "_apply_saved_record", ignore_saved_maps),
 }
 MUTANTS = LOG_MUTANTS | FULL_MUTANTS | OUTAGE_MUTANTS
 

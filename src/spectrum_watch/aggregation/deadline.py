@@ -53,8 +53,12 @@ class Deadlines:
 
     def get_limit_time(self, budget_start: float, asked_at: float, quorum_at: float) -> float:
         """Return when it ends in any case. It scales with a fleet that is slow as a whole."""
-        round_trip_s = max(self.iteration_s, quorum_at - asked_at)
-        return max(budget_start + LIMIT_FRACTION * self._budget_s, asked_at + 1.5 * round_trip_s)
+        overdue_time = self.get_overdue_time(asked_at, quorum_at)
+        return max(budget_start + LIMIT_FRACTION * self._budget_s, overdue_time)
+
+    def get_overdue_time(self, asked_at: float, quorum_at: float) -> float:
+        """Return from when a missing answer is slower than the fleet's."""
+        return asked_at + 1.5 * max(self.iteration_s, quorum_at - asked_at)
 
     def get_backlog_time(self, asked_at: float, quorum_at: float) -> float:
         """Return when a frame without a budget stops waiting for receivers that are not lagging."""

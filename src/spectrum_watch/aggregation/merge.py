@@ -24,6 +24,24 @@ class Replies:
     def pending(self) -> int:
         return self.asked & ~self.finished
 
+    @property
+    def silent(self) -> int:
+        """The pending receivers without even a provisional outcome."""
+        silent = self.pending
+        for outcome in PROVISIONAL_OUTCOMES:
+            silent &= ~self.outcomes[outcome]
+        return silent
+
+    @property
+    def holding(self) -> int:
+        """The receivers that have a valid measurement, or may have one within a range."""
+        return self.contributors | self.outcomes[Outcome.STORED] | self.outcomes[Outcome.MIXED]
+
+    @property
+    def lacking(self) -> int:
+        """The receivers that will never have a valid measurement."""
+        return self.outcomes[Outcome.SKIPPED] | self.outcomes[Outcome.INVALID]
+
     def set_total(self, total: ScoreSum) -> None:
         self.total, self.contributors = total, total.contributors
         self.finished |= total.contributors

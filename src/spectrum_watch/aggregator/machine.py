@@ -131,8 +131,13 @@ class Aggregator(StateMachine):
         elif type(message) is Health:
             message = replace(message, package_version=self.peer_versions.get(peer, ""))
             link = _ReceiverLink(peer, message, self._table.next_id)
-            self._links.setdefault(peer.number, link).health = message
+            link = self._links.setdefault(peer.number, link)
+            previous, link.health = link.health.fingerprint, message
             self._record_change(peer.number, message)
+            if self._coordinator and previous not in (None, message.fingerprint):
+                self._report_membership(
+                    self._coordinator, None, now
+                )  # Before any sum that uses it.
 
     def advance(self, now: float) -> float:
         if progress := self._progress:

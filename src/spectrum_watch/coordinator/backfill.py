@@ -2,23 +2,31 @@
 
 Every record lists them, and a frame leaves the list in the record that carries its map, so it can
 never get a second one. A record merges the newest ranges into one if there are too many. A new
-coordinator continues from the last record, and takes a merged range apart by reading the log.
+coordinator continues from the last record, and reads the log for each frame's roster, and to take a
+merged range apart.
 """
 
 import heapq
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Container
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
+from spectrum_watch.coordinator.log_scan import LogScan
+from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
 from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import MAX_RECOVERED_COUNT, MapRecord, Status, decode_record
-from spectrum_watch.replication.reader import RotatingReader
+from spectrum_watch.protocol.records import (
+    MAX_RECOVERED_COUNT,
+    MapRecord,
+    Status,
+    decode_record,
+    is_version_1_record,
+)
 
 MAX_LISTED_RANGE_COUNT = 32
 ANNOUNCEMENT_PERIOD_S = 0.5
@@ -26,56 +34,85 @@ ANNOUNCEMENT_PERIOD_S = 0.5
 
 class Backfill:
     def __init__(
-        self, last_record: MapRecord | None, holders: list[NodeId], counters: Counter[str]
+        self,
+        last_record: bytes | None,
+        first_frame: int,
+        holders: list[NodeId],
+        counters: Counter[str],
     ) -> None:
+        record = decode_record(last_record) if last_record else None
         self._counters = counters
-        self._unrecovered = FrameSet(last_record.unrecovered if last_record else ())
-        self._unrecovered_count = last_record.count_unrecovered_frames() if last_record else 0
-        self._reader = RotatingReader(holders)
-        self._unread = range(0)
-        """The frames whose records may hold maps of frames that are still in `_unrecovered`."""
-        if last_record and last_record.unrecovered_count:
-            self._unread = range(last_record.unrecovered[-1][0], last_record.end_frame)
-        self._merged_frame = self._unread.start
+        self._first_frame = first_frame
+        self._unrecovered = FrameSet(record.unrecovered if record else ())
+        self._unrecovered_count = record.count_unrecovered_frames() if record else 0
+        self._by_roster: defaultdict[Roster, FrameSet] = defaultdict(FrameSet)
+        """Partitions `_unrecovered`, once `_scan` is complete."""
+        self._scan = LogScan(holders, self._unrecovered.list_ranges())
+        self._merged_frame: int | None = None
+        """From this frame on, `_unrecovered` may have frames whose maps `_scan` has yet to find."""
+        if record and record.unrecovered_count:
+            self._merged_frame = record.unrecovered[-1][0]
+            self._scan.unread.add_range(self._merged_frame, record.end_frame)
+        self._unlisted = range(0)
+        """The end of a format 1 log, as far as it is being searched for its last map."""
+        if (
+            last_record
+            and record
+            and record.status is Status.INSUFFICIENT
+            and is_version_1_record(last_record)
+        ):
+            self._unlisted = range(record.end_frame, record.end_frame)
+            self._extend_search(record.frame)
         self._queue: list[tuple[int, int]] = []
         """A heap of the ranges that the current pass has yet to try."""
         self._pass_time = -math.inf
         self._maps: list[MapRecord] = []
         self._closed_end_frame = 0
-        self._unsaved: deque[MapRecord] = deque([last_record] if last_record else [])
+        self._unsaved: deque[MapRecord] = deque([record] if record and not self._unlisted else [])
         self._announcement: tuple[int, OpenFrames] | None = None
         """The frame up to which the log must be saved first, and the receivers' next message."""
         self._announcement_time = -math.inf
         self._is_announcement_due = False
         self._unannounced_frame = 0
 
+    @property
+    def can_annotate(self) -> bool:
+        """Whether the next record can list the unrecovered frames."""
+        return not self._unlisted
+
     def create_read(self, connected: Container[NodeId], now: float) -> tuple[NodeId, Read] | None:
-        if not self._unread:
-            return None
-        return self._reader.create_request(self._unread.start, connected, now)
+        return self._scan.create_read(connected, now)
 
     def handle_segment(self, holder: NodeId, segment: Segment, now: float) -> None:
-        """Remove the frames of which `segment` has a map. A late or repeated one is harmless."""
-        unread_count = len(self._unread)
-        for record in map(decode_record, segment.records):
-            if self._unread and record.frame <= self._unread.start < record.end_frame:
-                self._unread = range(record.end_frame, self._unread.stop)
-                for item in (record, *record.recovered):
-                    if item.status is not Status.INSUFFICIENT:
-                        self._unrecovered.remove_range(item.frame, item.end_frame)
-        if unread_count and not self._unread:
+        if not (records := self._scan.take_records(holder, segment, now)):
+            return
+        for record in records:
+            self._apply_saved_record(record)
+        if not self._scan.is_complete:
+            return
+        start_frame = self._unlisted.start
+        if start_frame > self._first_frame and start_frame in self._unrecovered:
+            self._extend_search(max(start_frame - len(self._unlisted), self._first_frame))
+        else:
+            self._unlisted, self._merged_frame = range(0), None
             self._unrecovered_count = self._unrecovered.count_frames()
-        self._reader.note_reply(holder, now, is_useful=len(self._unread) < unread_count)
+
+    def list_rosters(self) -> list[Roster]:
+        return list(self._by_roster)
+
+    def get_roster(self, frame: int) -> Roster:
+        """Return the roster at an unrecovered `frame`."""
+        return next(roster for roster, frames in self._by_roster.items() if frame in frames)
 
     def start_pass(self, saved_end_frame: int, now: float) -> None:
         """Queue every unrecovered range again, if the previous pass is over. No job is open."""
-        if not (self._queue or self._maps or self._unread) and now >= self._pass_time:
+        if self._scan.is_complete and not (self._queue or self._maps) and now >= self._pass_time:
             self._pass_time = now + STABILITY_PERIOD_S
-            self._queue = [
-                (frame, min(end_frame, saved_end_frame))
-                for frame, end_frame in self._unrecovered.list_ranges()
-                if frame < saved_end_frame
-            ]
+            self._queue = sorted(
+                item
+                for frames in self._by_roster.values()
+                for item in frames.intersect_range(0, saved_end_frame).list_ranges()
+            )
 
     def take_range(self) -> tuple[int, int] | None:
         """Return the oldest queued range, unless enough maps already wait for a live record."""
@@ -90,7 +127,7 @@ class Backfill:
 
     def close_range(self, frame: int, end_frame: int) -> None:
         """The frames must be from `take_range`."""
-        self._unrecovered.remove_range(frame, end_frame)
+        self._remove_range(frame, end_frame)
         self._unrecovered_count -= end_frame - frame
 
     def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
@@ -103,6 +140,7 @@ class Backfill:
             record = replace(record, recovered=tuple(maps))
         if is_recoverable:
             self._unrecovered.add_range(record.frame, record.end_frame)
+            self._by_roster[Roster.from_record(record)].add_range(record.frame, record.end_frame)
             self._unrecovered_count += record.frame_count
         if self._unrecovered.range_count:
             record = self._list_unrecovered_frames(record)
@@ -128,6 +166,29 @@ class Backfill:
             self._closed_end_frame = ranges[0][0] if ranges else record.end_frame
         return self._closed_end_frame
 
+    def _extend_search(self, start_frame: int) -> None:
+        """Format 1 lists no unrecovered frames. Receivers may hold all those after its last map."""
+        for frames in (self._unrecovered, self._scan.unread):
+            frames.add_range(start_frame, self._unlisted.start)
+        self._unlisted = range(start_frame, self._unlisted.stop)
+
+    def _apply_saved_record(self, record: MapRecord) -> None:
+        if record.status is Status.INSUFFICIENT:
+            frames = self._unrecovered.intersect_range(record.frame, record.end_frame)
+            for bounds in frames.list_ranges():
+                self._by_roster[Roster.from_record(record)].add_range(*bounds)
+        else:
+            self._remove_range(0 if self._unlisted else record.frame, record.end_frame)
+        for item in record.recovered:
+            self._remove_range(item.frame, item.end_frame)
+
+    def _remove_range(self, frame: int, end_frame: int) -> None:
+        self._unrecovered.remove_range(frame, end_frame)
+        for roster, frames in list(self._by_roster.items()):
+            frames.remove_range(frame, end_frame)
+            if not frames.range_count:
+                del self._by_roster[roster]
+
     def _describe_open_frames(self, end_frame: int) -> OpenFrames:
         """Successive calls cycle through the ranges, if one message cannot hold them all."""
         start_frame, self._unannounced_frame = self._unannounced_frame, 0
@@ -139,9 +200,11 @@ class Backfill:
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
         ranges = self._unrecovered.list_ranges(MAX_LISTED_RANGE_COUNT)
-        if not self._unread and len(ranges) == self._unrecovered.range_count:
+        if self._merged_frame is None and len(ranges) == self._unrecovered.range_count:
             return replace(record, unrecovered=ranges)
-        merged_frame = min(ranges[-1][0], self._merged_frame) if self._unread else ranges[-1][0]
+        merged_frame = ranges[-1][0]
+        if self._merged_frame is not None:
+            merged_frame = min(merged_frame, self._merged_frame)
         exact_ranges = [item for item in ranges if item[0] < merged_frame]
         ranges = *exact_ranges, (merged_frame, self._unrecovered.end_frame)
         return replace(record, unrecovered=ranges, unrecovered_count=self._unrecovered_count)

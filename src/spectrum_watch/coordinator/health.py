@@ -6,10 +6,10 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.coordinator.duplicates import MatrixHistory
 from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_faults
 from spectrum_watch.coordinator.roster import Roster
-from spectrum_watch.coordinator.similarity import SimilarityIndex
-from spectrum_watch.protocol.bitmaps import iterate_bits
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
@@ -20,6 +20,10 @@ STABILITY_PERIOD_S = 1.0
 
 LATE_SAMPLE_COUNT = 500
 """The maps over which each receiver's share of `late` exclusions is measured."""
+MIN_REPORTED_LATE_SHARE = 0.5
+
+_SLOW_PROBLEM = "late for most maps: its link or machine is too slow"
+_SILENT_RADIO_PROBLEM = "late for most maps: its radio connects, but sends no current measurements"
 
 
 class FleetHealth:
@@ -33,7 +37,7 @@ class FleetHealth:
         self._late_counts: Counter[int] = Counter()
         self._late_shares: dict[int, float] = {}
         self._map_count = 0
-        self._similarity = SimilarityIndex()
+        self.matrices = MatrixHistory()
         self._compared: int | None = None
         self._diagnosed: int | None = None
         """The receivers that the next three attributes describe, or None if those are stale."""
@@ -76,13 +80,15 @@ class FleetHealth:
             ):
                 self._diagnosed = None
             if previous.fingerprint != health.fingerprint:
-                self._similarity.add_fingerprint(receiver_id, health.fingerprint)
                 self._compared = None
+            self.matrices.set_fingerprints(
+                receiver_id, health.fingerprint, health.previous_fingerprints
+            )
 
     def update_state(self, connected: int, roster: Roster, now: float) -> None:
         enabled = connected & roster.enabled
         if enabled != self._compared:
-            self._compared, self.duplicates = enabled, self._similarity.find_duplicates(enabled)
+            self._compared, self.duplicates = enabled, self.matrices.find_duplicates(enabled)
         counts = self._link_counts
         link_count = enabled.bit_count() + (enabled & self.sending).bit_count()
         if not counts or counts[-1][1] != link_count:
@@ -116,7 +122,13 @@ class FleetHealth:
             self._diagnose_receivers(connected)
         receivers = self._connected_receivers
         kinds = {key: fault.kind for key, fault in self._faults.items()}
-        problems = {key: fault.description for key, fault in self._faults.items()}
+        lagging = convert_to_bitmap(status.lagging)
+        problems = {
+            key: _SLOW_PROBLEM if lagging >> key & 1 else _SILENT_RADIO_PROBLEM
+            for key in iterate_bits(connected & (lagging | ~self.sending))
+            if self._late_shares.get(key, 0) >= MIN_REPORTED_LATE_SHARE
+        }
+        problems |= {key: fault.description for key, fault in self._faults.items()}
         problems |= {key: item.problem for key, item in receivers.items() if item.problem}
         for receiver_id in iterate_bits(self.duplicates):
             problems[receiver_id] = "another receiver has the same matrix, or nearly the same"

@@ -12,6 +12,7 @@ from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import Query
 
 PART_COUNT = 16
+MAX_UNPINNED_ITERATION_COUNT = 4
 
 
 @dataclass(slots=True, eq=False)
@@ -28,6 +29,11 @@ class Exchange:
     evaluated_count: int = 0
     """How many contributors it had when it was last verified."""
     _iteration: Iteration | None = None
+
+    @property
+    def times(self) -> tuple[float, float]:
+        """`asked_at` and `quorum_at`, or the former twice if there is no quorum."""
+        return self.asked_at, self.quorum_at or self.asked_at
 
     def get_iteration(self) -> Iteration:
         assert self.query is not None and self.replies.total is not None
@@ -54,10 +60,29 @@ class Job:
     record: MapRecord | None = None
     is_recoverable: bool = False
     """Whether `record` is `insufficient` without proof that the measurements do not exist."""
+    presumed_duplicates: int = 0
+    """Receivers that this attempt does not ask, because a lower id has their present matrix."""
+    proven_duplicates: int = 0
+    """Receivers that measured this frame with the matrix with which a lower id measured it."""
+    retired: int = 0
+    """Members that have left the roster since. They are asked only if a quorum needs them."""
+    waiting_tick: int | None = None
+    """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
+    awaits_minority: bool = False
+    """Whether its last iteration has a quorum, and waits only for overdue answers."""
 
     @property
     def is_range(self) -> bool:
         return self.end_frame - self.frame > 1
+
+    @property
+    def is_pinned(self) -> bool:
+        """Whether it keeps its contributors. The verifier starts again whenever they change."""
+        return len(self.exchanges) > MAX_UNPINNED_ITERATION_COUNT
+
+    @property
+    def duplicates(self) -> int:
+        return self.presumed_duplicates | self.proven_duplicates
 
     @property
     def needs_task(self) -> bool:
@@ -87,23 +112,23 @@ class Job:
         starts = range(self.frame, self.end_frame, size)
         return [(start, min(start + size, self.end_frame)) for start in starts]
 
-    def create_insufficient_record(self, duplicates: int) -> MapRecord:
+    def create_insufficient_record(self, connected: int) -> MapRecord:
         answered = self.replies.contributors | self.replies.outcomes[Outcome.STORED]
         return MapRecord(
             self.frame,
             self.end_frame - self.frame,
             Status.INSUFFICIENT,
             convert_to_ranges(answered),
-            self._list_exclusions(answered, duplicates),
+            self._list_exclusions(answered, connected),
         )
 
-    def create_map(self, occupancy: Occupancy, contributors: int, duplicates: int) -> MapRecord:
+    def create_map(self, occupancy: Occupancy, contributors: int, connected: int) -> MapRecord:
         return MapRecord(
             self.frame,
             1,
             Status.SATURATED if occupancy.saturated else Status.OK,
             convert_to_ranges(contributors),
-            self._list_exclusions(contributors, duplicates),
+            self._list_exclusions(contributors, connected),
             channels=occupancy.channels,
             score_tenths=tuple([round(10 * score) for score in occupancy.scores]),
             supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
@@ -112,19 +137,21 @@ class Job:
         )
 
     def _list_exclusions(
-        self, contributors: int, duplicates: int
+        self, contributors: int, connected: int
     ) -> tuple[tuple[Exclusion, Ranges], ...]:
-        replies, remaining = self.replies, self.roster.members & ~contributors
-        outcomes, asked = replies.outcomes, 0
-        for exchange in self.exchanges:
-            asked |= exchange.replies.asked
-        without_radio = outcomes[Outcome.WAITING] & ~replies.contributors
+        remaining = self.roster.members & ~contributors
+        invalid = skipped = without_radio = 0
+        for replies in [exchange.replies for exchange in self.exchanges]:
+            invalid |= replies.outcomes[Outcome.INVALID]
+            skipped |= replies.outcomes[Outcome.SKIPPED]
+            without_radio &= ~replies.asked
+            without_radio |= replies.outcomes[Outcome.WAITING] & ~replies.contributors
         excluded = []
         for reason, receivers in (
             (Exclusion.QUARANTINED, self.roster.quarantined),
-            (Exclusion.INVALID, outcomes[Outcome.INVALID] | duplicates),
-            (Exclusion.NO_MEASUREMENT, outcomes[Outcome.SKIPPED] | without_radio),
-            (Exclusion.LATE, asked),
+            (Exclusion.INVALID, invalid | self.duplicates),
+            (Exclusion.NO_MEASUREMENT, skipped | without_radio),
+            (Exclusion.LATE, connected),
             (Exclusion.OFFLINE, remaining),
         ):
             if remaining & receivers:

@@ -9,10 +9,12 @@ from collections.abc import Callable
 from random import Random
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.levels import LevelCollector
 from spectrum_watch.coordinator.outage_policy import OutageTimer
+from spectrum_watch.coordinator.roster_reader import RosterReader
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
@@ -22,7 +24,7 @@ from spectrum_watch.protocol.fusion import Membership, Poll, Progress, Sums, Tas
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.replication import Epoch
+from spectrum_watch.protocol.replication import Epoch, PreVote
 from spectrum_watch.replication.proposer import Proposer
 
 POLLS_PER_TIMEOUT = 6
@@ -50,7 +52,8 @@ class Coordinator(StateMachine):
         self._health = FleetHealth(configuration)
         self._outage_timer = OutageTimer(configuration)
         self._changes = ChangeSchedule(configuration, None)
-        self._roster = self._changes.get_roster(configuration.first_frame)
+        first_frame = configuration.first_frame
+        self._saved_roster = RosterReader(self._changes.get_roster(first_frame), first_frame)
         self._epoch: Epoch | None = None
         self._scheduler: Scheduler | None = None
         self._tick_time = self._poll_time = self._status_time = self._idle_tick_time = 0.0
@@ -67,6 +70,7 @@ class Coordinator(StateMachine):
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
             self._proposer.handle_disconnect(peer, now)
+            self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
             self._routing.remove_aggregator(peer)
         else:
@@ -83,12 +87,19 @@ class Coordinator(StateMachine):
         elif type(message) is LevelSummary:
             self._levels.handle_summary(peer, message)
         elif type(message) is Segment:
+            self._saved_roster.handle_segment(peer, message, now)
             if self._scheduler:
                 self._scheduler.backfill.handle_segment(peer, message, now)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
             self._proposer.handle_message(peer, message, now)
+            if (
+                type(message) is PreVote
+                and not self._scheduler
+                and (read := self._saved_roster.create_read(peer, message.saved_end_frame, now))
+            ):
+                self.send(peer, read)
 
     def advance(self, now: float) -> float:
         self._follow_election(now)
@@ -108,13 +119,13 @@ class Coordinator(StateMachine):
             self._poll_time, poll = now + self._poll_period_s, Poll(now)
             self.outbox += [(aggregator, poll) for aggregator in routing.start_poll(now)]
         lost_routes = routing.update_assignments()
+        roster = self._saved_roster.roster
         if self._scheduler:
-            self._roster = self._changes.get_roster(self._scheduler.next_frame)
+            roster = self._changes.get_roster(self._scheduler.next_frame)
             for aggregator, receivers in lost_routes.items():
                 self._scheduler.solver.forget_routes(aggregator, receivers)
-        health.update_state(routing.connected, self._roster, now)
-        usable = routing.connected & self._roster.enabled & ~health.duplicates
-        self._proposer.eligible = usable.bit_count() >= self._roster.quorum
+        health.update_state(routing.connected, roster, now)
+        self._proposer.eligible = roster.has_quorum(routing.connected & ~health.duplicates)
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:
@@ -124,12 +135,19 @@ class Coordinator(StateMachine):
         record = self._proposer.last_record
         self._changes, self._tick_time = ChangeSchedule(self._configuration, record), now
         if self._epoch is not None:
+            backfill = Backfill(
+                self._proposer.adopted_record,
+                self._configuration.first_frame,
+                self._configuration.list_nodes(Role.HOLDER),
+                self.counters,
+            )
             self._scheduler = Scheduler(
                 self._configuration,
                 self._routing,
                 self._health,
                 self._outage_timer,
                 self._changes,
+                backfill,
                 record,
                 self.counters,
             )
@@ -142,7 +160,8 @@ class Coordinator(StateMachine):
             self._send_tick(scheduler, now)
             if read := scheduler.backfill.create_read(self._proposer.followers, now):
                 self.send(*read)
-        if self._proposer.has_capacity and (records := scheduler.take_records(now)):
+        may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
+        if may_append and (records := scheduler.take_records(now)):
             self._health.count_late_receivers(records)
             self._proposer.append([self._levels.process_record(item, now) for item in records])
         return now if has_work else math.inf

@@ -17,45 +17,62 @@ class Shortfall(Enum):
     UNDECIDED = auto()
 
 
-def classify_shortfall(job: Job, usable: int, duplicates: int) -> Shortfall:
-    replies, outcomes = job.replies, job.replies.outcomes
-    lacking = outcomes[Outcome.SKIPPED] | outcomes[Outcome.INVALID] | duplicates
-    if not job.is_quorum(job.roster.enabled & ~lacking):
+def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
+    replies = job.replies
+    if not job.is_quorum(job.roster.enabled & ~replies.lacking & ~job.proven_duplicates):
         return Shortfall.PROVEN
-    stored = outcomes[Outcome.STORED] | outcomes[Outcome.MIXED]
-    if job.is_range and job.is_quorum(stored):
+    if job.is_range and job.is_quorum(replies.holding):
         return Shortfall.SPLIT
-    possible = replies.contributors | stored | (replies.pending & ~outcomes[Outcome.WAITING])
-    if not job.is_quorum(possible) and job.is_quorum(possible | (usable & ~replies.asked)):
+    possible = replies.holding | (replies.pending & ~replies.outcomes[Outcome.WAITING] & ~stalled)
+    unasked = usable & ~replies.asked & ~stalled
+    if not job.is_quorum(possible) and job.is_quorum(possible | unasked):
         return Shortfall.RESTART
     return Shortfall.UNDECIDED
 
 
 class OutageTimer:
-    """Decides when the oldest live frame stops waiting for a quorum."""
+    """Decides when a live frame stops waiting for a quorum.
+
+    The frames in flight time out concurrently, and a receiver that has caused one timeout causes no
+    other until it is back. So the wait does not grow with the number of frames.
+    """
 
     def __init__(self, configuration: Configuration) -> None:
         self._band = configuration.band
-        self.timeout_s = configuration.timing.insufficient_timeout_ms / 1000
+        self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
-        self._tick_count = 0
+        self.tick_count = 0
         """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
-        self._tick_time: float | None = None
+        self._reset_tick = self._quorum_tick = 0
+        self._timed_out = 0
         self._clock_offset_s: float | None = None
 
     def reset(self) -> None:
-        self._tick_count = 0
+        """Give every frame and every receiver a whole timeout."""
+        self._reset_tick = self._quorum_tick = self.tick_count
+        self._timed_out = 0
 
-    def note_map(self, job: Job) -> None:
-        self.reset()
+    def note_quorum(self, job: Job) -> None:
+        """`job` is the oldest live one."""
+        self._quorum_tick = self.tick_count
+        self._timed_out &= ~job.replies.contributors
         if job.end_time is not None:  # The radios have confirmed the cluster's clock.
             self._clock_offset_s = self._band.get_start_time(job.end_frame) - job.end_time
 
-    def is_expired(self, round_trip_s: float, now: float) -> bool:
-        """Count this tick. The timer stays expired until `reset`, so frames keep pace."""
-        self._tick_count += now != self._tick_time
-        self._tick_time = now
-        return self._tick_count * self._tick_period_s > self.timeout_s + 2 * round_trip_s
+    def note_timeout(self, job: Job) -> None:
+        self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
+
+    def is_expired(self, job: Job, available: int, round_trip_s: float) -> bool:
+        """`available` are the usable receivers that answer, and whose radios are sending."""
+        limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
+        replies, is_outage = job.replies, self._quorum_tick < limit_tick
+        expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
+        if not job.is_quorum(replies.holding | (expected & ~replies.lacking)):
+            return True
+        if not is_outage and job.is_quorum(replies.holding | (replies.silent & available)):
+            return False  # Their answers queue behind those for earlier frames.
+        assert job.waiting_tick is not None
+        return max(job.waiting_tick, self._reset_tick) < limit_tick
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed."""

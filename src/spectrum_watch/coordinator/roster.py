@@ -38,6 +38,9 @@ class Roster:
     def quorum(self) -> int:
         return compute_quorum(self.members.bit_count())
 
+    def has_quorum(self, receivers: int) -> bool:
+        return (receivers & self.enabled).bit_count() >= self.quorum
+
     def apply_action(self, action: RosterAction, receivers: int, band: Band) -> "Roster":
         """Return the changed roster, unless it could never produce a trustworthy map."""
         unknown = receivers & ~self.members

@@ -9,7 +9,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from spectrum_watch.aggregation.deadline import is_bulk_frame
-from spectrum_watch.configuration import Configuration, Role
+from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
@@ -18,12 +18,14 @@ from spectrum_watch.coordinator.outage_policy import OutageTimer, Shortfall, cla
 from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver import Solver
-from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Outcome, Task
+from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
 MAX_UNFINISHED_COUNT = 96
 MAX_BULK_COUNT = 192
 """Replaces that limit for an old backlog, whose frames wait for retransmissions, if CPU allows."""
+MAX_IN_FLIGHT_COUNT = 512
+"""Frames that await only a minority use no capacity, and count only toward this limit."""
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
@@ -43,11 +45,13 @@ class Scheduler:
         health: FleetHealth,
         outage_timer: OutageTimer,
         changes: ChangeSchedule,
+        backfill: Backfill,
         last_record: MapRecord | None,
         counters: Counter[str],
     ) -> None:
         self._band = configuration.band
         self._budget_s = configuration.timing.latency_budget_ms / 1000
+        self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._frames_per_tick = configuration.timing.tick_period_ms / self._band.frame_period_ms
         self._routing = routing
         self._health = health
@@ -61,7 +65,7 @@ class Scheduler:
         self._follows_insufficient = self._is_tick_pending = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
         self.solver = Solver(configuration, routing, health, last_record, counters)
-        self.backfill = Backfill(last_record, configuration.list_nodes(Role.HOLDER), counters)
+        self.backfill = backfill
         outage_timer.reset()
 
     @property
@@ -72,13 +76,22 @@ class Scheduler:
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Open one tick's share of the frames before `end_frame`."""
+        self._outage_timer.tick_count += 1
+        self._update_wait_budget()
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
     def create_tasks(self, saved_end_frame: int, now: float) -> list[tuple[Task, bytes]]:
-        due = [job for job in self._list_unfinished_jobs() if job.needs_task]
-        return [self.solver.create_task(job, saved_end_frame, now) for job in due[:MAX_TASK_COUNT]]
+        # Splitting a range can exceed the limit under which frames open.
+        live = [job for job in self._jobs if job.record is None and not job.awaits_minority]
+        recovery = [job for job in self._recovery_jobs if job.record is None]
+        due = [job for job in live[:MAX_BULK_COUNT] + recovery if job.needs_task]
+        del due[MAX_TASK_COUNT:]
+        for job in due:
+            if job.waiting_tick is None:
+                job.waiting_tick = self._outage_timer.tick_count
+        return [self.solver.create_task(job, saved_end_frame, now) for job in due]
 
     def evaluate_jobs(self, now: float, is_tick: bool) -> bool:
         """Act on the answers so far. Return whether another call would do more at once."""
@@ -96,12 +109,10 @@ class Scheduler:
             is_due = is_tick or job in updated_jobs or (is_oldest and job.result)
             if job.needs_task or not is_due:
                 pass
-            elif job.is_recovery and self._is_resend_pending(job):
-                self._postpone_recovery(job)
             elif job.exchanges[-1].quorum_at is not None:
-                self.solver.evaluate_job(job, now, is_tick, is_oldest)
                 if is_oldest and not job.is_recovery:
-                    self._outage_timer.note_map(job)
+                    self._outage_timer.note_quorum(job)
+                self.solver.evaluate_job(job, now, is_tick, is_oldest)
             elif is_tick and (is_oldest or job.is_recovery or not job.expects_quorum):
                 self._handle_missing_quorum(job, is_oldest, now)
             is_oldest &= job.record is not None
@@ -145,8 +156,16 @@ class Scheduler:
         return True
 
     def _list_unfinished_jobs(self) -> list[Job]:
-        live = [job for job in self._jobs if job.record is None][:MAX_BULK_COUNT]
+        live = [job for job in self._jobs if job.record is None][:MAX_IN_FLIGHT_COUNT]
         return live + [job for job in self._recovery_jobs if job.record is None]
+
+    def _update_wait_budget(self) -> None:
+        budget = self.solver.wait_budget
+        oldest = next((job for job in self._list_unfinished_jobs() if job.is_bulk), None)
+        if oldest is None:  # A radio that still sends nothing cannot help the next backlog either.
+            budget.stragglers &= self._routing.connected & ~self._health.sending
+        elif oldest.awaits_minority:
+            budget.charge_tick()
 
     def _drop_future_jobs(self, limit_frame: int) -> None:
         """After the cluster's clock has stepped back, later frames open again when they end."""
@@ -160,7 +179,9 @@ class Scheduler:
         is_draining = unfinished and unfinished[-1].is_bulk
         has_capacity = is_draining and not self._routing.pacing.is_congested
         free_slot_count = min(
-            (MAX_BULK_COUNT if has_capacity else MAX_UNFINISHED_COUNT) - len(unfinished),
+            (MAX_BULK_COUNT if has_capacity else MAX_UNFINISHED_COUNT)
+            - _count_active_jobs(unfinished),
+            MAX_IN_FLIGHT_COUNT - len(unfinished),
             MAX_JOB_COUNT - len(self._jobs),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
         )
@@ -181,11 +202,14 @@ class Scheduler:
             self.next_frame = job.end_frame
 
     def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
-        roster = self._changes.get_roster(self.next_frame)
+        current = self._changes.get_roster(self.next_frame)
         if (
             self.next_frame < end_frame
             or not self._health.is_membership_stable
-            or (self._routing.connected & roster.enabled).bit_count() < roster.quorum
+            or not any(
+                roster.has_quorum(self._routing.connected)
+                for roster in (current, *self.backfill.list_rosters())
+            )
         ):
             return
         if not self._recovery_jobs:
@@ -194,62 +218,80 @@ class Scheduler:
         self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
         unclosed_count = end_frame - self.backfill.get_closed_end_frame(saved_end_frame)
         window_size = self._recovery_window.get_size(unclosed_count)
-        while self._recovery_allowance >= 1 and len(self._recovery_jobs) < window_size:
+        jobs = self._recovery_jobs
+        free_slot_count = min(
+            window_size - _count_active_jobs(jobs),
+            MAX_IN_FLIGHT_COUNT - len(jobs),
+            int(self._recovery_allowance),
+        )
+        for _ in range(free_slot_count):
             if (frames := self.backfill.take_range()) is None:
                 break
-            self._recovery_jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True))
+            roster = self.backfill.get_roster(frames[0])
+            retired = roster.members & ~current.members
+            jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True, retired=retired))
             self._recovery_allowance -= 1
-
-    def _is_resend_pending(self, job: Job) -> bool:
-        outcomes = job.replies.outcomes
-        return bool((outcomes[Outcome.DELAYED] | outcomes[Outcome.IMMINENT]) & self._health.sending)
 
     def _postpone_recovery(self, job: Job) -> None:
         self.solver.abandon_attempt(job)
         self._recovery_jobs.remove(job)
 
     def _handle_missing_quorum(self, job: Job, is_oldest: bool, now: float) -> None:
-        solver = self.solver
+        solver, routing = self.solver, self._routing
+        job.presumed_duplicates &= self._health.duplicates
         usable = solver.get_usable_receivers(job)
-        shortfall = classify_shortfall(job, usable, self._health.duplicates)
-        is_overdue = now >= solver.get_deadlines(job)[1]
-        is_complete = is_overdue or not solver.get_awaited_receivers(job)
+        shortfall = classify_shortfall(job, usable, routing.stalled)
+        deadline = self._get_quorum_deadline(job)
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
             solver.abandon_attempt(job)
-            job.end_time = None
+            job.end_time, job.retired = None, 0
         elif shortfall is Shortfall.SPLIT:
             self._split_range(job)
         elif shortfall is Shortfall.PROVEN:
-            if is_complete:
+            if job.is_recovery or now >= deadline or not solver.get_awaited_receivers(job):
                 self._close_job(job, is_recoverable=False)
         elif job.is_recovery:
-            if is_complete:
-                self._postpone_recovery(job)
-        elif not self._routing.assignments:
+            self._wait_for_recovery_quorum(job, now >= deadline + 2 * self._link_timeout_s)
+        elif not routing.assignments:
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
-        elif is_oldest:
-            is_expired = self._outage_timer.is_expired(self._routing.deadlines.iteration_s, now)
-            if is_expired and is_overdue:
-                self._expire_job(job, usable, now)
+        elif is_oldest and now >= deadline:
+            available = usable & self._health.sending & ~routing.stalled
+            if self._outage_timer.is_expired(job, available, routing.deadlines.iteration_s):
+                self._expire_job(job, now)
 
-    def _expire_job(self, job: Job, usable: int, now: float) -> None:
-        if job.is_quorum(usable & self._health.sending & ~self._routing.stalled):
-            # This is no outage, so each frame gets a whole timeout.
-            if now < job.exchanges[0].asked_at + self._outage_timer.timeout_s:
-                return
-            self._outage_timer.reset()
+    def _get_quorum_deadline(self, job: Job) -> float:
+        """Return when the connected receivers have had time to answer the last iteration."""
+        deadlines, times = self._routing.deadlines, job.exchanges[-1].times
+        if job.end_time is None:
+            return deadlines.get_backlog_time(*times)
+        return deadlines.get_limit_time(job.end_time, *times)
+
+    def _wait_for_recovery_quorum(self, job: Job, is_timed_out: bool) -> None:
+        budget, replies = self.solver.wait_budget, job.replies
+        if is_timed_out:
+            budget.stragglers |= replies.pending
+        pending = replies.pending & ~(budget.stragglers & self._routing.stalled)
+        possible = job.roster.enabled & ~replies.lacking & ~job.proven_duplicates
+        may_reach_quorum = job.is_quorum(replies.holding | pending)
+        may_be_proven = not job.is_quorum(possible & ~pending)
+        if is_timed_out or not (may_reach_quorum or may_be_proven):
+            self._postpone_recovery(job)
+
+    def _expire_job(self, job: Job, now: float) -> None:
         end_frame = self._outage_timer.limit_end_frame(job.end_frame, now)
         if end_frame <= job.frame:
             self.solver.abandon_attempt(job)
             return
         if end_frame < job.end_frame:
-            self._jobs.insert(self._jobs.index(job) + 1, Job(end_frame, job.end_frame, job.roster))
+            remainder = Job(end_frame, job.end_frame, job.roster, is_bulk=True)
+            self._jobs.insert(self._jobs.index(job) + 1, remainder)
             job.end_frame = end_frame
+        self._outage_timer.note_timeout(job)
         self._close_job(job, is_recoverable=True)
 
     def _close_job(self, job: Job, *, is_recoverable: bool) -> None:
-        job.record = job.create_insufficient_record(self._health.duplicates)
+        job.record = job.create_insufficient_record(self._routing.connected)
         job.is_recoverable = is_recoverable
         self.solver.abandon_attempt(job)
 
@@ -262,4 +304,8 @@ class Scheduler:
         else:
             self.solver.abandon_attempt(job)
             index = self._jobs.index(job)
-            self._jobs[index : index + 1] = [Job(*part, job.roster) for part in parts]
+            self._jobs[index : index + 1] = [Job(*part, job.roster, is_bulk=True) for part in parts]
+
+
+def _count_active_jobs(jobs: list[Job]) -> int:
+    return sum([not job.awaits_minority for job in jobs])

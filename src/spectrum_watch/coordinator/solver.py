@@ -10,8 +10,14 @@ from collections import Counter
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.coordinator.health import FleetHealth
-from spectrum_watch.coordinator.job import Exchange, Job, convert_to_occupancy
+from spectrum_watch.coordinator.job import (
+    MAX_UNPINNED_ITERATION_COUNT,
+    Exchange,
+    Job,
+    convert_to_occupancy,
+)
 from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.coordinator.wait_budget import WaitBudget
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
 from spectrum_watch.protocol.records import MapRecord
@@ -78,6 +84,7 @@ class Solver:
             self._histories[0].add_result(last_record.frame, convert_to_occupancy(last_record))
         self._path_delay_s = math.inf
         """The shortest time in which a quorum has answered."""
+        self.wait_budget = WaitBudget(configuration)
         self.evaluation_count = 0
         self.updated_jobs: set[Job] = set()
         """The jobs with replies that the scheduler has not acted on."""
@@ -85,9 +92,9 @@ class Solver:
     def create_task(self, job: Job, saved_end_frame: int, now: float) -> tuple[Task, bytes]:
         """Start `job`'s next iteration. Return its task, and the receivers that are not asked."""
         connected = self._routing.connected
-        asked = self.get_usable_receivers(job)
-        if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
-            asked &= job.replies.asked
+        if not job.is_bulk:
+            job.presumed_duplicates |= self._health.duplicates
+        asked = self._choose_receivers(job)
         query, job.next_query = job.next_query, None
         if query is None and not job.is_range:
             recent = self._histories[job.is_recovery].list_results()
@@ -106,7 +113,18 @@ class Solver:
         return task, encode_bitmap(connected & ~asked)
 
     def get_usable_receivers(self, job: Job) -> int:
-        return self._routing.connected & job.roster.enabled & ~self._health.duplicates
+        return self._routing.connected & job.roster.enabled & ~job.duplicates
+
+    def _choose_receivers(self, job: Job) -> int:
+        asked = self.get_usable_receivers(job) & ~job.retired
+        if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
+            asked &= job.replies.asked
+        if job.is_pinned:
+            return asked & job.replies.contributors
+        if len(job.exchanges) == MAX_UNPINNED_ITERATION_COUNT:
+            awaited = self.get_awaited_receivers(job) & ~self.wait_budget.stragglers
+            return asked & (job.replies.contributors | awaited)
+        return asked
 
     def abandon_attempt(self, job: Job) -> None:
         """Ignore further answers for `job`. Its next task, if any, starts again."""
@@ -114,6 +132,7 @@ class Solver:
             del self._tasks[exchange.task_id]
         self.updated_jobs.discard(job)
         job.exchanges, job.next_query, job.result = [], None, None
+        job.presumed_duplicates, job.awaits_minority = 0, False
 
     def add_sums(self, message: Sums, now: float) -> None:
         for task_id, bitmap, data in message.sums:
@@ -145,16 +164,25 @@ class Solver:
 
     def evaluate_job(self, job: Job, now: float, is_tick: bool, is_oldest: bool) -> None:
         """Set `job.next_query` or `job.record` if it is time. Its last iteration has a quorum."""
-        exchange, replies = job.exchanges[-1], job.replies
+        exchange, replies, deadlines = job.exchanges[-1], job.replies, self._routing.deadlines
         awaited = self.get_awaited_receivers(job)
+        job.waiting_tick = None
+        if awaited and job.is_bulk and now >= self._get_bulk_deadline(exchange):
+            self.wait_budget.stragglers |= awaited
         count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
-        target_time, limit_time = self.get_deadlines(job)
+        target_time, limit_time = self._get_deadlines(job, awaited)
         is_due = not awaited or now >= limit_time
+        job.awaits_minority = not is_due and now >= deadlines.get_overdue_time(*exchange.times)
+        if awaited & ~replies.pending and not is_due:
+            if now >= deadlines.get_backlog_time(*exchange.times):
+                self.abandon_attempt(job)  # Receivers answer a recovery task only once.
+                job.awaits_minority = True
+            return
         is_nearly_complete = missing_count <= MAX_MISSING_FRACTION * count
         if not (is_due or (is_nearly_complete and now >= target_time)):
             fraction = MIN_PLANNING_FRACTION if is_tick else PLANNING_FRACTION
-            overdue_time = exchange.asked_at + 2 * self._routing.deadlines.iteration_s
-            if not (exchange.evaluated_count or job.is_bulk) and (
+            overdue_time = exchange.asked_at + 2 * deadlines.iteration_s
+            if not (exchange.evaluated_count or job.is_bulk or job.is_pinned) and (
                 count >= fraction * (count + missing_count) or (is_tick and now >= overdue_time)
             ):
                 self._evaluate_answers(job, awaited, is_early=True)
@@ -169,13 +197,18 @@ class Solver:
             self._evaluate_answers(job, awaited, is_early=False)
         if job.result and may_end():
             occupancy = self._histories[job.is_recovery].crowding.classify_frame(job.result)
-            self._counters["unverified_maps"] += not (occupancy.is_verified or occupancy.saturated)
-            job.record = job.create_map(occupancy, replies.contributors, self._health.duplicates)
+            job.record = job.create_map(occupancy, replies.contributors, self._routing.connected)
+            self.wait_budget.note_map(replies.contributors)
             self.abandon_attempt(job)
 
     def _evaluate_answers(self, job: Job, awaited: int, *, is_early: bool) -> None:
         """Set the result or the next query, or neither if the awaited answers will probably do."""
         contributors = job.replies.contributors
+        if job.is_bulk:
+            job.proven_duplicates |= self._health.matrices.find_duplicates(contributors, job.frame)
+        if contributors & (job.proven_duplicates if job.is_bulk else self._health.duplicates):
+            self.abandon_attempt(job)
+            return
         job.exchanges[-1].evaluated_count = contributors.bit_count()
         self.evaluation_count += 1
         iterations = [item.get_iteration() for item in job.exchanges]
@@ -187,32 +220,46 @@ class Solver:
         policy = self._choose_policy(job, contributors | awaited)
         if is_hint or not (is_early and requires_all_replies(self._shape, iterations, policy)):
             job.next_query = plan_query(self._shape, iterations, policy)
+            job.awaits_minority = False
             if prediction := get_prediction(job.next_query):  # A hint until the result replaces it.
                 self._histories[job.is_recovery].add_result(job.frame, prediction)
 
     def get_awaited_receivers(self, job: Job) -> int:
         """Return the receivers whose answers to the last iteration are worth waiting for."""
-        replies = job.replies
+        replies, routing, stragglers = job.replies, self._routing, self.wait_budget.stragglers
+        awaited = replies.pending & ~replies.outcomes[Outcome.WAITING]
+        delayed = replies.outcomes[Outcome.DELAYED]
         if job.is_recovery:
-            return replies.pending
-        ignored = 0 if job.is_bulk else self._routing.lagging  # A backlog makes answers overdue.
-        awaited = replies.pending & ~ignored & ~replies.outcomes[Outcome.WAITING]
-        return awaited if job.end_time is None else awaited & ~replies.outcomes[Outcome.DELAYED]
+            resending = (delayed | replies.outcomes[Outcome.IMMINENT]) & self._health.sending
+            awaited |= resending & ~stragglers
+        if job.is_bulk:  # A backlog makes answers overdue, so `stalled` proves nothing.
+            return awaited & ~(stragglers & (routing.deadlines.slow | delayed))
+        awaited &= ~(routing.deadlines.slow if job.is_pinned else routing.lagging)
+        return awaited if job.end_time is None else awaited & ~delayed
 
-    def get_deadlines(self, job: Job) -> tuple[float, float]:
+    def _get_deadlines(self, job: Job, awaited: int) -> tuple[float, float]:
         """Return when the last iteration ends if exclusion is cheap, and when it ends anyway."""
         exchange, deadlines = job.exchanges[-1], self._routing.deadlines
-        asked_at, quorum_at = exchange.asked_at, exchange.quorum_at or exchange.asked_at
-        if job.end_time is None:
-            limit_time = deadlines.get_backlog_time(asked_at, quorum_at)
-            if job.is_recovery or (job.is_bulk and exchange.quorum_at is not None):
-                # Only a receiver that keeps its link without answering gets here.
-                limit_time += 2 * self._link_timeout_s
-            return limit_time, limit_time
-        return (
-            deadlines.get_target_time(job.end_time, asked_at),
-            deadlines.get_limit_time(job.end_time, asked_at, quorum_at),
-        )
+        asked_at = exchange.asked_at
+        if job.end_time is not None:
+            target_time = deadlines.get_target_time(job.end_time, asked_at)
+            limit_time = deadlines.get_limit_time(job.end_time, *exchange.times)
+        elif not job.is_bulk:
+            target_time = limit_time = deadlines.get_backlog_time(*exchange.times)
+        elif awaited & ~self.wait_budget.stragglers:
+            target_time = limit_time = self._get_bulk_deadline(exchange)
+        else:
+            target_time = limit_time = deadlines.get_overdue_time(*exchange.times)
+        if job.is_pinned:
+            # Losing a contributor repeats the work so far, so waiting as long again is worthwhile.
+            timeout_s = min(asked_at - job.exchanges[0].asked_at, self._link_timeout_s)
+            target_time = limit_time = max(limit_time, asked_at + timeout_s)
+        return target_time, limit_time
+
+    def _get_bulk_deadline(self, exchange: Exchange) -> float:
+        asked_at, quorum_at = exchange.times
+        backlog_time = self._routing.deadlines.get_backlog_time(asked_at, quorum_at)
+        return max(backlog_time, quorum_at + self.wait_budget.remaining_s)
 
     def _choose_policy(self, job: Job, expected: int) -> Policy:
         # Wider queries save round trips, but cost CPU, which a backlog or congestion makes scarce.

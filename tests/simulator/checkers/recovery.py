@@ -20,10 +20,8 @@ class RecoveryChecker:
         self._world = cluster.world
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(int)
-        self._rosters = []
-        """Each (size, bitmap of the receivers that are not quarantined) so far."""
         self._unrecovered = {}
-        """Each `insufficient` frame without a recovered map, and the index of its roster."""
+        """Each `insufficient` frame without a recovered map, and its roster."""
         cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         saved_maps.record_observers.append(self._check_record)
 
@@ -35,15 +33,12 @@ class RecoveryChecker:
             wait_until(self._world, lambda: self._list_due_frames(end_frame) != due, description)
 
     def _list_due_frames(self, end_frame):
-        """A map is due if the frame has a quorum under its own roster and every later one."""
         return [
             frame
-            for frame, index in self._unrecovered.items()
+            for frame, (members, quarantined) in self._unrecovered.items()
             if frame < end_frame
-            and all(
-                5 * (self._acknowledged[frame] & enabled).bit_count() >= 3 * size
-                for size, enabled in self._rosters[index:]
-            )
+            and 5 * (self._acknowledged[frame] & members & ~quarantined).bit_count()
+            >= 3 * members.bit_count()
         ]
 
     def _observe_acknowledgement(self, receiver, radio, acknowledgement):
@@ -51,16 +46,18 @@ class RecoveryChecker:
             self._acknowledged[frame] |= 1 << receiver.number
 
     def _check_record(self, record):
-        members = record.get_roster()
-        roster = members.bit_count(), members & ~record.get_excluded(Exclusion.QUARANTINED)
-        if self._rosters[-1:] != [roster]:
-            self._rosters.append(roster)
         for item in record.recovered:
-            if self._unrecovered.pop(item.frame, None) is None:
+            if (roster := self._unrecovered.pop(item.frame, None)) is None:
                 raise ViolationError(f"promise 7: frame {item.frame} got a second map")
+            if _get_roster(item) != roster:
+                raise ViolationError(f"promise 7: frame {item.frame} got another frame's roster")
             has_quorum = 5 * len(list_contributors(item)) >= 3 * item.get_roster().bit_count()
             if item.status is Status.INSUFFICIENT or item.frame_count != 1 or not has_quorum:
                 raise ViolationError(f"promise 7: {item} is not the map of one frame")
         if record.status is Status.INSUFFICIENT:
             frames = range(record.frame, record.end_frame)
-            self._unrecovered |= dict.fromkeys(frames, len(self._rosters) - 1)
+            self._unrecovered |= dict.fromkeys(frames, _get_roster(record))
+
+
+def _get_roster(record):
+    return record.get_roster(), record.get_excluded(Exclusion.QUARANTINED)

@@ -1,0 +1,227 @@
+"""A lasting defect of some receivers, together with a passing fault, at 100 frames per second."""
+
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import NodeId, Role, Timing
+from spectrum_watch.coordinator import solver
+from spectrum_watch.coordinator.machine import Coordinator
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap
+from spectrum_watch.protocol.control import RosterAction
+from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.records import Exclusion, Status
+from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
+from tests.coordinator.test_scheduler import check_maps
+from tests.peers import COORDINATOR
+from tests.simulator.world import Process
+
+FAST_BAND = replace(BAND, frame_period_ms=10)
+RECEIVER_COUNT = 20
+DEFECTS = ["late_clock", "slow_resend", "slow_link", "silent"]
+
+
+def create_cluster(**timing):
+    return ScriptedCluster(RECEIVER_COUNT, Timing(**timing), FAST_BAND)
+
+
+@pytest.fixture
+def cluster():
+    return create_cluster()
+
+
+def get_backlog_s(cluster):
+    return (cluster.current_frame - cluster.observer.records[-1].end_frame) / 100
+
+
+def list_recovered_maps(cluster):
+    return [item for record in cluster.observer.records for item in record.recovered]
+
+
+def restart_coordinator(cluster, downtime_s=0):
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.run_for(downtime_s)
+    cluster.world.processes[COORDINATOR].start()
+
+
+def run_outage(cluster, duration_s):
+    """Leave half of the receivers disconnected. Return the frames until now."""
+    start_frame = cluster.current_frame + 1
+    cluster.set_connected(range(10))
+    cluster.run_for(duration_s)
+    return range(start_frame, cluster.current_frame - 30)
+
+
+def inject_defect(cluster, defect, numbers):
+    if defect in ("slow_link", "silent"):
+        cluster.delays_s |= dict.fromkeys(numbers, 1.2 if defect == "slow_link" else math.inf)
+        return
+    cluster.get_outcome = lambda number, _: Outcome.DELAYED if number in numbers else Outcome.STORED
+    for number in numbers:
+        health = cluster.healths[number]
+        cluster.healths[number] = replace(health, is_radio_sending=defect == "slow_resend")
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_backlog_drains_with_a_straggler_and_uses_every_receiver_that_keeps_pace(cluster, defect):
+    inject_defect(cluster, defect, [19])
+    cluster.delays_s[18] = 0.15
+    cluster.run_for(3)
+    frames = range(cluster.current_frame, cluster.current_frame + 400)
+    restart_coordinator(cluster, 5)
+    cluster.run_for(8)
+    assert get_backlog_s(cluster) < 0.2
+    for record in cluster.observer.records:
+        assert record.frame not in frames or record.contributors[0] >= (0, 18)
+
+
+def test_backlog_drains_although_receivers_are_late_in_turns(cluster):
+    cluster.get_outcome = lambda number, frame: (
+        Outcome.DELAYED if number == frame // 25 % RECEIVER_COUNT else Outcome.STORED
+    )
+    restart_coordinator(cluster, 5)
+    cluster.run_for(9)
+    assert get_backlog_s(cluster) < 0.2
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_recovery_finishes_with_a_straggler(cluster, defect):
+    frames = run_outage(cluster, 5)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    inject_defect(cluster, defect, [19])
+    assert cluster.run_for(8)[-1].unrecovered == ()
+    assert {item.frame for item in list_recovered_maps(cluster)} >= set(frames)
+
+
+@pytest.mark.parametrize("defect", ["late_clock", "slow_link"])
+def test_status_names_a_receiver_that_is_always_late(cluster, defect):
+    inject_defect(cluster, defect, [19])
+    cluster.run_for(6)
+    assert list(cluster.observer.status.problems) == [19]
+
+
+@pytest.mark.parametrize("timeout_s", [0.5, 3])
+@pytest.mark.parametrize("frame_step", [1, 2, 10])
+@pytest.mark.parametrize("outcome", [Outcome.SKIPPED, Outcome.INVALID])
+def test_frames_without_a_quorum_share_one_timeout(outcome, frame_step, timeout_s):
+    cluster = create_cluster(insufficient_timeout_ms=1000 * timeout_s)
+    cluster.set_connected(range(12))
+    frames = range(cluster.current_frame + 1, 2**48, frame_step)
+    cluster.get_outcome = lambda number, frame: (
+        outcome if number == 0 and frame in frames else Outcome.STORED
+    )
+    records = cluster.run_for(timeout_s + 2)
+    assert get_backlog_s(cluster) < 0.2
+    for record in records:
+        assert (record.status is Status.INSUFFICIENT) == (record.frame in frames)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.run_for(1.5)
+    assert frames[0] in {item.frame for item in list_recovered_maps(cluster)}
+
+
+def test_standby_judges_the_fleet_by_the_saved_roster(cluster):
+    cluster.change_roster(RosterAction.RETIRE, *range(11, RECEIVER_COUNT))
+    cluster.set_connected(range(11))
+    node, aggregators = (
+        NodeId(Role.COORDINATOR, 1),
+        cluster.configuration.list_nodes(Role.AGGREGATOR),
+    )
+    standby = Coordinator(cluster.configuration, node, Random(1))
+    Process(cluster.world, node, lambda _: standby, [HOLDER, *aggregators]).start()
+    cluster.run_for(1)
+    for aggregator in aggregators:
+        cluster.world.stall(aggregator, COORDINATOR, 60)
+    check_maps(cluster.run_for(1), ((0, 10),))
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("action", RosterAction)
+def test_frame_is_recovered_under_its_own_roster(cluster, action, has_failover):
+    changed, contributors, excluded = range(16, RECEIVER_COUNT), ((8, 19),), {}
+    if action is RosterAction.ADD:
+        cluster.change_roster(RosterAction.RETIRE, *changed)
+        contributors = ((6, 15),)
+    elif action is RosterAction.RELEASE:
+        cluster.change_roster(RosterAction.QUARANTINE, *changed)
+        contributors, excluded = ((4, 15),), {"quarantined": ((16, 19),)}
+    first_id = contributors[0][0]
+    cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < first_id else Outcome.STORED
+    frames = run_outage(cluster, 1.5)
+    assert cluster.change_roster(action, *changed).error is None
+    if has_failover:
+        restart_coordinator(cluster)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.run_for(3)
+    maps = [item for item in list_recovered_maps(cluster) if item.frame in frames]
+    assert len(maps) == len(frames)
+    check_maps(maps, contributors, no_measurement=((0, first_id - 1),), **excluded)
+
+
+def test_retired_receiver_is_not_asked_for_a_frame_that_has_a_quorum_without_it(cluster):
+    """Its key may have been stolen."""
+    frames = run_outage(cluster, 1.5)
+    cluster.change_roster(RosterAction.RETIRE, 19)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.run_for(2)
+    maps = [item for item in list_recovered_maps(cluster) if item.frame in frames]
+    check_maps(maps, ((0, 18),), late=((19, 19),))
+
+
+def test_later_duplicate_matrix_closes_no_earlier_frame(cluster):
+    cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
+    frames = run_outage(cluster, 1.5)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.healths[0] = cluster.healths[15]
+    cluster.run_for(2)
+    maps = [item for item in list_recovered_maps(cluster) if item.frame in frames]
+    assert len(maps) == len(frames)
+    check_maps(maps, ((8, 19),), no_measurement=((0, 7),))
+
+
+def test_earlier_duplicate_matrix_is_excluded_from_its_frames_only(cluster):
+    frames = run_outage(cluster, 1.5)[20:60]
+    cluster.set_connected(range(RECEIVER_COUNT))
+    previous = ((frames.start, frames.stop, cluster.healths[19].fingerprint),)
+    cluster.healths[0] = replace(cluster.healths[0], previous_fingerprints=previous)
+    cluster.run_for(2)
+    maps = list_recovered_maps(cluster)
+    check_maps([item for item in maps if item.frame in frames], ((0, 18),), invalid=((19, 19),))
+    check_maps([item for item in maps if item.frame not in frames], ((0, 19),))
+
+
+def test_frames_that_too_many_duplicates_measured_are_closed(cluster):
+    cluster.healths |= dict.fromkeys(range(11, RECEIVER_COUNT), cluster.healths[0])
+    frame = cluster.current_frame + 100
+    cluster.run_for(4)
+    assert cluster.closed_end_frames[0] > frame
+    assert not list_recovered_maps(cluster)
+
+
+def test_receivers_of_a_lost_aggregator_are_never_offline(cluster):
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.03)
+    cluster.delays_s |= dict.fromkeys(range(15, RECEIVER_COUNT), 0.09)
+    cluster.run_for(0.3)
+    cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].stop()
+    cluster.run_for(1)
+    assert not any(record.get_excluded(Exclusion.OFFLINE) for record in cluster.observer.records)
+
+
+def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypatch):
+    """Each frame needs six iterations in a row over the same contributors."""
+    cluster, random, verify_frame = ScriptedCluster(RECEIVER_COUNT), Random(0), solver.verify_frame
+
+    def verify_hard_frame(shape, iterations):
+        is_fixed = len({item.total.contributors for item in iterations[-6:]}) == 1
+        return verify_frame(shape, iterations) if is_fixed and len(iterations) >= 6 else None
+
+    monkeypatch.setattr(solver, "verify_frame", verify_hard_frame)
+    start_frame = cluster.current_frame
+    for _ in range(100):
+        cluster.delays_s = dict.fromkeys(random.sample(range(14, RECEIVER_COUNT), 3), math.inf)
+        cluster.run_for(0.06)
+    records = [record for record in cluster.observer.records if record.frame > start_frame]
+    assert len(records) > BAND.get_frame(4)
+    assert {record.status for record in records} == {Status.OK}
+    assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 14
