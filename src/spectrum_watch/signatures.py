@@ -1,5 +1,6 @@
 """ECDSA signatures by a node's key, checked against the cluster's certificate authority."""
 
+import hmac
 import logging
 from datetime import datetime
 from functools import lru_cache
@@ -10,6 +11,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import NameOID
 
 from spectrum_watch.errors import InputError
@@ -39,11 +41,18 @@ class Signer:
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise InputError(f"{path} has no elliptic-curve key")
         self._key = key
+        self._mac_key = HKDF(hashes.SHA256(), 32, None, b"spectrum-watch mac").derive(
+            str(key.private_numbers().private_value).encode()
+        )
         self.identity = _get_identity(certificate)
         self.certificate = certificate.public_bytes(serialization.Encoding.DER)
 
     def sign_text(self, text: str) -> bytes:
         return self._key.sign(text.encode(), _ALGORITHM)
+
+    def compute_mac(self, data: bytes) -> bytes:
+        """Return an HMAC that only the owner of this key can compute or check."""
+        return hmac.digest(self._mac_key, data, "sha256")
 
 
 def load_signer(path: Path) -> Signer | None:

@@ -21,6 +21,7 @@ from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record, encode_record
 from spectrum_watch.signatures import Authority, Signer
 from tests.formats.bundles import create_bundle
+from tests.holder.logs import generate_records
 from tests.simulator.cluster import Settings, SimulatedCluster
 
 GATEWAY = NodeId(Role.GATEWAY, 0)
@@ -91,6 +92,45 @@ def test_every_record_stays_signed_through_rolling_restarts(cluster, capsys):
         cluster.world.run_for(0.5)
     cluster.verify_bytes(cluster.export_records(cluster.read_records()))
     assert "It is authentic" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("holder_count", [2, 5])
+def test_every_record_stays_signed_through_crashes_of_the_leader_and_holders(cluster, holder_count):
+    processes = cluster.holders[:holder_count] + cluster.list_processes(Role.COORDINATOR)
+    for _ in range(25):
+        for process in processes:
+            process.stop(is_power_loss=True)
+        for process in processes:
+            process.start()
+        cluster.world.run_for(cluster.world.random.uniform(0.3, 0.8))
+    cluster.verify_bytes(cluster.export_records(cluster.read_records()))
+
+
+@pytest.mark.parametrize("is_marked_saved", [False, True])
+@pytest.mark.parametrize("restart_count", [1, 5])
+def test_records_appended_to_one_disk_are_never_signed(cluster, restart_count, is_marked_saved):
+    processes = cluster.list_processes(Role.COORDINATOR) + cluster.holders[:restart_count]
+    for process in processes:
+        process.stop()
+    store = cluster.holders[0].store
+    log = HolderLog(store)
+    forged = generate_records(20, log.window.end.frame)
+    log.append(map(encode_record, forged))
+    if is_marked_saved:
+        log.window.commit(log.window.end)
+    log.flush(store.image.state.seal)
+    store.sync()
+    cluster.holders[0].sync_s = 0  # Its promise arrives first.
+    cluster.world.jitter_s = 0
+    for process in reversed(processes):
+        process.start()
+    cluster.world.run_for(1.5)
+    records = cluster.read_records()
+    if restart_count == 1:
+        assert forged[0] not in records and records[-1].frame > forged[-1].frame
+    else:  # It cannot be told from a log that two other disks have lost.
+        with pytest.raises(InputError, match=f"covers frames \\d+ to {forged[-1].frame}"):
+            cluster.verify_bytes(cluster.export_records(records))
 
 
 def test_gateway_key_cannot_vouch_for_an_edited_map(cluster):

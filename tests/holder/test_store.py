@@ -1,5 +1,6 @@
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -9,7 +10,13 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.blocks import DamagedBlockError
 from spectrum_watch.holder.log import HolderLog
-from spectrum_watch.holder.store import DATABASE_NAME, CorruptStoreError, SqliteStore, get_genesis
+from spectrum_watch.holder.store import (
+    DATABASE_NAME,
+    CorruptStoreError,
+    SqliteStore,
+    StoreError,
+    get_genesis,
+)
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import encode_record
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
@@ -84,6 +91,53 @@ def test_database_whose_schema_page_lists_no_table_is_corrupt(tmp_path):
         file.write(bytes(2))
     with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
         store.load()
+
+
+@pytest.mark.parametrize("size", [0, 1, None])
+def test_emptied_or_deleted_database_is_corrupt_and_keeps_its_write_ahead_log(tmp_path, size):
+    if size is not None:
+        (tmp_path / DATABASE_NAME).write_bytes(b"S"[:size])
+    (log_path := tmp_path / f"{DATABASE_NAME}-wal").write_bytes(b"saved maps")
+    with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
+        store.load()
+    assert log_path.read_bytes() == b"saved maps"
+
+
+@pytest.mark.parametrize("offset", [18, 60, 61])
+def test_damaged_header_is_corrupt(tmp_path, offset):
+    create_history(tmp_path, 3)
+    data = bytearray((tmp_path / DATABASE_NAME).read_bytes())
+    data[offset] ^= 4
+    (tmp_path / DATABASE_NAME).write_bytes(data)
+    with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
+        store.load()
+
+
+def test_quarantined_database_has_no_open_descriptor(tmp_path):
+    (tmp_path / DATABASE_NAME).write_bytes(bytes(4096))
+    with open_store(tmp_path) as store:
+        with pytest.raises(CorruptStoreError):
+            store.load()
+        store.quarantine_database()
+        (path,) = tmp_path.glob(f"corrupt-*/{DATABASE_NAME}")
+        assert path.resolve() not in [item.resolve() for item in Path("/proc/self/fd").iterdir()]
+
+
+def test_writes_resume_after_the_file_was_opened_read_only(tmp_path, monkeypatch):
+    """On a read-only file system, SQLite silently opens the file read-only."""
+    create_history(tmp_path, 3)
+    connect = sqlite3.connect
+    monkeypatch.setattr(
+        sqlite3, "connect", lambda name, **options: connect(name.replace("=rw", "=ro"), **options)
+    )
+    with open_store(tmp_path) as store:
+        log = HolderLog(store)
+        log.raise_promise((1, 1))
+        with pytest.raises(StoreError, match="readonly"):
+            log.flush()
+        monkeypatch.undo()
+        log.flush()
+        assert store.load()[0].promise == (1, 1)
 
 
 def test_intact_row_of_another_table_is_corrupt(tmp_path):

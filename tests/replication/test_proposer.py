@@ -229,6 +229,14 @@ def test_one_sample_with_a_stale_arrival_time_does_not_move_the_clock():
         assert clock.get_time(now) == now + expected
 
 
+@pytest.mark.parametrize("offsets_s", [(40, 40, 40, 0, 0), (0, 0, -40, 0, 0), (0, 40, 0), (0,)])
+def test_min_time_ignores_most_clocks_ahead_and_one_behind(offsets_s):
+    clock = ClusterClock(len(offsets_s))
+    for holder, offset_s in enumerate(offsets_s):
+        clock.add_sample(holder, 0, 1000 + offset_s, 0)
+    assert clock.get_min_time(0) == 1000
+
+
 def test_new_leader_knows_the_last_record_of_a_fully_saved_log():
     cluster = LogCluster(append_interval_s=1e9)
     leader = cluster.get_leader()

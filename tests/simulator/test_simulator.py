@@ -18,7 +18,7 @@ CATCHING_SEEDS = {
     "dropped-promise": ("promise 1", range(100)),
     "recovery-without-round": ("promise 1", [1448, 1788]),
     "saved-records-only": ("promise 1", range(500)),
-    "reused-epoch": ("promise 1", [426, 1525]),
+    "reused-epoch": ("promise 1", [3958]),
     "skipped-fsync": ("promise 1", range(10)),
     "no-duplicate-check": ("promise 2", range(50)),
     "guessed-map": ("promise 3", range(50)),

@@ -7,9 +7,7 @@ from spectrum_watch.configuration import NodeId
 from spectrum_watch.holder.blocks import Block, encode_block
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import decode_record
-from spectrum_watch.protocol.replication import Position
+from spectrum_watch.protocol.reads import Read
 from spectrum_watch.replication.reader import RotatingReader
 
 logger = logging.getLogger(__name__)
@@ -39,12 +37,9 @@ class Fetcher:
         frame = self._get_missing_frame()
         return None if frame is None else self._reader.create_request(frame, connected, now)
 
-    def handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
-        is_useful = False
-        if segment.records:
-            start = Position(decode_record(segment.records[0]).frame, segment.previous_hash)
-            source = LogWindow(start, segment.records)
-            is_useful = self._log.add_saved(source) or self._continue_repair(source)
+    def handle_reply(self, peer: NodeId, source: LogWindow | None, now: float) -> None:
+        """`source` has the records of a segment, and is None for an empty one."""
+        is_useful = bool(source and (self._log.add_saved(source) or self._continue_repair(source)))
         self._reader.note_reply(peer, now, is_useful=is_useful)
 
     def _get_missing_frame(self) -> int | None:

@@ -24,7 +24,7 @@ class HolderLog:
     def __init__(self, store: Store, block_record_count: int = BLOCK_RECORD_COUNT) -> None:
         state, self.window = store.load()
         self.promise, self.log_epoch = state.promise, state.log_epoch
-        self.holder_count = state.holder_count
+        self.holder_count, self.loaded_seal = state.holder_count, state.seal
         self.is_dirty = False
         self._store = store
         self._block_record_count = block_record_count
@@ -77,7 +77,7 @@ class HolderLog:
         self._unwritten_blocks.append(block)
         self.is_dirty = True
 
-    def flush(self) -> None:
+    def flush(self, seal: bytes = b"") -> None:
         window = self.window
         first = max(window.find_record(self._unwritten_frame), 0)
         records = [
@@ -86,9 +86,8 @@ class HolderLog:
                 window.positions[first:], window.records[first:], strict=False
             )
         ]
-        state = StoredState(
-            self.promise, self.log_epoch, window.start, window.saved, window.end, self.holder_count
-        )
+        positions = window.start, window.saved, window.end
+        state = StoredState(self.promise, self.log_epoch, *positions, self.holder_count, seal)
         self._store.write(state, self._unwritten_blocks, records)
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False

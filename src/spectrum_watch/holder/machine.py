@@ -5,6 +5,7 @@ Invariants (docs/map-log.md gives the reasons):
 - `Promise` and `Accepted` wait in `_replies` until the state that they report is on disk.
 - While the acceptor is recovering, the holder serves no gateway.
 - Records before the commit index never change, and no others are served.
+- Until a leader has confirmed the chain that was on its disk, the holder serves no peer either.
 """
 
 import logging
@@ -20,6 +21,7 @@ from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, Store, StoreError
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
     EndQuery,
@@ -33,6 +35,7 @@ from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
     Append,
     Commit,
+    Position,
     Prepare,
     PreVote,
     Probe,
@@ -69,7 +72,7 @@ class Holder(StateMachine):
     ) -> None:
         super().__init__()
         self._configuration = configuration
-        self._signer = signer
+        self._signer = CheckpointSigner(configuration, signer) if signer else None
         self._node = node
         self._store = store
         self._read_wall_clock = read_wall_clock
@@ -99,7 +102,13 @@ class Holder(StateMachine):
             )
         self.log.holder_count = len(self._holders)
         self.acceptor = Acceptor(self.log, self._create_nonce())
-        self._checkpoint_signer: CheckpointSigner | None = None
+        if self._signer:
+            from_frame = self._signer.verify_seal(self.log.loaded_seal, self.log.window.end)
+            self.acceptor.computed_from_frame = from_frame
+        self._is_chain_confirmed = False
+        self._contradictions: dict[Position, bool] = {}
+        """The results for a candidate's `saved_positions`, which it repeats in every round."""
+        self._conflicts: tuple[int, ...] = ()
         self._read_error: str | None = None
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
@@ -140,6 +149,12 @@ class Holder(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         self._lease.discount_stall(now)
+        try:
+            self._dispatch_message(peer, message, now)
+        except CorruptStoreError as error:
+            self._replace_store(error)
+
+    def _dispatch_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Probe:
             self._handle_probe(peer, message, now)
         elif type(message) is Commit:
@@ -164,10 +179,20 @@ class Holder(StateMachine):
         elif type(message) is Synchronize:
             self._handle_synchronize(peer, message)
         elif type(message) is Segment and peer in self._holders and peer != self._node:
-            self._fetcher.handle_segment(peer, message, now)
-            self._publish()
-            while self.log.compact(self._retained_count):
-                pass  # Before the write, so that fetched records are written only once.
+            self._handle_segment(peer, message, now)
+
+    def _handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
+        source, end = None, self.log.window.end
+        if segment.records:
+            source = LogWindow.from_records(segment.previous_hash, segment.records)
+            if not self._is_chain_confirmed and source.contradicts(self.log.window.saved):
+                raise CorruptStoreError(f"its saved records differ from those of {peer}")
+        self._fetcher.handle_reply(peer, source, now)
+        if self.log.window.end != end:
+            self.acceptor.computed_from_frame = None
+        self._publish()
+        while self.log.compact(self._retained_count):
+            pass  # Before the write, so that fetched records are written only once.
 
     def advance(self, now: float) -> float:
         """Do few slow steps, because the outbox is released only after this call."""
@@ -196,8 +221,11 @@ class Holder(StateMachine):
         return min(deadline, self._fetcher.get_deadline())
 
     def _write(self, now: float) -> None:
+        seal, from_frame = b"", self.acceptor.computed_from_frame
+        if self._signer and from_frame is not None:
+            seal = self._signer.create_seal(from_frame, self.log.window.end)
         try:
-            self.log.flush()
+            self.log.flush(seal)
         except StoreError as error:
             if self._write_error is None:
                 logger.error("cannot write, so acknowledgements stop: %s", error)
@@ -263,12 +291,33 @@ class Holder(StateMachine):
     def _handle_prepare(self, peer: NodeId, prepare: Prepare, now: float) -> None:
         if not self._check_holder_count(peer, prepare.holder_count):
             return
-        reply = self.acceptor.handle_prepare(prepare)
+        if prepare.epoch >= self.log.promise:
+            self._update_conflicts(prepare.saved_positions)
+        reply = self.acceptor.handle_prepare(prepare, self._conflicts)
         if type(reply) is Refused:
             self.send(peer, reply)
         else:
             self._lease.renew(peer, prepare, now)
             self._replies.append((peer, reply))
+
+    def _update_conflicts(self, positions: dict[int, Position]) -> None:
+        known = self._contradictions
+        self._contradictions = known = {
+            position: known[position] if position in known else self._contradicts(position)
+            for position in set(positions.values())
+            if position.frame <= self.log.window.saved.frame
+        }
+        self._conflicts = tuple(sorted(key for key, item in positions.items() if known.get(item)))
+
+    def _contradicts(self, position: Position) -> bool:
+        """Return whether the readable saved records show that `position` is on another chain."""
+        window = self.log.window
+        if position.frame >= window.start.frame:
+            return position.frame <= window.saved.frame and window.contradicts(position)
+        previous_hash, records = self._read_saved(self._node, position.frame)
+        if not records:
+            return False
+        return LogWindow.from_records(previous_hash, records).contradicts(position)
 
     def _handle_synchronize(self, peer: NodeId, message: Synchronize) -> None:
         was_recovering = self.recovering
@@ -276,19 +325,20 @@ class Holder(StateMachine):
             self._replies.append((peer, accepted))
             if was_recovering:
                 self._published_frame = max(self.log.window.saved.frame - 1, self._first_frame)
-                if self._signer:
-                    self._checkpoint_signer = CheckpointSigner(
-                        self._configuration, self._signer, message.adopted_end_frame
-                    )
+                self._is_chain_confirmed = True
 
     def _handle_commit(self, peer: NodeId, commit: Commit) -> None:
-        window, signer = self.log.window, self._checkpoint_signer
+        window, from_frame = self.log.window, self.acceptor.computed_from_frame
         if not window.commit(commit.saved):
             self._fetcher.target_frame = max(self._fetcher.target_frame, commit.saved.frame)
-        # Records from a peer's disk are signed only once the leader's hash has confirmed them.
-        if signer is None or window.saved != commit.saved:
+        if not self._is_chain_confirmed and self._contradicts(commit.saved):
+            raise CorruptStoreError(f"its saved records differ from those of {peer}")
+        if window.saved != commit.saved:
             return
-        if message := signer.sign_due_position(window, self._read_wall_clock()):
+        self._is_chain_confirmed = True
+        if self._signer is None or from_frame is None or self.recovering:
+            return
+        if message := self._signer.sign_due_position(window, from_frame, self._read_wall_clock()):
             self.send(peer, message)
 
     # Readers.
@@ -327,8 +377,9 @@ class Holder(StateMachine):
         return True
 
     def _read_saved(self, peer: NodeId, frame: int) -> tuple[bytes, list[bytes]]:
-        # Saved records on an old disk are still right, and a cold start needs them between holders.
-        if frame < self._first_frame or (self.recovering and peer.role is not Role.HOLDER):
+        # After a cold start every holder is recovering, and those that are behind must catch up.
+        is_allowed = self._is_chain_confirmed if peer.role is Role.HOLDER else not self.recovering
+        if frame < self._first_frame or not (is_allowed or peer == self._node):
             return b"", []
         try:
             self._read_error = None
@@ -354,6 +405,12 @@ class Holder(StateMachine):
             problem = f"the block at frame {block.start.frame} is damaged"
         elif self._read_error is not None:
             problem = f"cannot read: {self._read_error}"
+        elif self._conflicts:
+            names = ", ".join(f"holder-{number}" for number in self._conflicts)
+            problem = (
+                f"its saved records differ from those of {names}; stop the holder that got the "
+                "wrong backup, and move its database away"
+            )
         elif self._wrong_holder_counts:
             problem = "; ".join(map(self._describe_wrong_holder_count, self._wrong_holder_counts))
         try:

@@ -4,7 +4,7 @@ Opening reads the state row and the records after the last block, so its cost do
 the history's size. Blocks are checked when they are read.
 
 Version 2 has version 1's tables, and may hold version 2 records. The first write to a version 1
-database raises its `user_version`.
+database raises its `user_version`. The table `seal` is optional, and the first write creates it.
 """
 
 import logging
@@ -14,13 +14,14 @@ import sqlite3
 import tempfile
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.holder.blocks import Block
 from spectrum_watch.protocol.log_window import LogWindow
@@ -36,6 +37,13 @@ CREATE TABLE records (frame INTEGER PRIMARY KEY, record BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, header BLOB NOT NULL, data BLOB NOT NULL);
 """
 
+_SEAL_SCHEMA = "CREATE TABLE IF NOT EXISTS seal (id INTEGER PRIMARY KEY, value BLOB NOT NULL)"
+
+_HEADER_BYTES = 100
+_USER_VERSION_PADDING = slice(60, 62)
+"""The upper bytes of `user_version`, which no format version uses."""
+_WRITE_VERSION_OFFSET, _MAX_WRITE_VERSION = 18, 2
+"""SQLite treats a file with a higher value in this header byte as read-only."""
 _SCAN_CHUNK_BYTES = 1 << 20
 _Result = TypeVar("_Result")
 
@@ -60,6 +68,8 @@ class StoredState(NamedTuple):
     end: Position
     holder_count: int | None = None
     """None in a new database and in version 1."""
+    seal: bytes = b""
+    """See `CheckpointSigner`. It is stored outside the state row, whose layout is unchanged."""
 
 
 class Store(Protocol):
@@ -92,19 +102,24 @@ def get_genesis(configuration: Configuration) -> Position:
 
 
 class SqliteStore:
-    def __init__(self, path: Path, genesis: Position, checkpoint_pages: int = 256) -> None:
+    def __init__(
+        self, path: Path, genesis: Position, checkpoint_pages: int = 256, *, read_only: bool = False
+    ) -> None:
+        self._read_only = read_only
         self._path = path
         self._genesis = genesis
         self._checkpoint_pages = checkpoint_pages
-        self._needs_upgrade = False
+        self._needs_upgrade = True
+        self._connection: sqlite3.Connection | None = None
         self._scan_descriptors: dict[Path, int] = {}
         """They stay open, because closing one would release SQLite's POSIX locks on its file."""
         self._unreadable_chunk: tuple[int, int] | None = None
-        with self._translate_errors():
-            self._connection = sqlite3.connect(path, isolation_level=None)
 
     def close(self) -> None:
-        self._connection.close()
+        """Release every descriptor. The next operation opens the database again."""
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
         for descriptor in self._scan_descriptors.values():
             os.close(descriptor)
         self._scan_descriptors, self._unreadable_chunk = {}, None
@@ -149,24 +164,53 @@ class SqliteStore:
         paths = self._path, self._path.with_name(f"{self._path.name}-wal")
         return [path for path in paths if path.exists()]
 
+    def _open_connection(self) -> sqlite3.Connection:
+        if self._connection is None:
+            uri = f"{self._path.resolve().as_uri()}?mode={'ro' if self._read_only else 'rw'}"
+            with ExitStack() as stack:
+                connection = sqlite3.connect(uri, uri=True, isolation_level=None)
+                stack.callback(connection.close)
+                self._configure_connection(connection)
+                stack.pop_all()
+            self._connection = connection
+        return self._connection
+
+    def _configure_connection(self, connection: sqlite3.Connection) -> None:
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version > FORMAT_VERSION:
+            raise InputError(
+                f"{self._path} has format version {version}; "
+                f"this release reads up to {FORMAT_VERSION}"
+            )
+        if not self._read_only:
+            connection.execute("PRAGMA synchronous = FULL")
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute(f"PRAGMA wal_autocheckpoint = {self._checkpoint_pages}")
+            connection.execute(f"PRAGMA journal_size_limit = {16 << 20}")
+
+    def _prepare_file(self) -> None:
+        """Create a missing database, and detect the damage that SQLite does not report.
+
+        SQLite takes an empty file for a new database, and deletes its write-ahead log.
+        """
+        if not self._path.exists() and not self._read_only:
+            if any(path.stat().st_size for path in self._list_files()):
+                raise CorruptStoreError("only its write-ahead log exists")
+            self._create_database()
+        with self._path.open("rb") as file:
+            header = file.read(_HEADER_BYTES)
+        if len(header) < _HEADER_BYTES:
+            raise CorruptStoreError(f"the file has only {len(header)} bytes")
+        if header[_WRITE_VERSION_OFFSET] > _MAX_WRITE_VERSION or any(header[_USER_VERSION_PADDING]):
+            raise CorruptStoreError("the file's header is damaged")
+
     def _load(self) -> tuple[StoredState, LogWindow]:
-        execute = self._connection.execute
-        with self._translate_errors():
-            (version,) = execute("PRAGMA user_version").fetchone()
-            # A database with a version has had tables, so their absence is damage.
-            is_empty = version == 0 and execute("SELECT 1 FROM sqlite_master").fetchone() is None
-            if version > FORMAT_VERSION:
-                raise InputError(
-                    f"{self._path} has format version {version}; "
-                    f"this release reads up to {FORMAT_VERSION}"
-                )
-            execute("PRAGMA synchronous = FULL")
-            execute("PRAGMA journal_mode = WAL")
-            execute(f"PRAGMA wal_autocheckpoint = {self._checkpoint_pages}")
-            execute(f"PRAGMA journal_size_limit = {16 << 20}")
-            self._needs_upgrade = version < FORMAT_VERSION
-            if is_empty:
-                self._create_tables()
+        if self._connection is None:  # Otherwise closing the file would release SQLite's locks.
+            with self._translate_errors():
+                self._prepare_file()
+        with self._translate_errors(), self._open_connection() as connection:
+            execute = connection.execute
+            execute("BEGIN")  # Another process may be the writer.
             row = execute("SELECT value FROM state").fetchone()
             genesis, state = _decode_with_checksum(row and row[0], tuple[Position, StoredState])
             if genesis != self._genesis:
@@ -175,6 +219,9 @@ class SqliteStore:
                     "than the configuration"
                 )
             records = [record for (record,) in execute("SELECT record FROM records ORDER BY frame")]
+            if execute("SELECT 1 FROM sqlite_master WHERE name = 'seal'").fetchone():
+                row = execute("SELECT CAST(value AS BLOB) FROM seal").fetchone()
+                state = state._replace(seal=(row and row[0]) or b"")
         try:
             log = LogWindow(state.start, records)
         except (ProtocolError, TypeError) as error:
@@ -186,11 +233,11 @@ class SqliteStore:
     def _write(
         self, state: StoredState, blocks: list[Block], records: list[tuple[int, bytes]]
     ) -> None:
-        connection = self._connection
-        with self._translate_errors(), connection:
+        with self._translate_errors(), self._open_connection() as connection:
             connection.execute("BEGIN IMMEDIATE")
             if self._needs_upgrade:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                connection.execute(_SEAL_SCHEMA)
             for start, end, data in blocks:
                 row = start.frame, _encode_with_checksum((start, end)), data
                 connection.execute("REPLACE INTO blocks VALUES (?, ?, ?)", row)
@@ -199,14 +246,14 @@ class SqliteStore:
             first_frame = records[0][0] if records else state.end.frame
             connection.execute("DELETE FROM records WHERE frame >= ?", (first_frame,))
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
-            connection.execute(
-                "REPLACE INTO state VALUES (0, ?)", (_encode_with_checksum((self._genesis, state)),)
-            )
+            connection.execute("REPLACE INTO state VALUES (0, ?)", (self._encode_state(state),))
+            connection.execute("REPLACE INTO seal VALUES (0, ?)", (state.seal,))
         self._needs_upgrade = False
 
     def _read_block(self, frame: int) -> Block:
         with self._translate_errors():
-            row = self._connection.execute(
+            connection = self._open_connection()
+            row = connection.execute(
                 "SELECT header, CAST(data AS BLOB) FROM blocks "
                 "WHERE frame <= ? ORDER BY frame DESC LIMIT 1",
                 (frame,),
@@ -217,15 +264,13 @@ class SqliteStore:
         return Block(start, end, row[1])
 
     def quarantine_database(self) -> None:
-        self._connection.close()
+        self.close()
+        self._needs_upgrade = True
         with self._translate_errors():
-            try:
-                directory = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
-                # The write-ahead log moves first: it must never meet a new database.
-                for path in sorted(self._path.parent.glob(f"{self._path.name}*"), reverse=True):
-                    path.rename(directory / path.name)
-            finally:
-                self._connection = sqlite3.connect(self._path, isolation_level=None)
+            directory = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
+            # The write-ahead log moves first: it must never meet a new database.
+            for path in sorted(self._path.parent.glob(f"{self._path.name}*"), reverse=True):
+                path.rename(directory / path.name)
         logger.warning("moved the corrupt database to %s", directory)
 
     def get_usage(self) -> tuple[int, int]:
@@ -233,13 +278,21 @@ class SqliteStore:
             used_bytes = sum(path.stat().st_size for path in self._list_files())
             return used_bytes, shutil.disk_usage(self._path.parent).free
 
-    def _create_tables(self) -> None:
+    def _create_database(self) -> None:
+        """Create the file atomically, so that one without tables is always a damaged one."""
         state = StoredState(NO_EPOCH, NO_EPOCH, self._genesis, self._genesis, self._genesis)
-        with self._connection as connection:
+        temporary = self._path.with_name(f".new-{self._path.name}")
+        temporary.unlink(missing_ok=True)
+        with closing(sqlite3.connect(temporary)) as connection, connection:
+            connection.execute("PRAGMA journal_mode = MEMORY")
             connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION};")
-            connection.execute(
-                "INSERT INTO state VALUES (0, ?)", (_encode_with_checksum((self._genesis, state)),)
-            )
+            connection.execute("INSERT INTO state VALUES (0, ?)", (self._encode_state(state),))
+        sync_path(temporary)
+        temporary.rename(self._path)
+        sync_path(self._path.parent)
+
+    def _encode_state(self, state: StoredState) -> bytes:
+        return _encode_with_checksum((self._genesis, state[:-1]))
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -255,6 +308,8 @@ class SqliteStore:
                 sqlite3.SQLITE_ERROR,
                 sqlite3.SQLITE_CONSTRAINT,
             )
+            if code in (sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CANTOPEN):
+                self.close()  # A connection that opened a file read-only never writes to it.
             raise (CorruptStoreError if is_corrupt else StoreError)(str(error)) from None
         except OSError as error:
             raise StoreError(str(error)) from None

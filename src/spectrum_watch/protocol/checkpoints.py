@@ -15,8 +15,7 @@ MAX_CHECKPOINT_DISTANCE = 5000
 
 class HolderSignature(msgspec.Struct, array_like=True, frozen=True):
     from_frame: Frame
-    """The first frame of the term in which the holder recovered. It does not vouch for earlier
-    records, which may come from an edited disk."""
+    """The holder does not vouch for earlier records, which may come from an edited disk."""
     unix_time: Annotated[int, Meta(ge=0, le=10**11)]
     certificate: Annotated[bytes, Meta(max_length=4096)]
     signature: Annotated[bytes, Meta(max_length=256)]

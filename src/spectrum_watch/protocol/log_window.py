@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from operator import itemgetter
+from typing import Self
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.records import decode_record, extend_hash
@@ -22,6 +23,11 @@ class LogWindow:
         self.records: list[bytes] = []
         self.saved_count = 0
         self.extend(records)
+
+    @classmethod
+    def from_records(cls, previous_hash: bytes, records: list[bytes]) -> Self:
+        """`records` is not empty."""
+        return cls(Position(decode_record(records[0]).frame, previous_hash), records)
 
     @property
     def start(self) -> Position:
@@ -43,6 +49,15 @@ class LogWindow:
     def find_record(self, frame: int) -> int:
         """Return the index of the record with `frame`; out of range if the window has none."""
         return bisect_right(self.positions, frame, key=_get_frame) - 1
+
+    def includes(self, position: Position) -> bool:
+        """Return whether the log reaches `position`, provided that it does not contradict it."""
+        return position.frame <= self.saved.frame or self.find_position(position) is not None
+
+    def contradicts(self, position: Position) -> bool:
+        """Return whether the window spans `position.frame` without passing through `position`."""
+        is_spanned = self.start.frame <= position.frame <= self.end.frame
+        return is_spanned and self.find_position(position) is None
 
     def extend(self, records: Iterable[bytes]) -> None:
         frame, chain_hash = self.end

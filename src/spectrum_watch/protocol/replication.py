@@ -5,12 +5,12 @@ A holder sends `Promise` and `Accepted` only after the state that they report is
 
 from typing import Annotated, NamedTuple
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from spectrum_watch.protocol.checkpoints import HolderSignature
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import FRAME_LIMIT, Frame
+from spectrum_watch.protocol.records import Frame
 
 Seconds = Annotated[float, Meta(ge=0, le=1e11)]
 """The bounds also refuse NaN."""
@@ -69,6 +69,8 @@ class Prepare(Message, frozen=True, tag=32):
     """A holder ignores any count but its own: majorities of different counts can be disjoint."""
     stall_fraction: Fraction = 0.0
     """The sender's `StallMonitor.fraction`."""
+    saved_positions: dict[int, Position] = field(default_factory=dict)
+    """Each holder's `Promise.saved`, by id. A candidate sends them if any holder is recovering."""
 
 
 class Promise(Message, frozen=True, tag=33):
@@ -84,6 +86,10 @@ class Promise(Message, frozen=True, tag=33):
     last_saved_record: bytes | None
     records: list[bytes]
     """From `saved` to `end`. This and `last_saved_record` are sent only to a candidate."""
+    conflicts: tuple[int, ...] = ()
+    """The holders in `Prepare.saved_positions` that this holder's saved records contradict."""
+    computed_from_frame: Frame | None = None
+    """As in `Synchronize`, or None if the holder cannot vouch for any record."""
 
 
 class Refused(Message, frozen=True, tag=34):
@@ -99,8 +105,8 @@ class Synchronize(Message, frozen=True, tag=35):
     nonce: int
     previous: Position
     records: list[bytes]
-    adopted_end_frame: Frame = FRAME_LIMIT - 1
-    """The leader computed the records from this frame on. Earlier ones came from a disk."""
+    computed_from_frame: Frame | None = None
+    """Leaders computed the records from this frame on. An edited disk may have supplied others."""
 
 
 class Append(Message, frozen=True, tag=36):

@@ -39,10 +39,12 @@ class Acceptor:
     def __init__(self, log: AcceptorLog, nonce: int) -> None:
         self.nonce = nonce
         self.recovering = True
+        self.computed_from_frame: int | None = None
+        """See `Promise.computed_from_frame`."""
         self._log = log
         self._is_synchronized = False
 
-    def handle_prepare(self, prepare: Prepare) -> Promise | Refused:
+    def handle_prepare(self, prepare: Prepare, conflicts: tuple[int, ...]) -> Promise | Refused:
         log, window = self._log, self._log.window
         if prepare.epoch < log.promise:
             return Refused(log.promise)
@@ -63,6 +65,8 @@ class Acceptor:
             end=window.end,
             last_saved_record=last_saved_record,
             records=records,
+            conflicts=conflicts,
+            computed_from_frame=self.computed_from_frame,
         )
 
     def handle_synchronize(self, message: Synchronize) -> Accepted | None:
@@ -75,7 +79,7 @@ class Acceptor:
             return None
         if self.recovering:
             logger.info("recovered at frame %d", log.window.end.frame)
-        self.recovering = False
+        self.recovering, self.computed_from_frame = False, message.computed_from_frame
         return Accepted(message.epoch, log.window.end)
 
     def handle_append(self, append: Append, *, is_writable: bool) -> Accepted | None:

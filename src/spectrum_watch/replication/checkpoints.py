@@ -3,6 +3,7 @@
 No commit waits for a signature.
 """
 
+import hmac
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -16,31 +17,46 @@ from spectrum_watch.protocol.checkpoints import (
 )
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import compute_genesis_hash
-from spectrum_watch.protocol.replication import SignedPosition
+from spectrum_watch.protocol.replication import Position, SignedPosition
 
 if TYPE_CHECKING:
     from spectrum_watch.signatures import Signer
 
+_FRAME_BYTES = 8
+
 
 class CheckpointSigner:
-    """Signs for the records from `from_frame`, which running leaders have computed."""
+    """Vouches for the records from a `from_frame` on, which running leaders have computed.
 
-    def __init__(self, configuration: Configuration, signer: "Signer", from_frame: int) -> None:
+    A seal carries `from_frame` over a restart: it is that frame and an HMAC of it and of the log's
+    end, so it is invalid for an edited log.
+    """
+
+    def __init__(self, configuration: Configuration, signer: "Signer") -> None:
         self._signer = signer
         self._genesis_hash = compute_genesis_hash(configuration)
         self._period_frames = max(CHECKPOINT_PERIOD_MS // configuration.band.frame_period_ms, 1)
-        self._from_frame = from_frame
-        # A signature for a part of a period would narrow a checkpoint that others can sign whole.
-        self._next_frame = from_frame + self._period_frames
+        self._next_frame = 0
 
-    def sign_due_position(self, window: LogWindow, unix_time: float) -> SignedPosition | None:
+    def create_seal(self, from_frame: int, end: Position) -> bytes:
+        prefix = from_frame.to_bytes(_FRAME_BYTES)
+        return prefix + self._signer.compute_mac(prefix + self._genesis_hash + end.hash)
+
+    def verify_seal(self, seal: bytes, end: Position) -> int | None:
+        """Return the `from_frame` of `seal`, if this holder created it for a log with `end`."""
+        from_frame = int.from_bytes(seal[:_FRAME_BYTES])
+        return from_frame if hmac.compare_digest(seal, self.create_seal(from_frame, end)) else None
+
+    def sign_due_position(
+        self, window: LogWindow, from_frame: int, unix_time: float
+    ) -> SignedPosition | None:
         """Sign the first record boundary from the last multiple of the period, once."""
         frame = window.saved.frame - window.saved.frame % self._period_frames
-        if frame < self._next_frame or frame <= window.start.frame:
+        if frame < self._next_frame or frame <= max(window.start.frame, from_frame):
             return None
         position = window.positions[window.find_record(frame - 1) + 1]
         self._next_frame = position.frame + 1
-        frames, seconds = range(self._from_frame, position.frame), int(unix_time)
+        frames, seconds = range(from_frame, position.frame), int(unix_time)
         text = format_statement(self._genesis_hash, frames, position.hash, seconds)
         signer = self._signer
         signature = HolderSignature(

@@ -55,9 +55,18 @@ class ClusterClock:
 
     def get_time(self, now: float) -> float | None:
         """Return Unix time, or None until a majority of the holders has answered."""
+        offsets_s = self._list_offsets(now)
+        return now + median_low(offsets_s) if offsets_s else None
+
+    def get_min_time(self, now: float) -> float | None:
+        """Return the second-earliest clock, which is ahead only if all but one are."""
+        offsets_s = self._list_offsets(now)
+        return now + median_low(sorted(offsets_s)[:3]) if offsets_s else None
+
+    def _list_offsets(self, now: float) -> list[float]:
         if len(self._samples) < self._majority:
-            return None
+            return []
         holders = [key for key, time in self._reply_times.items() if now - time < MAX_SILENCE_S]
         if len(holders) < 3:  # Too few to outvote one wrong clock: include the silent holders.
             holders = list(self._samples)
-        return now + median_low(self._samples[holder].offset_s for holder in holders)
+        return [self._samples[holder].offset_s for holder in holders]

@@ -35,6 +35,7 @@ from spectrum_watch.protocol.replication import (
     SignedPosition,
     Synchronize,
 )
+from spectrum_watch.replication.adoption import select_log
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
@@ -76,7 +77,7 @@ class Term:
     epoch: Epoch
     started_at: float
     confirmed_at: float
-    adopted_end_frame: int = 0
+    computed_from_frame: int = 0
     round: int = 0
     confirmed_round: int = 0
     followers: dict[NodeId, Follower] = field(default_factory=dict)
@@ -137,6 +138,9 @@ class Proposer(StateMachine):
 
     def get_cluster_time(self, now: float) -> float | None:
         return self._clock.get_time(now)
+
+    def get_min_cluster_time(self, now: float) -> float | None:
+        return self._clock.get_min_time(now)
 
     def append(self, records: Sequence[MapRecord]) -> None:
         """Propose `records`, which continue from `last_record`, at the next `advance`."""
@@ -235,11 +239,18 @@ class Proposer(StateMachine):
                 yields=now - self._eligible_at > self._backoff * self._base_timeout_s,
                 holder_count=len(self._holders),
                 stall_fraction=self._stalls.fraction,
+                saved_positions=self._get_unchecked_positions(term),
             )
             self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
         load = self._stalls.peak_fraction, self._get_min_lease_s()
         self._broadcast(Probe(now, preempts, len(self._holders), *load))
+
+    def _get_unchecked_positions(self, term: Term) -> dict[int, Position]:
+        followers = term.followers
+        if self._log is not None or not any(item.promise.recovering for item in followers.values()):
+            return {}
+        return {holder.number: item.promise.saved for holder, item in followers.items()}
 
     def _check_pre_votes(self, now: float) -> None:
         oldest = max(self._resigned_at, now - MAX_BACKOFF * self._base_timeout_s)
@@ -284,9 +295,8 @@ class Proposer(StateMachine):
         if promise.round > term.confirmed_round:
             replies = self._get_counted_replies(term, promise.round)
             if is_quorum(replies, len(self._holders)):
-                term.confirmed_round, term.confirmed_at = promise.round, now
-                if self._log is None:
-                    self._adopt_log(term, replies, now)
+                if self._log is not None or self._adopt_log(term, replies, now):
+                    term.confirmed_round, term.confirmed_at = promise.round, now
             elif term.round == 1 and is_quorum(
                 (item.promise for item in term.followers.values()), len(self._holders)
             ):
@@ -319,12 +329,20 @@ class Proposer(StateMachine):
             if follower.known_round < round_number <= follower.promise.round
         ]
 
-    def _adopt_log(self, term: Term, replies: list[Promise], now: float) -> None:
-        best = max(
-            replies, key=lambda reply: (reply.log_epoch, reply.end.frame, -reply.saved.frame)
-        )
+    def _adopt_log(self, term: Term, replies: list[Promise], now: float) -> bool:
+        """Become the leader, unless the holders' saved records conflict."""
+        replies_by_holder = {
+            holder.number: follower.promise
+            for holder, follower in term.followers.items()
+            if follower.promise in replies
+        }
+        if (best := select_log(replies_by_holder, self._majority)) is None:
+            return False
         self._log = log = LogWindow(best.saved, best.records)
-        term.adopted_end_frame = log.end.frame
+        frames = [reply.computed_from_frame for reply in replies if reply.end == log.end]
+        term.computed_from_frame = min(
+            (frame for frame in frames if frame is not None), default=log.end.frame
+        )
         last_record = best.records[-1] if best.records else best.last_saved_record
         self.adopted_record = last_record
         self.last_record = None if last_record is None else decode_record(last_record)
@@ -332,6 +350,7 @@ class Proposer(StateMachine):
         self._heartbeat_time = now
         self.counters["elections"] += 1
         logger.info("%s leads epoch %s from frame %d", self._node, term.epoch, log.end.frame)
+        return True
 
     # Replication.
 
@@ -358,7 +377,7 @@ class Proposer(StateMachine):
             follower.synchronized_round = term.round
             records = log.records[index:]
             message = Synchronize(
-                term.epoch, promise.nonce, promise.saved, records, term.adopted_end_frame
+                term.epoch, promise.nonce, promise.saved, records, term.computed_from_frame
             )
             self.send(holder, message)
 

@@ -1,0 +1,40 @@
+"""Which log a candidate adopts.
+
+A recovering holder's disk may hold any log, such as one that a full restore superseded. Its log
+epoch is then not comparable with the others'.
+"""
+
+from collections.abc import Mapping
+
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.replication import Promise
+
+
+def select_log(replies: Mapping[int, Promise], majority: int) -> Promise | None:
+    """Return the reply to adopt from a quorum's `replies`, which are keyed by holder id.
+
+    Return None if saved records conflict and no majority decides between them.
+    """
+    trusted = _list_trusted_replies(replies, majority)
+    if not trusted:
+        return None
+    saved = max(reply.saved for reply in trusted)
+    trusted.sort(key=lambda item: (item.log_epoch, item.end.frame, -item.saved.frame), reverse=True)
+    return next(item for item in trusted if LogWindow(item.saved, item.records).includes(saved))
+
+
+def _list_trusted_replies(replies: Mapping[int, Promise], majority: int) -> list[Promise]:
+    recovered = [reply for reply in replies.values() if not reply.recovering]
+    if len(recovered) >= majority:
+        return recovered
+    conflicts = {
+        frozenset((holder, other)) for holder, reply in replies.items() for other in reply.conflicts
+    }
+    outvoted = {
+        holder
+        for holder, reply in replies.items()
+        if reply.recovering and sum(holder in pair for pair in conflicts) >= majority
+    }
+    if any(pair.isdisjoint(outvoted) for pair in conflicts):
+        return []
+    return [reply for holder, reply in replies.items() if holder not in outvoted]
