@@ -5,21 +5,28 @@ from contextlib import closing
 import msgspec
 import pytest
 
+from benchmarks.history_writer import write_history
 from spectrum_watch.api import RosterChange
+from spectrum_watch.cli import backup_source
 from spectrum_watch.cli.backup import back_up_log, replace_holder, restore_log
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import encode_attachment, index_attachments
 from spectrum_watch.gateway.history.database import open_writer
+from spectrum_watch.holder.backup import create_backup
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.records import encode_record
+from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
 from tests.holder.test_store import open_store, read_all
 
 
 @pytest.fixture
-def directory(tmp_path):
+def directory(tmp_path, monkeypatch):
+    """A stopped cluster, of which only holder-0 has data here."""
+    monkeypatch.setattr(backup_source, "fetch_saved_end_frame", lambda _: None)
+    monkeypatch.setattr(backup_source, "CATCH_UP_TIMEOUT_S", 0)
     directory = tmp_path / "cluster #1?"
     create_history(directory / "data/holder-0", 1600)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(CONFIGURATION))
@@ -32,7 +39,7 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
         log.append(map(encode_record, generate_records(5, GENESIS.frame + 1600)))
         log.window.commit(log.window.end)
         log.flush()  # Only in the write-ahead log.
-        back_up_log(directory, directory / "backups/maps.backup")
+        back_up_log(directory, directory / "backups/maps.backup", 0)
         expected = read_all(store)
     assert "1,605 saved frames" in capsys.readouterr().out
     restore_log(directory, directory / "backups/maps.backup", 2)
@@ -43,9 +50,9 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
 
 def test_nothing_is_overwritten(directory):
     path = directory / "maps.backup"
-    back_up_log(directory, path)
+    back_up_log(directory, path, 0)
     with pytest.raises(InputError, match="already exists"):
-        back_up_log(directory, path)
+        back_up_log(directory, path, 0)
     with pytest.raises(InputError, match="already exists"):
         restore_log(directory, path, 0)
     descriptor = lock_directory(directory / "data/holder-1")
@@ -65,12 +72,60 @@ def test_nothing_is_overwritten(directory):
 )
 def test_damaged_backup_is_not_installed(directory, statement, message):
     path = directory / "maps.backup"
-    back_up_log(directory, path)
+    back_up_log(directory, path, 0)
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute(statement)
     with pytest.raises(InputError, match=message):
         restore_log(directory, path, 1)
     assert not list((directory / "data/holder-1").iterdir())
+
+
+def test_file_that_appears_during_the_copy_is_not_overwritten(directory):
+    path = directory / "maps.backup"
+    with pytest.raises(FileExistsError):
+        create_backup(GENESIS, directory / "data/holder-0", path, lambda *_: path.write_text("new"))
+    assert path.read_text() == "new"
+
+
+def test_lagging_holder_is_copied_only_on_request(directory, capsys):
+    create_history(directory / "data/holder-2", 1700)
+    back_up_log(directory, directory / "whole")
+    assert "1,700 saved frames" in capsys.readouterr().out
+    with pytest.raises(InputError, match="another holder's log on this machine is longer"):
+        back_up_log(directory, directory / "short", 0)
+    back_up_log(directory, directory / "short", 0, allow_incomplete=True)
+    assert "1,600 saved frames" in capsys.readouterr().out
+
+
+def test_damaged_holder_is_skipped(directory, capsys):
+    create_history(directory / "data/holder-1", 1600)
+    with closing(sqlite3.connect(directory / "data/holder-0" / DATABASE_NAME)) as connection:
+        connection.executescript("UPDATE blocks SET data = x'00'")
+    back_up_log(directory, directory / "maps.backup")
+    assert "1,600 saved frames" in capsys.readouterr().out
+
+
+def test_minority_of_a_stopped_cluster_is_not_copied_by_default(directory, monkeypatch):
+    monkeypatch.setattr(
+        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
+    )
+    with pytest.raises(InputError, match="no gateway confirms"):
+        back_up_log(directory, directory / "maps.backup")
+
+
+def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path, monkeypatch):
+    monkeypatch.setattr(backup_source, "CATCH_UP_TIMEOUT_S", 0)
+    with MockCluster(tmp_path) as mock:
+        for _ in range(20):
+            mock.log.append([9])
+        mock.start_gateways(0)
+        wait_until(lambda: backup_source.fetch_saved_end_frame(mock.cluster) == mock.log.end_frame)
+        arguments = mock.cluster.configuration, tmp_path / "data/holder-0"
+        write_history(*arguments, mock.log.records[:19])
+        with pytest.raises(InputError, match="has saved later maps"):
+            back_up_log(tmp_path, tmp_path / "maps.backup", 0)
+        write_history(*arguments, mock.log.records[19:])
+        back_up_log(tmp_path, tmp_path / "maps.backup")
 
 
 def test_wrong_source_is_named(directory):
@@ -83,7 +138,7 @@ def test_wrong_source_is_named(directory):
 
 
 def test_restore_names_the_changes_that_it_discards(directory, capsys):
-    back_up_log(directory, directory / "maps.backup")
+    back_up_log(directory, directory / "maps.backup", 0)
     (directory / "data/gateway-1").mkdir()
     with open_writer(directory / "data/gateway-1") as database, database:
         for action, offset in ("release", 1599), ("quarantine", 1600):

@@ -32,15 +32,27 @@ def back_up_log(
     directory: ClusterArgument,
     path: BackupArgument,
     holder: Annotated[
-        int | None, typer.Option(min=0, help="Default: the first with data on this machine.")
+        int | None, typer.Option(min=0, help="Default: the longest log on this machine.")
     ] = None,
+    allow_incomplete: Annotated[
+        bool, typer.Option("--allow-incomplete", help="Copy a log that may lack saved maps.")
+    ] = False,
 ) -> None:
     """Copy a holder's map log to a new file and verify the copy. The holder may be running."""
-    from spectrum_watch.holder.backup import create_backup
+    from spectrum_watch.cli.backup_source import select_sources
+    from spectrum_watch.holder.backup import DamagedSourceError, create_backup
 
     cluster = Cluster.load(directory)
-    holder = _find_local_holder(cluster) if holder is None else holder
-    _run_copy(create_backup, cluster, _get_data_directory(cluster, holder), path)
+    sources = select_sources(cluster, holder, allow_incomplete)
+    for source in sources:
+        try:
+            _run_copy(create_backup, cluster, _get_data_directory(cluster, source), path)
+        except DamagedSourceError as error:
+            if source == sources[-1]:
+                raise
+            print(f"Skipping holder-{source}: {error}")
+        else:
+            return
 
 
 def restore_log(directory: ClusterArgument, path: BackupArgument, holder: HolderOption) -> None:
@@ -123,13 +135,6 @@ def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int,
                     description = "change to incidents"
                 changes.add((frame, description))
     return changes
-
-
-def _find_local_holder(cluster: Cluster) -> int:
-    for node in cluster.configuration.list_nodes(Role.HOLDER):
-        if any(cluster.get_data_directory(node).glob("*.sqlite")):
-            return node.number
-    raise InputError(f"no holder has a map log in {cluster.directory}; run this on its machine")
 
 
 def _get_data_directory(cluster: Cluster, holder: int) -> Path:

@@ -26,6 +26,10 @@ ReportProgress = Callable[[int, int], None]
 """Called with the verified and the total frame count."""
 
 
+class DamagedSourceError(InputError):
+    """The database that was copied fails verification."""
+
+
 class LogEnd(NamedTuple):
     saved: Position
     last_saved_record: MapRecord | None
@@ -51,7 +55,7 @@ def _copy_database(
     if not source.is_file() or not source.stat().st_size:
         raise InputError(f"{source} does not exist or is empty")
     for path in (target, target.with_name(f"{target.name}-wal")):
-        if path.exists():
+        if path.exists() and (path == target or path.stat().st_size):
             raise InputError(f"{path} already exists; move it away first")
     target.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".partial-", dir=target.parent) as directory:
@@ -67,11 +71,14 @@ def _copy_database(
             saved = _verify_database(genesis, copy, report_progress)
             with closing(sqlite3.connect(copy)) as writer:
                 writer.execute("PRAGMA journal_mode = DELETE")  # One file, readable on any medium.
-        except (sqlite3.Error, CorruptStoreError, StoreError, DamagedBlockError) as error:
+        except (CorruptStoreError, DamagedBlockError) as error:
+            raise DamagedSourceError(f"cannot copy {source}: {error}") from None
+        except (sqlite3.Error, StoreError) as error:
             raise InputError(f"cannot copy {source}: {error}") from None
         except InputError as error:
             raise InputError(str(error).replace(str(copy), str(source))) from None
         sync_path(copy)
+        target.touch(exist_ok=False)  # Another process may have created it during the copy.
         copy.rename(target)
     sync_path(target.parent)
     return saved
