@@ -12,6 +12,7 @@ from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
 from spectrum_watch.recovery.query import decode_query
+from spectrum_watch.replication.cluster_clock import ClusterClock
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, HOLDER, TIMING, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
@@ -508,3 +509,12 @@ def test_frame_behind_an_unfinished_one_excludes_no_receiver(cluster):
     cluster.run_for(2 * BUDGET_S)
     delayed.clear()
     check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_unconfirmed_clock_closes_frames_only_up_to_the_earlier_holders_time(monkeypatch, cluster):
+    monkeypatch.setattr(ClusterClock, "get_min_time", lambda _, now: UNIX_OFFSET_S + now)
+    cluster.set_connected(range(20))
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.world.processes[HOLDER].clock_step_s = 30
+    cluster.world.processes[COORDINATOR].start()
+    assert abs(cluster.run_for(4)[-1].end_frame - cluster.current_frame) < BAND.get_frame(1)

@@ -1,5 +1,6 @@
 """Deliberately broken rules, as patches of production classes. The checkers must catch each."""
 
+import math
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partialmethod
@@ -77,6 +78,7 @@ def keep_recovered_frames_open(backfill, original, frame, end_frame):
 
 
 def ignore_saved_maps(backfill, original, record):
+    backfill._announcement_time = math.inf  # Or the receivers discard the mapped frames.
     original(
         backfill, msgspec.structs.replace(record, status=job.Status.INSUFFICIENT, recovered=())
     )

@@ -50,7 +50,7 @@ class Coordinator(StateMachine):
             configuration.band, self.send, lambda: self._routing.assignments
         )
         self._health = FleetHealth(configuration)
-        self._outage_timer = OutageTimer(configuration)
+        self._outage_timer = OutageTimer(configuration, self._proposer.get_min_cluster_time)
         self._changes = ChangeSchedule(configuration, None)
         first_frame = configuration.first_frame
         self._saved_roster = RosterReader(self._changes.get_roster(first_frame), first_frame)
@@ -133,7 +133,8 @@ class Coordinator(StateMachine):
         self._epoch, self._scheduler = self._proposer.epoch, None
         self._levels.reset_state()
         record = self._proposer.last_record
-        self._changes, self._tick_time = ChangeSchedule(self._configuration, record), now
+        self._changes = ChangeSchedule(self._configuration, record, self._epoch)
+        self._tick_time = now
         if self._epoch is not None:
             backfill = Backfill(
                 self._proposer.adopted_record,

@@ -1,5 +1,6 @@
 """What becomes of a job that lacks a quorum. No I/O."""
 
+from collections.abc import Callable
 from enum import Enum, auto
 
 from spectrum_watch.configuration import Configuration
@@ -37,7 +38,10 @@ class OutageTimer:
     other until it is back. So the wait does not grow with the number of frames.
     """
 
-    def __init__(self, configuration: Configuration) -> None:
+    def __init__(
+        self, configuration: Configuration, get_min_cluster_time: Callable[[float], float | None]
+    ) -> None:
+        self._get_min_cluster_time = get_min_cluster_time
         self._band = configuration.band
         self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
@@ -76,6 +80,6 @@ class OutageTimer:
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed."""
-        if self._clock_offset_s is None:
-            return end_frame
-        return min(end_frame, self._band.get_frame(now + self._clock_offset_s))
+        offset_s = self._clock_offset_s
+        time = self._get_min_cluster_time(now) if offset_s is None else now + offset_s
+        return 0 if time is None else min(end_frame, self._band.get_frame(time))

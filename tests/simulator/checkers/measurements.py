@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
+from spectrum_watch.protocol.records import Status
 from tests.simulator.world import ViolationError
 
 
@@ -13,6 +14,7 @@ class MeasurementChecker:
         self._acknowledged = defaultdict(set)
         self._task_frames, self._newest_measurements = {}, {}
         self._repeated = defaultdict(set)
+        self._mapped_frames = set()
         self._roster = (1 << cluster.workload.receiver_count) - 1
         world = cluster.world
         world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
@@ -52,6 +54,8 @@ class MeasurementChecker:
                 )
 
     def _is_open(self, frame):
+        if frame in self._mapped_frames:  # A record's merged range also covers frames with maps.
+            return False
         last = self._saved_maps.saved[-1]
         return frame >= last.end_frame or any(a <= frame < b for a, b in last.record.unrecovered)
 
@@ -60,3 +64,6 @@ class MeasurementChecker:
         if record.get_roster() != self._roster and not record.attachments:
             raise ViolationError(f"promise 4: frame {record.frame} does not account for the roster")
         self._roster = record.get_roster()
+        for item in (record, *record.recovered):
+            if item.status is not Status.INSUFFICIENT:
+                self._mapped_frames.add(item.frame)
