@@ -75,8 +75,6 @@ def run_benchmark(directory: Path) -> None:
         driver.send_frames(capacity, is_closed=False, is_saved=False)
     with report_step("A frame that the full log refuses", 10_000):
         driver.send_frames(10_000, is_closed=False, is_saved=False)
-    with report_step("A frame for which the full log evicts", 10_000):
-        driver.send_frames(10_000, is_closed=False, is_saved=True)
     with report_step("A start with a full log", 1):
         ingest = Driver(configuration, directory).ingest
     frames = range(driver.ingest.closed_end_frame, driver.ingest.closed_end_frame + 360_000)

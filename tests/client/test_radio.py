@@ -60,7 +60,7 @@ def test_backlog_of_closed_frames_is_refused_without_being_resent():
     for measurement in backlog:
         machine.submit(measurement)
     driver = IngestDriver()
-    driver.observe_cluster(closed_end_frame=2, saved_end_frame=3)
+    driver.observe_cluster(closed_end_frame=3, saved_end_frame=4)
     machine.handle_message(RECEIVER, driver.ingest.describe_setup(), 0)
     machine.advance(0)
     assert machine.outbox == [(RECEIVER, backlog[2])]

@@ -3,7 +3,15 @@
 import numpy as np
 from msgspec.structs import replace
 
-from spectrum_watch.protocol.fusion import Answer, Outcome, Progress, Request, Task
+from spectrum_watch.protocol.fusion import (
+    Answer,
+    ClockProbe,
+    ClockReply,
+    Outcome,
+    Progress,
+    Request,
+    Task,
+)
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.query import (
@@ -44,6 +52,7 @@ class Driver:
         self.configuration = replace(CONFIGURATION, **settings)
         self.files = {}
         self.now = 0.0
+        self.is_probe_answered = True
         self.restart()
         self.deliver(RADIO, Matrix(generate_matrix().tobytes()))
 
@@ -67,6 +76,9 @@ class Driver:
     def deliver(self, peer, *messages):
         for message in messages:
             self.machine.handle_message(peer, message, self.now)
+            if type(message) is Request and self.is_probe_answered:
+                reply = ClockReply(ClockProbe(0, self.now), message.progress.clock_time_ms)
+                self.machine.handle_message(peer, reply, self.now)
         self.machine.advance(self.now)
         return self.take_answers() if peer == AGGREGATOR else self.take_messages(peer)
 

@@ -5,6 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, Endpoint, ReceiverSite, Timing
+from spectrum_watch.protocol.fusion import ClockProbe, ClockReply
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.receiver.ingest import Ingest
 from tests.peers import BAND, generate_matrix, generate_values
@@ -41,7 +42,7 @@ class IngestDriver:
     def get_time(self):
         return BAND.get_start_time(self.configuration.first_frame + START_FRAME) + self.now
 
-    def restart(self):
+    def restart(self, boot_id="first"):
         self.counters, self._replies = Counter(), []
         self.ingest = Ingest(
             self.configuration,
@@ -50,6 +51,7 @@ class IngestDriver:
             self._replies.append,
             self.counters,
             lambda: self.get_time() + self.wall_clock_error_s,
+            boot_id,
         )
 
     def take_replies(self):
@@ -69,6 +71,12 @@ class IngestDriver:
         clock_time_ms = int(1000 * (self.get_time() - delay_s))
         saved_end_frame = max(saved_end_frame, closed_end_frame)
         self.ingest.observe_cluster(clock_time_ms, closed_end_frame, saved_end_frame, self.now)
+
+    def complete_probe(self, delay_s=0, cluster_offset_s=0):
+        """`delay_s` is the link's delay in each direction."""
+        clock_time_ms = int(1000 * (self.get_time() + cluster_offset_s - delay_s))
+        reply = ClockReply(ClockProbe(0, self.now - 2 * delay_s), clock_time_ms)
+        self.ingest.observe_reply(reply, self.now)
 
     def start_commit(self):
         return self.ingest.start_commit(self.now)

@@ -3,15 +3,27 @@
 import socket
 from contextlib import contextmanager
 
+import msgspec
+
+from spectrum_watch.protocol.fusion import ClockProbe
 from spectrum_watch.protocol.ingest import Matrix, Setup
 from spectrum_watch.protocol.session import Hello
 from spectrum_watch.transport import tls
 from tests.peers import AGGREGATOR, RADIO, RECEIVER, TIMEOUT_S, Peer, get_address, run_node
 
 
+class _Aggregator(Peer):
+    def read_body(self):
+        """Clock probes stay unanswered."""
+        while body := super().read_body():
+            if msgspec.msgpack.decode(body)[0] != ClockProbe.__struct_config__.tag:
+                break
+        return body
+
+
 @contextmanager
 def connect_receiver(cluster, matrix):
-    """Yield the radio and the aggregator. The receiver is killed afterwards."""
+    """Yield the radio, the aggregator and the receiver's process, which is killed afterwards."""
     has_tls = cluster.configuration.tls
     with (
         run_node(cluster, RECEIVER) as process,
@@ -27,8 +39,8 @@ def connect_receiver(cluster, matrix):
             paths = cluster.authority_path, cluster.get_certificate_path(AGGREGATOR)
             context = tls.create_context(*paths, server=True)
             connection = context.wrap_socket(connection, server_side=True)
-        with Peer(cluster, connection) as aggregator:
+        with _Aggregator(cluster, connection) as aggregator:
             aggregator.receive(Hello)
             aggregator.send_hello(AGGREGATOR)
-            yield radio, aggregator
+            yield radio, aggregator, process
             process.kill()

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.ingest import Setup, Skip
-from spectrum_watch.receiver.machine import SETUP_DELAY_S
-from tests.peers import AGGREGATOR, BAND, RADIO
+from spectrum_watch.protocol.fusion import Health, OpenFrames, Outcome
+from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal, Setup, Skip
+from spectrum_watch.receiver.machine import SETUP_DELAY_S, STALLED_WRITE_S
+from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix
 from tests.receiver.driver import (
     CLOCK_FRAME,
     Driver,
@@ -62,7 +62,7 @@ def test_setup_after_a_pause_waits_for_a_current_request():
     assert driver.take_messages(RADIO) == []
     clock_frame = CLOCK_FRAME + BAND.get_frame(5)
     driver.deliver(AGGREGATOR, create_request([], clock_frame - 2, clock_frame=clock_frame))
-    assert [item.saved_end_frame for item in driver.take_messages(RADIO)] == [clock_frame - 2]
+    assert [item.saved_end_frame for item in driver.take_messages(RADIO)] == [clock_frame - 3]
 
 
 def test_setup_is_sent_once_at_its_deadline_if_no_request_arrives():
@@ -146,10 +146,79 @@ def test_radio_whose_frames_are_all_refused_as_future_has_no_measurement():
 
 
 def test_values_that_recur_after_a_refused_measurement_are_valid():
-    driver = Driver(measurement_log_frames=1)
-    (refusal,) = driver.send_frames(10, 11)
-    assert refusal.frame == 11
-    driver.commit()
-    driver.report_saved(11)
+    driver = Driver()
+    driver.send_frames(10)
+    driver.report_saved(12)
+    assert driver.send_frames(11) == [Refusal(11, "frame_closed")]
     driver.deliver(RADIO, create_measurement(12, seed=10))
     assert driver.get_outcome(12) is Outcome.STORED
+
+
+def take_health(driver):
+    return [item for item in driver.take_messages(AGGREGATOR) if type(item) is Health][-1]
+
+
+def test_each_frame_is_answered_with_the_matrix_that_measured_it():
+    driver, other, matrix = Driver(), Driver(), Matrix(generate_matrix(1).tobytes())
+    driver.send_frames(5, 6)
+    other.deliver(RADIO, matrix, create_measurement(7))
+    expected = {5: driver.get_payload(5), 7: other.get_payload(7)}
+    fingerprint = driver.machine.ingest.fingerprint
+    driver.deliver(AGGREGATOR, create_request([], 10, unclosed_count=10))
+    driver.deliver(RADIO, matrix, create_measurement(7))
+    driver.commit()
+    driver.commit()
+    for _ in range(2):
+        health = take_health(driver)
+        assert health.fingerprint == other.machine.ingest.fingerprint
+        assert health.previous_fingerprints == ((5, 7, fingerprint),)
+        (answer,) = driver.deliver(AGGREGATOR, create_request([5, 7], 10, unclosed_count=10))
+        assert answer.payloads == expected
+        driver.restart()
+
+
+def test_task_waits_for_the_probe_if_a_measurement_may_be_early():
+    driver, frame = Driver(), CLOCK_FRAME + 400
+    driver.is_probe_answered = False
+    driver.send_frames(frame)
+    driver.commit()
+    driver.now = 5
+    request = create_request([frame - 1, frame], clock_frame=CLOCK_FRAME + 500)
+    (answer,) = driver.deliver(AGGREGATOR, request)
+    assert (answer.payloads, answer.outcomes) == ({}, None)
+    driver.is_probe_answered = True
+    (answer,) = driver.deliver(AGGREGATOR, replace(request, tasks=[]))
+    assert answer.outcomes == {frame - 1: Outcome.WAITING, frame: Outcome.INVALID}
+
+
+def test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery_is_not():
+    driver = Driver()
+    driver.now += 5
+    (answer,) = driver.deliver(AGGREGATOR, create_request([5, 6, 7]))
+    assert set(answer.outcomes.values()) == {Outcome.WAITING}
+    assert driver.send_frames(5, 6, 7) == []
+    assert driver.commit() == []
+    driver.get_payload(7)
+    driver.deliver(AGGREGATOR, OpenFrames(0, 8, ((5, 6),)))
+    expected = [Acknowledgement([7]), Refusal(6, "frame_closed"), Acknowledgement([5])]
+    assert driver.commit() + driver.commit() == expected
+
+
+def test_radio_is_read_without_delay_while_no_requests_arrive():
+    driver = Driver()
+    driver.report_saved(0)
+    assert not driver.machine.is_waiting_for_radio
+    driver.now += 0.5
+    driver.commit()
+    assert driver.machine.is_waiting_for_radio
+
+
+def test_hung_write_is_reported_until_it_ends():
+    driver = Driver()
+    writes = driver.start_commit()
+    driver.now += STALLED_WRITE_S
+    driver.start_commit()
+    assert "write to the measurement log has taken" in take_health(driver).problem
+    driver.machine.finish_commit(writes, None)
+    driver.commit()
+    assert take_health(driver).problem is None

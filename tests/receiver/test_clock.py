@@ -3,6 +3,7 @@
 import pytest
 
 from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.ingest import Skip
 from tests.peers import BAND
 from tests.receiver.ingest_driver import IngestDriver
 
@@ -23,7 +24,7 @@ def run_radio(driver, duration_s, radio_offset_s=0, request_delay_s=0.005, clust
 
 @pytest.mark.parametrize(
     ("radio_offset_s", "wall_clock_error_s", "round_trip_s"),
-    [(0.3, 0, None), (0.3, 0.3, 0.01), (0.1, 0, 0.01)],
+    [(0.3, 0, 0.01), (0.3, 0.3, 0.01), (0.1, 0, 0.01)],
 )
 def test_radio_that_is_ahead_is_refused_and_reported(
     radio_offset_s, wall_clock_error_s, round_trip_s
@@ -55,18 +56,104 @@ def test_queued_and_missing_requests_refuse_nothing():
 
 def test_estimate_follows_a_correction_of_the_clusters_clock():
     driver = IngestDriver()
+    driver.complete_probe(cluster_offset_s=30)
     run_radio(driver, 1, cluster_offset_s=30)
     assert run_radio(driver, 21) == 0
     assert run_radio(driver, 1, radio_offset_s=0.3) == 1
 
 
-def test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing():
+def store_unconfirmed_frames(driver, duration_s, radio_offset_s=0):
+    """Run the radio without any request, and return its frames, which are all acknowledged."""
+    assert run_radio(driver, duration_s, radio_offset_s, request_delay_s=None) == 0
+    end_frame = BAND.get_frame(driver.get_time() + radio_offset_s - 0.005) + 1
+    return end_frame - round(100 * duration_s), end_frame
+
+
+@pytest.mark.parametrize("offset_s", [0.4, 4, 3600])
+@pytest.mark.parametrize("restart", [None, "before the probe", "after the probe", "reboot"])
+def test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing(offset_s, restart):
     driver = IngestDriver()
-    driver.wall_clock_error_s = 3600
-    assert run_radio(driver, 0.6, radio_offset_s=3600, request_delay_s=None) == 0
-    frame = driver.ingest.newest_frame
-    driver.observe_cluster()
-    driver.commit()
-    assert driver.ingest.classify_span(frame - 59, frame + 1) is Outcome.INVALID
-    assert driver.get_outcome(BAND.get_frame(driver.get_time())) is Outcome.WAITING
+    driver.wall_clock_error_s = offset_s
+    frames = store_unconfirmed_frames(driver, 6, offset_s)
+    if restart == "before the probe":
+        driver.wall_clock_error_s = 0
+        driver.restart()
+    elif restart:
+        driver.complete_probe()
+        driver.commit()
+        driver.now += 2 * offset_s
+        driver.restart("second" if restart == "reboot" else "first")
+    driver.complete_probe()
+    assert driver.ingest.classify_span(*frames) is Outcome.INVALID
+    assert not any(map(driver.ingest.get_measurement, range(*frames)))
+    assert driver.get_outcome(frames[0] - 1) is Outcome.WAITING
+    driver.now += 5
     assert run_radio(driver, 1) == 0
+    assert driver.has_frames(driver.ingest.newest_frame)
+
+
+def test_backlog_of_a_radio_that_is_ahead_is_invalid_too():
+    driver = IngestDriver()
+    frame = BAND.get_frame(driver.get_time())
+    driver.send_frames(*range(frame - 600, frame + 400))
+    driver.commit()
+    driver.complete_probe()
+    assert driver.ingest.classify_span(frame - 600, frame + 400) is Outcome.INVALID
+
+
+def test_only_the_frames_of_the_wrong_clock_are_invalid():
+    driver = IngestDriver()
+    spans = [store_unconfirmed_frames(driver, 2, offset_s) for offset_s in (0, 20, 0)]
+    driver.complete_probe()
+    outcomes = [driver.ingest.classify_span(*frames) for frames in spans]
+    assert outcomes == [Outcome.STORED, Outcome.INVALID, Outcome.STORED]
+
+
+@pytest.mark.parametrize(("offset_s", "expected"), [(0, Outcome.STORED), (100, Outcome.INVALID)])
+def test_unconfirmed_frames_of_another_boot_are_judged_by_the_restart(offset_s, expected):
+    driver = IngestDriver()
+    frames = store_unconfirmed_frames(driver, 1, offset_s)
+    driver.restart("second")
+    driver.commit()
+    driver.now += 200
+    driver.complete_probe()
+    assert driver.ingest.classify_span(*frames) is expected
+
+
+def test_skip_of_a_clock_that_is_ahead_ends_at_the_first_request():
+    driver = IngestDriver()
+    driver.wall_clock_error_s = 4
+    driver.send_messages(Skip(BAND.get_frame(driver.get_time() + 4)))
+    driver.observe_cluster()
+    assert driver.get_outcome(BAND.get_frame(driver.get_time() + 1)) is Outcome.WAITING
+
+
+def test_wall_clock_that_steps_back_refuses_and_invalidates_nothing():
+    driver = IngestDriver()
+    first_frame, _ = store_unconfirmed_frames(driver, 10)
+    driver.wall_clock_error_s = -3600
+    _, end_frame = store_unconfirmed_frames(driver, 3)
+    driver.complete_probe()
+    driver.commit()
+    assert driver.ingest.classify_span(first_frame, end_frame) is Outcome.STORED
+
+
+def test_cluster_clock_that_starts_behind_invalidates_nothing_for_good():
+    driver = IngestDriver()
+    frames = store_unconfirmed_frames(driver, 10)
+    driver.complete_probe(cluster_offset_s=-3600)
+    driver.commit()
+    driver.observe_cluster()
+    assert driver.ingest.classify_span(*frames) is Outcome.STORED
+
+
+@pytest.mark.parametrize("wall_clock_error_s", [0, -3600])
+@pytest.mark.parametrize("delay_s", [0.4, 0.9])
+def test_start_behind_a_slow_tunnel_refuses_nothing(delay_s, wall_clock_error_s):
+    driver = IngestDriver()
+    driver.wall_clock_error_s = wall_clock_error_s
+    first_frame, _ = store_unconfirmed_frames(driver, 1)
+    assert run_radio(driver, 2, request_delay_s=delay_s) == 0
+    driver.complete_probe(delay_s)
+    assert run_radio(driver, 25, request_delay_s=delay_s) == 0
+    assert driver.ingest.classify_span(first_frame, first_frame + 2800) is Outcome.STORED

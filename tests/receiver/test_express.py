@@ -101,11 +101,12 @@ def test_backlog_and_recovery_frames_are_read_ahead(saved_end_frame):
 
 
 def test_measurement_that_ingest_refuses_is_never_answered():
-    driver = ExpressDriver(measurement_log_frames=3)
-    replies = driver.send_frames(*range(FIRST_FRAME, FIRST_FRAME + 3))
-    assert [item.frame for item in replies if type(item) is Refusal] == [FIRST_FRAME + 2]
-    assert driver.get_outcome(FIRST_FRAME + 1) is Outcome.STORED
-    answers = driver.deliver(AGGREGATOR, create_request([FIRST_FRAME + 2]))
+    driver, future_frame = ExpressDriver(), CLOCK_FRAME + 6
+    driver.now += 0.001
+    replies = driver.send_frames(*range(FIRST_FRAME, future_frame + 1))
+    assert [item.frame for item in replies if type(item) is Refusal] == [future_frame]
+    assert driver.get_outcome(future_frame - 1) is Outcome.STORED
+    answers = driver.deliver(AGGREGATOR, create_request([future_frame]))
     assert [answer.payloads for answer in answers] == [{}]
 
 

@@ -2,7 +2,9 @@
 
 import hashlib
 import tracemalloc
+from functools import cache
 from pathlib import Path
+from random import Random
 
 import numpy as np
 import pytest
@@ -12,7 +14,7 @@ from msgspec.structs import asdict
 
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.fusion import OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import (
     Acknowledgement,
     Matrix,
@@ -75,6 +77,7 @@ def test_resend_is_idempotent_and_another_value_is_a_conflict():
 
 def test_closed_and_future_frames_are_refused():
     driver, future_frame = IngestDriver(), START_FRAME + 100
+    driver.complete_probe()
     assert driver.send_frames(future_frame) == [Refusal(future_frame, RefusalReason.FUTURE_FRAME)]
     driver.observe_cluster(10)
     assert driver.send_frames(9, 10, future_frame) == [
@@ -89,9 +92,9 @@ def test_insufficient_frames_are_accepted_and_kept_until_they_close():
     driver = IngestDriver()
     driver.observe_cluster(10, 2000)
     driver.observe_cluster(5, 5)  # A delayed request.
-    assert driver.ingest.describe_setup().saved_end_frame == 10
+    assert driver.ingest.describe_setup().saved_end_frame == 9
     assert driver.send_frames(*range(10, 2000)) == []
-    driver.commit()
+    assert driver.commit() + driver.commit() == [Acknowledgement(list(range(10, 2000)))]
     for _ in range(2):
         assert driver.has_frames(*range(10, 2000))
         assert driver.ingest.classify_span(10, 2000) is Outcome.STORED
@@ -130,6 +133,7 @@ def test_skipped_is_final():
 def test_gap_of_a_torn_write_is_not_skipped_after_a_restart():
     driver = IngestDriver()
     driver.commit()
+    driver.observe_cluster()
     driver.send_frames(5, 6)
     ((name, offset, data),) = driver.start_commit()
     driver.apply_writes([(name, offset + SLOT_BYTES, data[SLOT_BYTES:])])
@@ -151,33 +155,77 @@ def test_repeated_buffer_is_invalid_across_commits_and_restarts():
     assert [driver.ingest.get_measurement(frame) for frame in range(6, 10)] == [None] * 4
 
 
-def test_full_log_refuses_until_maps_are_saved():
-    driver = IngestDriver(measurement_log_frames=3)
-    assert driver.send_frames(0, 1, 2, 3) == [Refusal(3, RefusalReason.LOG_FULL)]
-    assert driver.ingest.get_measurement(3) is None
-    assert driver.commit() == [Acknowledgement([0, 1, 2])]
-    assert driver.ingest.problem == "the measurement log is full"
-    driver.observe_cluster(1)
-    assert driver.send_frames(3, 4) == [Refusal(4, RefusalReason.LOG_FULL)]
-    assert driver.commit() == [Acknowledgement([3])]
-    assert driver.counters["evicted_measurements"] == 0
-
-
-def test_full_log_evicts_its_oldest_saved_frames_before_it_refuses_live_ones():
-    driver = IngestDriver(measurement_log_frames=1000)
-    driver.send_frames(*range(1000))
+@pytest.mark.parametrize("capacity", [16, 400_000])
+def test_repeated_buffer_is_invalid_after_a_restart_and_a_gap(capacity):
+    driver = IngestDriver(measurement_log_frames=capacity)
+    driver.send_messages(*(create_measurement(frame, seed=5) for frame in range(3000)))
     driver.commit()
-    driver.observe_cluster(0, 300)
-    assert driver.send_frames(1000) == []
-    assert driver.has_frames(BLOCK_FRAME_COUNT)
-    assert driver.send_frames(*range(1001, 1300)) == []
-    assert "evicts" in driver.ingest.problem
-    assert driver.send_frames(1300, 7) == [Refusal(1300, "log_full"), Refusal(7, "frame_closed")]
-    assert driver.counters["evicted_measurements"] == 300
-    assert driver.ingest.classify_span(0, 300) is Outcome.SKIPPED
-    driver.commit()
+    driver.observe_cluster(5000)
+    for _ in range(3):
+        driver.commit()
     driver.restart()
-    assert driver.has_frames(*range(300, 1300))
+    driver.send_messages(create_measurement(6000, seed=5))
+    assert driver.get_outcome(6000) is Outcome.INVALID
+
+
+def test_repetition_of_a_closed_frame_is_invalid():
+    driver = IngestDriver()
+    driver.observe_cluster(50)
+    first_frame = driver.ingest.describe_setup().saved_end_frame
+    driver.send_messages(*(create_measurement(frame, seed=5) for frame in range(first_frame, 52)))
+    assert driver.ingest.classify_span(50, 52) is Outcome.INVALID
+
+
+def test_full_log_refuses_new_frames_and_evicts_nothing():
+    driver = IngestDriver(measurement_log_frames=3)
+    driver.send_frames(0, 1, 2, 3, 4)
+    driver.observe_cluster(0, 5)
+    assert driver.commit() == [Acknowledgement([0, 1, 2])]
+    assert driver.commit() == [Refusal(3, "log_full"), Refusal(4, "log_full")]
+    assert driver.ingest.problem == "the measurement log is full"
+    assert driver.has_frames(0, 1, 2, 3, 4)
+    driver.observe_cluster(1)
+    assert driver.send_frames(3) + driver.commit() == [Acknowledgement([3])]
+    driver.restart()
+    assert driver.has_frames(1, 2, 3)
+
+
+def test_full_log_still_serves_live_frames_and_acknowledges_them_once_they_have_maps():
+    driver = IngestDriver(measurement_log_frames=100)
+    driver.send_frames(*range(100))
+    driver.commit()
+    for start in range(100, 9000, 100):
+        frames = list(range(start, start + 100))
+        assert driver.send_frames(*frames) + driver.commit() == []
+        assert driver.has_frames(*frames)
+        driver.ingest.observe_open_frames(OpenFrames(0, start + 100, ((0, 100),)))
+        assert driver.commit() == [Acknowledgement(frames)]
+    driver.restart()
+    assert driver.has_frames(*range(100))
+
+
+def test_frames_with_maps_use_no_capacity_even_after_a_restart():
+    driver = IngestDriver(measurement_log_frames=500)
+    for start in range(0, 5000, 50):
+        frames = list(range(start, start + 50))
+        assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(frames)]
+        driver.ingest.observe_open_frames(OpenFrames(0, start + 50, ((10, 40),)))
+    assert driver.send_frames(45) == [Refusal(45, "frame_closed")]
+    assert len(driver.files[LOG_FILE]) <= 3 * BLOCK_FRAME_COUNT * SLOT_BYTES
+    driver.restart()
+    frames = list(range(5000, 5380))
+    assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(frames)]
+    assert driver.has_frames(*range(10, 40))
+
+
+def test_older_frame_survives_in_the_block_of_a_newer_closed_one():
+    driver = IngestDriver()
+    driver.send_frames(1000)
+    driver.commit()
+    driver.ingest.observe_open_frames(OpenFrames(0, 2000, ((5, 6),)))
+    assert driver.send_frames(5) + driver.commit() + driver.commit() == [Acknowledgement([5])]
+    driver.restart()
+    assert driver.has_frames(5)
 
 
 def test_disk_error_stops_acknowledgements_says_why_and_resumes():
@@ -196,6 +244,7 @@ def test_disk_error_stops_acknowledgements_says_why_and_resumes():
 
 def test_write_torn_at_any_byte_never_yields_a_wrong_measurement():
     driver = IngestDriver()
+    driver.observe_cluster()
     driver.send_frames(5)
     driver.commit()
     driver.send_frames(6, 7)
@@ -223,7 +272,13 @@ def test_slot_damaged_after_the_start_is_counted_and_never_returned():
     assert driver.counters["damaged_measurements"] == 1
 
 
-ACTIONS = st.sampled_from(["send", "send", "gap", "commit", "commit", "fail", "tear", "close"])
+ACTION_NAMES = ["send", "send", "gap", "commit", "commit", "fail", "tear", "close"]
+ACTIONS = st.sampled_from(ACTION_NAMES)
+
+
+@cache
+def get_values(frame):
+    return create_measurement(frame).values
 
 
 @settings(max_examples=80)
@@ -251,6 +306,39 @@ def test_no_history_loses_an_acknowledged_measurement_of_an_open_frame(steps):
         driver.restart()
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_no_history_of_scattered_frames_and_new_matrices_loses_an_acknowledgement(seed):
+    random, driver = Random(seed), IngestDriver(measurement_log_frames=(300, 400_000)[seed % 2])
+    matrices = [generate_matrix(index).tobytes() for index in range(3)]
+    matrix, digests, acknowledged, closed = matrices[0], {}, set(), set()
+    for _ in range(120):
+        action, start = random.choice([*ACTION_NAMES, "matrix"]), random.randrange(3000)
+        frames = range(start, start + random.choice([1, 50, 600]))
+        driver.observe_cluster(0, 4000)
+        matrix = random.choice(matrices) if action == "matrix" else matrix
+        driver.send_messages(Matrix(matrix))
+        if action == "send":
+            new_frames = [frame for frame in frames[:100] if frame not in digests]
+            digests |= dict.fromkeys(new_frames, hashlib.sha256(matrix).digest())
+            driver.send_frames(*new_frames)
+        elif action == "close":
+            closed.update(frames)
+            driver.ingest.observe_open_frames(OpenFrames(start, frames.stop, ()))
+        elif action == "tear":
+            writes = driver.start_commit()
+            index = random.randint(0, len(writes))
+            torn = [item._replace(data=item.data[:40]) for item in writes[index : index + 1]]
+            driver.apply_writes(writes[:index] + torn)
+            driver.restart()
+        else:
+            driver.now += 1
+            for message in driver.commit("I/O error" if action == "fail" else None):
+                acknowledged.update(getattr(message, "frames", ()))
+        for frame in acknowledged - closed:
+            generation, values = driver.ingest.find_measurement(frame)
+            assert (generation.digest, values) == (digests[frame], get_values(frame))
+
+
 def test_log_is_small_while_frames_close_and_shrinks_after_an_outage():
     driver, sizes = IngestDriver(), {}
     for start in range(0, 9000, 50):
@@ -265,7 +353,7 @@ def test_log_is_small_while_frames_close_and_shrinks_after_an_outage():
     assert driver.has_frames(*range(8950, 9000))
 
 
-def test_matrix_changes_once_frames_are_saved_and_old_measurements_are_never_used():
+def test_matrix_changes_once_frames_are_saved_and_old_measurements_are_kept():
     driver, other = IngestDriver(), Matrix(generate_matrix(1).tobytes())
     driver.send_frames(5)
     driver.commit()
@@ -275,17 +363,38 @@ def test_matrix_changes_once_frames_are_saved_and_old_measurements_are_never_use
     driver.send_frames(6)
     writes = driver.start_commit()
     driver.observe_cluster(0, 7)
-    assert driver.send_messages(other) == [Refusal(6, RefusalReason.FRAME_CLOSED)]
+    assert driver.send_messages(other) == []
     driver.apply_writes(writes)
     driver.ingest.finish_commit(writes, None)
-    assert driver.counters["evicted_measurements"] == 1
+    assert driver.take_replies() == [Acknowledgement([6])]
     driver.send_frames(7)
     assert driver.commit() == [Acknowledgement([7])]
     for _ in range(2):
         assert driver.ingest.describe_setup().matrix_digest == hashlib.sha256(other.values).digest()
         assert [driver.ingest.get_measurement(frame) for frame in (5, 6)] == [None, None]
         assert driver.has_frames(7)
+        assert driver.ingest.classify_span(5, 8) is Outcome.STORED
         driver.restart()
+    driver.observe_cluster(7)
+    driver.commit()
+    assert driver.files["matrix"] == driver.files[LOG_FILE] == b""
+
+
+def test_new_matrix_measures_frames_that_await_recovery():
+    driver = IngestDriver()
+    driver.observe_cluster(0, 100)
+    driver.send_messages(Matrix(generate_matrix(1).tobytes()))
+    assert driver.send_frames(5) + driver.commit() + driver.commit() == [Acknowledgement([5])]
+
+
+def test_matrix_beyond_the_limit_is_refused_and_evicts_nothing():
+    driver, count = IngestDriver(), storage.MAX_GENERATION_COUNT
+    driver.observe_cluster(0, 100)
+    for index in range(count):
+        driver.send_messages(Matrix(generate_matrix(index).tobytes()), create_measurement(index))
+    with pytest.raises(ProtocolError, match="measurements of 16 matrices"):
+        driver.send_messages(Matrix(generate_matrix(count).tobytes()))
+    assert driver.ingest.classify_span(0, count) is Outcome.STORED
 
 
 def test_old_measurements_are_not_used_if_only_the_new_matrix_reached_the_disk():
@@ -338,6 +447,22 @@ def test_damaged_matrix_is_requested_again_and_its_measurements_survive(prefix):
         driver.restart()
 
 
+@pytest.mark.parametrize("name", ["matrix", "state-0"])
+def test_no_flipped_bit_of_a_header_stops_the_receiver_or_loses_a_measurement(name):
+    driver, matrix = IngestDriver(), Matrix(generate_matrix().tobytes())
+    driver.observe_cluster()
+    driver.send_frames(4)
+    driver.commit()
+    intact = driver.files[name]
+    for bit in range(8 * (intact.index(b"\n") + 1)):
+        damaged = bytearray(intact)
+        damaged[bit // 8] ^= 1 << bit % 8
+        driver.files[name] = bytes(damaged)
+        driver.restart()
+        driver.send_messages(matrix)
+        assert driver.has_frames(4)
+
+
 def test_data_directory_of_another_receiver_is_refused():
     driver = IngestDriver()
     driver.commit()
@@ -345,7 +470,7 @@ def test_data_directory_of_another_receiver_is_refused():
         IngestDriver(driver.files, cluster_id="other")
 
 
-@pytest.mark.parametrize("write_count", range(7))
+@pytest.mark.parametrize("write_count", range(8))
 def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(write_count):
     configuration = Cluster.load(VERSION_1_DIRECTORY).configuration
     paths = (VERSION_1_DIRECTORY / "data" / "receiver-0").iterdir()

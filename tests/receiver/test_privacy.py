@@ -49,7 +49,7 @@ def capture_uplink(tmp_path_factory):
     def capture(matrix, measurements):
         """Return the uplink's bytes, its first `Health`, and the answers."""
         cluster = create_tiny_cluster(tmp_path_factory.mktemp("privacy"))
-        with connect_receiver(cluster, matrix) as (radio, aggregator):
+        with connect_receiver(cluster, matrix) as (radio, aggregator, _):
             health = aggregator.receive(Health)
             answers = list(ask_queries(radio, aggregator, measurements))
             return aggregator.received_bytes, health, answers

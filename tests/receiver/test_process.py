@@ -19,7 +19,7 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from tests.peers import AGGREGATOR, RADIO, create_tiny_cluster, generate_matrix
+from tests.peers import AGGREGATOR, RADIO, TIMEOUT_S, create_tiny_cluster, generate_matrix
 from tests.receiver.driver import (
     QUERY,
     Driver,
@@ -99,7 +99,7 @@ def test_process_equals_the_state_machine(tmp_path, tls):
         expected = collect_results(request, driver.deliver(AGGREGATOR, request).pop)
         assert collect_results(request, lambda: aggregator.receive(Answer, Health)) == expected
 
-    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator):
+    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, _):
         for measurements, request in generate_ticks(random, first_frame):
             send_irregularly(random, radio, measurements)
             expected_replies += driver.deliver(RADIO, *measurements)
@@ -111,10 +111,23 @@ def test_process_equals_the_state_machine(tmp_path, tls):
 
     clock_frame = first_frame + 10 * TICK_COUNT
     driver.restart()
-    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator):
+    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, _):
         unsaved = range(request.progress.saved_end_frame, request.tasks[-1].id + 1)
         check_answers(aggregator, create_request(unsaved[-1:], clock_frame=clock_frame))
         measurement = create_measurement(unsaved.stop)
         radio.send(measurement)
         driver.deliver(RADIO, measurement)
         check_answers(aggregator, create_request(unsaved, clock_frame=clock_frame))
+
+
+def test_sigterm_during_the_compiled_loop_is_a_clean_exit(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    first_frame = cluster.configuration.first_frame
+    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, process):
+        for frame in range(first_frame, first_frame + 20):
+            radio.send(create_measurement(frame))
+            aggregator.send(request := create_request([frame], frame, clock_frame=frame + 100))
+            collect_results(request, lambda: aggregator.receive(Answer, Health))
+            time.sleep(0.005)
+        process.terminate()
+        assert process.wait(TIMEOUT_S) == 0

@@ -20,6 +20,8 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
     Answer,
+    ClockProbe,
+    ClockReply,
     Health,
     Membership,
     OpenFrames,
@@ -124,6 +126,12 @@ class Aggregator(StateMachine):
         elif type(message) is OpenFrames:
             self._open_frames = message
             self._send_open_frames(self._assigned & self._links.keys())
+        elif type(message) is ClockProbe:
+            if self._coordinator:
+                self.send(self._coordinator, replace(message, receiver_id=peer.number))
+        elif type(message) is ClockReply:
+            if link := self._links.get(message.probe.receiver_id):
+                self.send(link.node, message)
         elif type(message) is LevelAnswer:
             self._levels.handle_answer(peer.number, message)
         elif type(message) is LevelQuery:

@@ -20,7 +20,16 @@ from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import Membership, Poll, Progress, Sums, Task, Tick
+from spectrum_watch.protocol.fusion import (
+    ClockProbe,
+    ClockReply,
+    Membership,
+    Poll,
+    Progress,
+    Sums,
+    Task,
+    Tick,
+)
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
@@ -84,6 +93,9 @@ class Coordinator(StateMachine):
         elif type(message) is Membership:
             self._routing.apply_membership(peer, message, now)
             self._health.apply_membership(peer, message)
+        elif type(message) is ClockProbe:
+            if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
+                self.send(peer, ClockReply(message, round(1000 * cluster_time)))
         elif type(message) is LevelSummary:
             self._levels.handle_summary(peer, message)
         elif type(message) is Segment:

@@ -164,7 +164,21 @@ class OpenFrames(Message, frozen=True, tag=27):
     ranges: Annotated[FrameRanges, Meta(max_length=MAX_OPEN_RANGE_COUNT)]
 
 
-CoordinatorToAggregator = Tick | Poll | LevelQuery | OpenFrames
-AggregatorToCoordinator = Sums | Membership | LevelSummary
-AggregatorToReceiver = Request | LevelRequest | OpenFrames
-ReceiverToAggregator = Answer | Health | LevelAnswer
+class ClockProbe(Message, frozen=True, tag=28):
+    """A receiver's query for the cluster's time. Its aggregator forwards it to the leader."""
+
+    receiver_id: ReceiverId
+    sent_at: float
+
+
+class ClockReply(Message, frozen=True, tag=29):
+    """`clock_time_ms` was read after `probe` was sent, which bounds the time from above."""
+
+    probe: ClockProbe
+    clock_time_ms: Number
+
+
+CoordinatorToAggregator = Tick | ClockReply | Poll | LevelQuery | OpenFrames
+AggregatorToCoordinator = Sums | ClockProbe | Membership | LevelSummary
+AggregatorToReceiver = Request | ClockReply | LevelRequest | OpenFrames
+ReceiverToAggregator = Answer | ClockProbe | Health | LevelAnswer

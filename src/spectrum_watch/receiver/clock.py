@@ -14,18 +14,21 @@ MAX_DRIFT = 5e-5
 """Seconds per second between the local clock and the cluster's while no request arrives."""
 
 WINDOW_UPDATE_COUNT = 20
+ROUND_TRIP_SAMPLE_COUNT = 3
+MIN_PROBE_PERIOD_S, MAX_PROBE_PERIOD_S = 0.5, 10.0
 REPORT_RESOLUTION_MS = 10
 
 
 class ReceiverClock:
     """A request's timestamp is a lower bound of the cluster's time, so the largest offset is best.
 
-    The local wall clock may be wrong. After the first request it can only widen what is accepted.
+    A probe's round trip to the coordinator bounds it from above. The local wall clock may be wrong,
+    so it can only widen what is accepted.
     """
 
     def __init__(self, read_wall_clock: Callable[[], float]) -> None:
         self.round_trip_s: float | None = None
-        """The round trip to the aggregators, if the driver knows it."""
+        """The shortest of the recent probes. None until the first reply."""
         self.radio_offset_ms: int | None = None
         """How long before its frame's end a measurement arrives, at best. Negative if after it."""
         self._read_wall_clock = read_wall_clock
@@ -33,6 +36,26 @@ class ReceiverClock:
         self._request_time = self._updated_request_time = 0.0
         self._update_count = 0
         self._radio_leads_s: deque[float] = deque(maxlen=WINDOW_UPDATE_COUNT)
+        self._round_trips_s: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
+        self._probed_at, self._probe_period_s = -math.inf, MIN_PROBE_PERIOD_S
+
+    @property
+    def has_upper_bound(self) -> bool:
+        return self.round_trip_s is not None
+
+    def start_probe(self, now: float) -> bool:
+        """Return whether a probe is due. The caller then sends one."""
+        if now < self._probed_at + self._probe_period_s:
+            return False
+        self._probed_at = now
+        return True
+
+    def observe_reply(self, unix_time: float, sent_at: float, now: float) -> None:
+        if sent_at <= now:  # Otherwise the probe is from before a reboot.
+            self.observe_request(unix_time, now)
+            self._round_trips_s.append(now - sent_at)
+            self.round_trip_s = min(self._round_trips_s)
+            self._probe_period_s = min(2 * self._probe_period_s, MAX_PROBE_PERIOD_S)
 
     def observe_request(self, unix_time: float, now: float) -> None:
         if unix_time - now > self._window_offset_s:
@@ -44,12 +67,17 @@ class ReceiverClock:
         """Return the seconds since the last observed request was sent."""
         return now + self._get_offset(now) - self._request_time
 
+    def get_wall_offset(self, now: float) -> float:
+        return self._read_wall_clock() - now
+
     def get_max_offset(self, now: float) -> float:
-        """Return an upper bound of the cluster clock's offset."""
-        wall_offset_s = self._read_wall_clock() - now
+        """Return the largest offset that the cluster has confirmed, which is -inf at first.
+
+        If `has_upper_bound`, the offset of the cluster's clock is no larger.
+        """
         if self._offset_s == -math.inf:
-            return wall_offset_s + MAX_ASSUMED_DELAY_S
-        # A proxy or a distant coordinator adds delay that the link's round trip does not show.
+            return -math.inf
+        wall_offset_s = self.get_wall_offset(now)
         delay_s = max(
             MAX_ASSUMED_DELAY_S if self.round_trip_s is None else self.round_trip_s,
             min(wall_offset_s - self._offset_s, MAX_ASSUMED_DELAY_S),
@@ -61,8 +89,9 @@ class ReceiverClock:
         self._update_count += self._request_time != self._updated_request_time
         self._updated_request_time = self._request_time
         if self._update_count >= WINDOW_UPDATE_COUNT:
-            # Queueing also lowers a window's offset, so the wall clock must confirm a decrease.
-            confirmed_offset_s = min(self._offset_s, self._read_wall_clock() - now)
+            # Delay also lowers a window's offset, so a decrease needs two confirmations.
+            upper_offset_s = self._window_offset_s + max(self._round_trips_s, default=0)
+            confirmed_offset_s = min(self._offset_s, max(self.get_wall_offset(now), upper_offset_s))
             self._offset_s = max(self._window_offset_s, confirmed_offset_s)
             self._window_offset_s, self._update_count = -math.inf, 0
         cluster_offset_s = self._get_offset(now) + (self.round_trip_s or 0) / 2
@@ -74,4 +103,4 @@ class ReceiverClock:
             self.radio_offset_ms = round(lead_ms)
 
     def _get_offset(self, now: float) -> float:
-        return self._offset_s if self._offset_s > -math.inf else self._read_wall_clock() - now
+        return self._offset_s if self._offset_s > -math.inf else self.get_wall_offset(now)

@@ -3,11 +3,13 @@
 import logging
 import os
 import threading
+from itertools import chain
 from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
-from spectrum_watch.receiver.storage import LOG_FILE, MATRIX_FILE, VERSION_1_LOG_FILES, Write
+from spectrum_watch.receiver.state_file import STATE_FILES
+from spectrum_watch.receiver.storage import GENERATION_FILES, VERSION_1_LOG_FILES, Write
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +56,7 @@ class Disk:
     def __init__(self, directory: Path) -> None:
         self.requests: SimpleQueue[list[Write]] = SimpleQueue()
         self.results: list[tuple[list[Write], str | None]] = []
-        names = MATRIX_FILE, LOG_FILE, *VERSION_1_LOG_FILES
+        names = chain(*GENERATION_FILES, STATE_FILES, VERSION_1_LOG_FILES)
         self.files = {name: _DiskFile(directory / name) for name in names}
         self._directory = directory
         threading.Thread(target=self._serve, daemon=True).start()

@@ -163,7 +163,7 @@ def _accept_measurement(state: State, measurements: Bytes, data: Bytes, now: flo
     if not (
         offset == len(body)
         and len(values) == measurements.shape[1]
-        and frame == state.end_frame >= state.closed_end_frame
+        and frame == state.end_frame >= state.saved_end_frame
         and offset_s <= state.max_offset_s
     ):
         return 0

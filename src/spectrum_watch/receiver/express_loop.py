@@ -50,11 +50,12 @@ def follow_requests(
     radio: Handle,
     buffers: Bytes,
     deadline: float,
-) -> tuple[int, Output, tuple[LinkState, LinkState]]:
+) -> tuple[int, tuple[float, int, int, tuple[int, int]], tuple[tuple[float, int, int], ...]]:
     """Block on the aggregator's link alone, until `deadline`, silence or other work.
 
-    Return the last status of `respond`, what was sent, and the state of the aggregator's and the
-    radio's link, which have a row of `buffers` each.
+    Return the last status of `respond`, an `Output`, and the `LinkState` of the aggregator's and
+    the radio's link, which have a row of `buffers` each. These are plain tuples: Numba boxes a
+    named tuple by running Python code, and crashes if a pending signal's handler raises there.
     """
     status, sent_at, request_time, radio_time = IDLE, 0.0, 0.0, 0.0
     message_count = byte_count = 0
@@ -76,7 +77,7 @@ def follow_requests(
         is_link_ready = min(request_size, radio_size) >= 0 and unsent[0] == unsent[1]
         if status == INTERRUPTED or now >= deadline or is_silent or not is_link_ready:
             links = (
-                LinkState(request_time, states[0].request_offset, request_size),
-                LinkState(radio_time, states[0].radio_offset, radio_size),
+                (request_time, states[0].request_offset, request_size),
+                (radio_time, states[0].radio_offset, radio_size),
             )
-            return status, Output(sent_at, message_count, byte_count, unsent), links
+            return status, (sent_at, message_count, byte_count, unsent), links

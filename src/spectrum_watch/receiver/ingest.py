@@ -11,12 +11,11 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-import numpy as np
-
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.fusion import ClockReply, FingerprintRanges, OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import (
     Acknowledgement,
     Matrix,
@@ -28,19 +27,21 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver import storage
+from spectrum_watch.receiver.arrivals import Arrivals
 from spectrum_watch.receiver.clock import ReceiverClock
 from spectrum_watch.receiver.diagnostics import RadioDiagnostics
-from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Files, MeasurementLog, Write
-from spectrum_watch.recovery.matrix import compute_fingerprint
+from spectrum_watch.receiver.state_file import StateFile
+from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Files, Write
+from spectrum_watch.receiver.store import OVERFLOW_FRAME_COUNT, Generation, MeasurementStore
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
-CACHED_FRAME_COUNT = 256
-"""How many written measurements stay in memory. Older ones are read from the log."""
-
 MAX_COMMIT_FRAME_COUNT = 16_384
-EVICTION_REPORT_S = 60.0
-MAX_CLOCK_CORRECTION_S = 5.0
+SPARE_BLOCK_COUNT = 256
+"""A block takes its whole size on disk, even if only one of its frames is open."""
+MAX_LEFTOVER_SHARE = 1 / 16
+MAX_CLOCK_JUMP_S = 60.0
+MAP_NOTICE_S = 0.8
+"""How long it normally takes at most from a map's last answer until receivers know it is saved."""
 
 _PROBLEMS = {
     RefusalReason.FUTURE_FRAME: "the radio's clock is ahead of the cluster's",
@@ -68,57 +69,67 @@ class Ingest:
         reply: Callable[[Message], None],
         counters: Counter[str],
         read_wall_clock: Callable[[], float],
+        boot_id: str = "",
     ) -> None:
+        """`boot_id` identifies the origin of the monotonic time `now`."""
         self.clock = ReceiverClock(read_wall_clock)
         self.closed_end_frame = self.saved_end_frame = configuration.first_frame
-        """Eviction also advances `closed_end_frame`: those frames are closed for this receiver."""
         self.newest_frame = -1
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
         self.invalidation_count = 0
         """How often stored measurements have become invalid."""
-        self.pursuit: LocalPursuit | None = None
-        self.fingerprint: bytes | None = None
+        self._closed = FrameSet()
+        self._closed.add_range(0, self.closed_end_frame)
         self._diagnostics = RadioDiagnostics(receiver_id)
-        self._band = configuration.band
-        self._frame_period_s = self._band.frame_period_ms / 1000
+        self._band = band = configuration.band
+        self._frame_period_s = band.frame_period_ms / 1000
         self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
         self._capacity = configuration.measurement_log_frames
-        self._measurement_bytes = 4 * self._band.projection_count
-        self._owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
-        self._files = files
+        commit_frame_count = math.ceil(configuration.timing.group_commit_ms / band.frame_period_ms)
+        self._buffer_capacity = OVERFLOW_FRAME_COUNT + 3 * commit_frame_count
+        """How many measurements are accepted beyond the log's capacity, for live maps."""
+        self._measurement_bytes = 4 * band.projection_count
         self._reply = reply
         self._counters = counters
-        self._matrix_digest: bytes | None = None
-        self._log = MeasurementLog({}, self._measurement_bytes, b"")
-        self._unwritten: dict[int, bytes] = {}
-        """The accepted measurements that are not in `_log`, in order of arrival."""
-        self._valid: dict[int, bytes] = {}
-        """The valid measurements of `_unwritten`, and the most recent ones of `_log`."""
-        self._writing: dict[int, bytes] = {}
-        self._matrix_writes: list[Write] = []
-        self._migration_writes: list[Write] = []
-        self._migrated_frames: set[int] = set()
-        """The frames of `_unwritten` that are on disk in format version 1."""
-        self._newest_values = b""
+        owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
+        self._state_file = StateFile(files, owner, boot_id)
+        self._store = MeasurementStore(band, files, owner, self._state_file.exists)
+        self._arrivals = Arrivals(self._frame_period_s, self._state_file.read_runs())
+        self._committing: list[Generation] = []
+        self._deferred_frames: set[int] = set()
+        """Those that the last commit left unanswered. The next one answers them."""
+        self._absent_end_frame = 0
+        self._late_arrivals: dict[int, float] = {}
+        """The arrival times of unwritten frames whose maps may already list `no_measurement`."""
+        self._previous = self._store.find_preceding(FRAME_LIMIT)
+        """The frame and values of the radio's last measurement, whether stored or refused."""
         self._skipped_end_frame = 0
         self._reported_skip_end_frame = 0
         """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
         self._radio_offset_s = -math.inf
         """The recent maximum of a frame's start minus its arrival time `now`."""
         self._disk_error: str | None = None
-        self._evicted_at: float | None = None
+        self._is_log_full = False
         self._last_refusal: RefusalReason | None = None
-        if matrix := storage.read_matrix(self._owner, files):
-            self._load_matrix(matrix.values)
-            if matrix.format_version == 1:
-                self._start_migration(matrix.values)
+
+    @property
+    def pursuit(self) -> LocalPursuit | None:
+        """That of the radio's current matrix."""
+        return self._store.current.pursuit if self._store.current else None
+
+    @property
+    def fingerprint(self) -> bytes | None:
+        return self._store.current.fingerprint if self._store.current else None
 
     @property
     def problem(self) -> str | None:
-        problem = self._disk_error or (self._last_refusal and _PROBLEMS[self._last_refusal])
-        if problem is None and self._evicted_at is not None:
-            return "the measurement log is full, and evicts frames that await recovered maps"
-        return problem
+        reason = self._last_refusal or (RefusalReason.LOG_FULL if self._is_log_full else None)
+        return self._disk_error or (reason and _PROBLEMS[reason])
+
+    @property
+    def is_clock_checked(self) -> bool:
+        """Whether it is known which measurements came before their frames. Tasks wait for this."""
+        return self._arrivals.is_checked
 
     @property
     def is_radio_ahead(self) -> bool:
@@ -138,14 +149,18 @@ class Ingest:
         return max(self.newest_frame + 1, self._skipped_end_frame)
 
     def describe_setup(self) -> Setup:
-        band = self._band
+        band, current = self._band, self._store.current
         return Setup(
             band.projection_count,
             band.channel_count,
             band.frame_period_ms,
-            self._matrix_digest,
-            self.closed_end_frame,
+            current.digest if current else None,
+            # The last closed frame shows whether the first open one repeats its values.
+            max(self.closed_end_frame - 1, 0),
         )
+
+    def list_previous_fingerprints(self) -> FingerprintRanges:
+        return self._store.list_previous_fingerprints()
 
     def observe_cluster(
         self, clock_time_ms: int, closed_end_frame: int, saved_end_frame: int, now: float
@@ -154,14 +169,28 @@ class Ingest:
         self.clock.observe_request(clock_time_ms / 1000, now)
         if closed_end_frame > self.closed_end_frame:
             self.closed_end_frame = closed_end_frame
+            self._closed.add_range(0, closed_end_frame)
         if saved_end_frame > self.saved_end_frame:
             self.saved_end_frame = saved_end_frame
+        if self._arrivals.runs or not self.clock.has_upper_bound:
+            self._check_arrivals(now)
+
+    def observe_open_frames(self, message: OpenFrames) -> None:
+        bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
+        for start, end in zip(bounds[::2], bounds[1::2], strict=True):
+            self._closed.add_range(start, end)
+        self.saved_end_frame = max(self.saved_end_frame, message.end_frame)
+
+    def observe_reply(self, reply: ClockReply, now: float) -> None:
+        self.clock.observe_reply(reply.clock_time_ms / 1000, reply.probe.sent_at, now)
+        self._check_arrivals(now)
 
     def handle_message(self, message: Message, now: float) -> None:
         """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
         if type(message) is not Measurement:
             if type(message) is Skip:
-                self._skipped_end_frame = min(message.frame, self._get_latest_frame(now) + 1)
+                self._skipped_end_frame = message.frame
+                self._limit_skipped_frames(now)
             elif type(message) is Matrix:
                 self._accept_matrix(message.values)
             return
@@ -170,21 +199,45 @@ class Ingest:
             raise ProtocolError(
                 f"the measurement has {len(values)} bytes, expected {self._measurement_bytes}"
             )
-        self._radio_offset_s = max(self._radio_offset_s, frame * self._frame_period_s - now)
-        if self._admit_measurement(frame, values, now):
+        offset_s = frame * self._frame_period_s - now
+        self._radio_offset_s = max(self._radio_offset_s, offset_s)
+        is_confirmed = offset_s <= self._get_max_offset(now)
+        if self._admit_measurement(frame, values, is_confirmed, now):
+            if is_confirmed:
+                self._arrivals.remove_frames(frame, frame + 1)
+            else:
+                self._arrivals.add_frames(frame, frame + 1, now)
+            if frame < max(self.saved_end_frame, self._absent_end_frame):
+                self._late_arrivals[frame] = now
             self._store_measurements(frame, [values])
-        elif frame > self.newest_frame and values != self._newest_values:
-            self._newest_values = b""  # They are no longer the radio's previous values.
+        self._previous = frame, values
+
+    def note_absence(self, end_frame: int) -> None:
+        """Record that the cluster was told not to wait for the frames before `end_frame`."""
+        self._absent_end_frame = max(self._absent_end_frame, end_frame)
+
+    def note_query(self, frame: int) -> None:
+        """Record that the cluster asked for `frame` after its measurement had arrived."""
+        self._late_arrivals.pop(frame, None)
 
     def get_window(self, now: float) -> Window | None:
-        first_frame = self.newest_frame + 1
+        first_frame, current = self.newest_frame + 1, self._store.current
         if (
-            self.newest_frame not in self._valid
-            or first_frame <= self._log.last_recovered_frame
+            current is None
+            or self.newest_frame not in current.valid
+            or first_frame < max(self.saved_end_frame, self._absent_end_frame)
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
+            or not self.is_clock_checked
         ):
             return None
-        return Window(first_frame, first_frame + self._get_free_count(), self._get_max_offset(now))
+        end_frame = first_frame + self._get_free_count(current)
+        for run in self._arrivals.runs:
+            if run.end_frame > self.newest_frame:
+                end_frame = min(end_frame, run.first_frame)
+        if end_frame <= first_frame:
+            return None
+        end_frame = self._store.find_span(first_frame, end_frame).start
+        return Window(first_frame, end_frame, self._get_max_offset(now))
 
     def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
         """Store the first frames of the last `get_window`. No other call came in between."""
@@ -193,23 +246,29 @@ class Ingest:
 
     def join_measurements(self, start: int, end: int) -> bytes:
         """Return the frames from `start` up to `end`, with zeros if not valid or not in memory."""
+        assert self._store.current is not None
+        valid, early = self._store.current.valid, self._arrivals.early
+        if early.range_count:
+            valid = {frame: values for frame, values in valid.items() if frame not in early}
         missing = itertools.repeat(bytes(self._measurement_bytes))
-        return b"".join(map(self._valid.get, range(start, end), missing))
+        return b"".join(map(valid.get, range(start, end), missing))
+
+    def find_measurement(self, frame: int) -> tuple[Generation, bytes] | None:
+        """Return the frame's matrix and measurement, if that is stored and valid."""
+        if frame in self._arrivals.early:
+            return None
+        return self._store.find_measurement(frame, valid_only=True)
 
     def get_measurement(self, frame: int) -> bytes | None:
-        """Return the frame's measurement if it is stored and valid."""
-        return self._valid.get(frame) or self._log.read_measurement(frame, valid_only=True)
+        """Return the frame's measurement if it is stored, valid and of the current matrix."""
+        found = self.find_measurement(frame)
+        return found[1] if found and found[0] is self._store.current else None
 
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
-        frames = range(max(start, self.closed_end_frame), end)
-        if not frames:
+        if self._closed.intersect_range(start, end).count_frames() == end - start:
             return Outcome.SKIPPED
-        stored_count, valid_count = self._log.count_frames(frames.start, end)
-        for frame in frames if len(frames) < len(self._unwritten) else self._unwritten:
-            if frame in frames and frame in self._unwritten:
-                stored_count += 1
-                valid_count += frame in self._valid
+        stored_count, valid_count = self._count_frames(max(start, self.closed_end_frame), end)
         if valid_count == end - start:
             return Outcome.STORED
         if stored_count:
@@ -224,172 +283,202 @@ class Ingest:
     def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
         self._update_clock(now)
-        if self._evicted_at is not None and now > self._evicted_at + EVICTION_REPORT_S:
-            self._evicted_at = None
-        if self._log.damaged_count:
-            self._counters["damaged_measurements"] += self._log.damaged_count
-            self._log.damaged_count = 0
-        batch_size = MAX_COMMIT_FRAME_COUNT + len(self._migrated_frames)
-        self._writing = dict(itertools.islice(self._unwritten.items(), batch_size))
-        if self.pursuit:
-            self._diagnostics.inspect_batch(self.pursuit.matrix, self._writing, self._valid, now)
-        self._log.discard_frames(min([self.closed_end_frame, *self._writing]))
-        writes = self._log.prepare_writes(self._writing, self._valid)
-        return self._matrix_writes + writes + self._migration_writes
+        if (current := self._store.current) is None:
+            return []
+        self._arrivals.remove_frames(0, self.closed_end_frame)
+        # The arrival times must be on disk before their measurements.
+        writes = self._store.discard_frames(self._closed)
+        writes += self._state_file.prepare_writes(self._arrivals.runs)
+        self._committing = list(self._store.generations)
+        self._select_batches(now)
+        self._diagnostics.inspect_batch(current.pursuit.matrix, current.writing, current.valid, now)
+        for generation in self._committing:
+            if damaged_count := generation.log.damaged_count:
+                self._counters["damaged_measurements"] += damaged_count
+                generation.log.damaged_count = 0
+            writes += generation.prepare_writes(int(MAX_LEFTOVER_SHARE * self._capacity))
+        return writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
-        batch, self._writing = self._writing, {}
-        frames = [frame for frame in batch if frame not in self._migrated_frames]
         self._disk_error = error and f"cannot write the measurement log: {error}"
-        if error is not None:
+        if error is None:
+            self._state_file.confirm_writes()
+            self._store.confirm_deletions(writes)
+        else:
             self._counters["disk_errors"] += 1
+        for generation in self._committing:
+            frames = [item for item in generation.writing if item not in generation.migrated_frames]
+            if error is None:
+                generation.confirm_writes()
+                if frames:
+                    self._reply(Acknowledgement(frames))
+                continue
             for frame in frames:
                 if frame < self.saved_end_frame:
-                    self._drop_unwritten(frame, RefusalReason.DISK_ERROR)
-            return
-        if self._matrix_writes and writes[0] is self._matrix_writes[0]:
-            self._matrix_writes = []
-        self._migration_writes, self._migrated_frames = [], set()
-        self._log.confirm_writes(batch, self._valid)
-        for frame in batch:
-            del self._unwritten[frame]
-        excess_count = len(self._valid) - len(self._unwritten) - CACHED_FRAME_COUNT
-        for frame in list(itertools.islice(self._valid, max(excess_count, 0))):
-            del self._valid[frame]
-        if frames:
-            self._reply(Acknowledgement(frames))
+                    generation.drop_unwritten(frame, is_usable=False)
+                    self._reply(Refusal(frame, RefusalReason.DISK_ERROR))
 
-    def _admit_measurement(self, frame: int, values: bytes, now: float) -> bool:
+    def _select_batches(self, now: float) -> None:
+        """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
+
+        A closed frame needs no capacity, because the next commit discards it.
+        """
+        early, closed = self._arrivals.early, self._closed
+        early_count = sum(self._store.count_frames(*item)[0] for item in early.list_ranges())
+        # The frames of a radio that was a year ahead do not close for a year.
+        capacity = self._capacity + min(early_count, self._capacity)
+        max_block_count = capacity // BLOCK_FRAME_COUNT + SPARE_BLOCK_COUNT
+        free_count = capacity - self._store.written_count
+        self._is_log_full = free_count <= 0
+        overdue, self._deferred_frames = self._deferred_frames, set()
+        for generation in self._committing:
+            batch, migrated = {}, generation.migrated_frames
+            batch_size = MAX_COMMIT_FRAME_COUNT + len(migrated)
+            for frame, values in list(itertools.islice(generation.unwritten.items(), batch_size)):
+                arrived_at = self._late_arrivals.pop(frame, -math.inf)
+                if frame in closed and arrived_at > -math.inf:
+                    generation.drop_unwritten(frame, is_usable=False)
+                    self._refuse_frame(frame, RefusalReason.FRAME_CLOSED)
+                elif now < arrived_at + MAP_NOTICE_S and frame not in overdue:
+                    self._late_arrivals[frame] = arrived_at
+                    self._deferred_frames.add(frame)
+                elif frame in closed or frame in migrated:
+                    batch[frame] = values
+                elif frame in early:
+                    generation.drop_unwritten(frame, is_usable=False)
+                    self._refuse_frame(frame, RefusalReason.FUTURE_FRAME)
+                elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
+                    batch[frame] = values
+                    free_count -= 1
+                elif frame in overdue:
+                    generation.drop_unwritten(frame, is_usable=True)
+                    self._refuse_frame(frame, RefusalReason.LOG_FULL)
+                else:
+                    self._deferred_frames.add(frame)
+                    self._is_log_full = True
+            generation.writing = batch
+
+    def _admit_measurement(self, frame: int, values: bytes, is_confirmed: bool, now: float) -> bool:
         """Return whether the measurement is new and is to be stored. Otherwise answer it."""
-        if self.pursuit is None:
+        if (current := self._store.current) is None:
             raise ProtocolError("a measurement arrived before the matrix")
-        if frame < self.closed_end_frame:
+        if frame in self._closed:
             reason = RefusalReason.FRAME_CLOSED
-        elif (stored := self._find_values(frame)) == values:
-            if frame not in self._unwritten or frame in self._migrated_frames:
-                self._reply(Acknowledgement([frame]))
-            return False
-        elif stored:
+        elif found := self._store.find_measurement(frame, valid_only=False):
+            if found[1] == values:
+                self._accept_resend(found[0], frame)
+                return False
             reason = RefusalReason.CONFLICT
         elif frame < self._reported_skip_end_frame:
             reason = RefusalReason.FRAME_CLOSED
-        elif frame > self._get_latest_frame(now):
+        elif not is_confirmed and (self.clock.has_upper_bound or self._is_clock_jump(frame, now)):
             reason = RefusalReason.FUTURE_FRAME
             self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
-        elif not self._reserve_capacity(frame, now):
+        elif self._get_free_count(current) <= 0:
             reason = RefusalReason.LOG_FULL
-            self._skipped_end_frame = max(self._skipped_end_frame, frame)
         else:
-            self._valid.pop(frame, None)  # It is still cached if its slot was damaged.
+            for generation in self._store.generations:
+                generation.valid.pop(frame, None)  # It is still cached if its slot was damaged.
             return True
+        if is_confirmed and reason is not RefusalReason.CONFLICT:
+            self._skipped_end_frame = max(self._skipped_end_frame, frame)
+        self._refuse_frame(frame, reason)
+        return False
+
+    def _accept_resend(self, generation: Generation, frame: int) -> None:
+        if values := generation.overflow.pop(frame, None):
+            generation.unwritten[frame] = generation.valid[frame] = values
+        elif frame not in generation.unwritten or frame in generation.migrated_frames:
+            self._reply(Acknowledgement([frame]))
+
+    def _refuse_frame(self, frame: int, reason: RefusalReason) -> None:
         self._counters[f"refused_{reason}"] += 1
         self._last_refusal = reason
         self._reply(Refusal(frame, reason))
-        return False
 
     def _store_measurements(self, first_frame: int, measurements: list[bytes]) -> None:
-        # A radio that repeats its buffer does so across a gap in its frames too.
-        is_newest = first_frame > self.newest_frame
-        preceding = (is_newest and self._newest_values) or self._find_values(first_frame - 1)
+        current = self._store.current
+        assert current is not None
+        preceding = self._find_preceding_values(first_frame)
         for frame, values in enumerate(measurements, first_frame):
-            self._unwritten[frame] = values
+            current.unwritten[frame] = values
             if values != preceding and is_valid_measurement(values):
-                self._valid[frame] = values
+                current.valid[frame] = values
             preceding = values
-        if is_newest:
-            self.newest_frame, self._newest_values = frame, values
+        self._previous = frame, values
+        self.newest_frame = max(self.newest_frame, frame)
         self._last_refusal = None
 
-    def _get_free_count(self) -> int:
-        return self._capacity - self._log.frame_count - len(self._unwritten)
+    def _find_preceding_values(self, frame: int) -> bytes:
+        """A radio that repeats its buffer does so across gaps, refusals and restarts too."""
+        previous_frame, values = self._previous
+        if previous_frame == frame - 1 or self.newest_frame <= previous_frame < frame:
+            return values
+        stored_frame, stored_values = self._store.find_preceding(frame)
+        is_after_step = previous_frame > frame and not stored_values  # The radio's clock went back.
+        return values if stored_frame < previous_frame < frame or is_after_step else stored_values
 
-    def _reserve_capacity(self, frame: int, now: float) -> bool:
-        """Return whether `frame` fits, after evicting older frames with saved records if needed."""
-        log = self._log
-        while self._get_free_count() <= 0:
-            first_frame, limit_frame = log.first_frame, min(self.saved_end_frame, frame)
-            if first_frame is None or first_frame >= limit_frame:
-                return False
-            if first_frame >= self.closed_end_frame:
-                self._evict_frames(min(first_frame + BLOCK_FRAME_COUNT, limit_frame))
-                self._evicted_at = now
-            log.discard_frames(self.closed_end_frame)
-        return True
+    def _count_frames(self, start: int, end: int) -> tuple[int, int]:
+        stored_count, valid_count = self._store.count_frames(start, end)
+        for frames in self._arrivals.early.intersect_range(start, end).list_ranges():
+            valid_count -= self._store.count_frames(*frames)[1]
+        return stored_count, valid_count
 
-    def _evict_frames(self, end_frame: int) -> None:
-        if end_frame > self.closed_end_frame:
-            _, valid_count = self._log.count_frames(self.closed_end_frame, end_frame)
-            self._counters["evicted_measurements"] += valid_count
-            self.closed_end_frame = end_frame
-
-    def _find_values(self, frame: int) -> bytes | None:
-        return self._unwritten.get(frame) or self._log.read_measurement(frame, valid_only=False)
-
-    def _drop_unwritten(self, frame: int, reason: RefusalReason) -> None:
-        del self._unwritten[frame]
-        self._valid.pop(frame, None)
-        self._reply(Refusal(frame, reason))
-
-    def _get_latest_frame(self, now: float) -> int:
-        """Return the highest frame that can have begun."""
-        return self._band.get_frame(now + self._get_max_offset(now))
+    def _get_free_count(self, current: Generation) -> int:
+        free_count = max(self._capacity - self._store.written_count, 0)
+        return free_count + self._buffer_capacity - len(current.unwritten)
 
     def _get_max_offset(self, now: float) -> float:
         return self.clock.get_max_offset(now) + self._tolerance_s
 
-    def _update_clock(self, now: float) -> None:
-        self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
-        self._radio_offset_s = -math.inf
-        end_frame = self._get_latest_frame(now) + 1
-        excess_frame_count = max(self.newest_frame, self._skipped_end_frame) - end_frame
-        if excess_frame_count * self._frame_period_s > MAX_CLOCK_CORRECTION_S:
-            # Before the first request, a wall clock that was as wrong as the radio's admitted them.
-            self._log.invalidate_frames(end_frame, FRAME_LIMIT)
-            self._valid = {key: item for key, item in self._valid.items() if key < end_frame}
+    def _get_future_frame(self, now: float) -> int:
+        """Return the first frame that has not begun, or `FRAME_LIMIT` before the first request."""
+        time = now + self._get_max_offset(now)
+        return self._band.get_frame(time) + 1 if time > -math.inf else FRAME_LIMIT
+
+    def _is_clock_jump(self, frame: int, now: float) -> bool:
+        """Return whether `frame` contradicts both the wall clock and the radio's newest frame."""
+        wall_time = now + self.clock.get_wall_offset(now)
+        newest_time = self.newest_frame * self._frame_period_s
+        jump_s = frame * self._frame_period_s - max(wall_time, newest_time)
+        return abs(newest_time - wall_time) <= MAX_CLOCK_JUMP_S < jump_s - self._frame_period_s
+
+    def _limit_skipped_frames(self, now: float) -> None:
+        self._skipped_end_frame = min(self._skipped_end_frame, self._get_future_frame(now))
+
+    def _check_arrivals(self, now: float) -> None:
+        arrivals, was_checked = self._arrivals, self._arrivals.is_checked
+        self._limit_skipped_frames(now)
+        arrivals.check_runs(self._get_max_offset(now), self.clock.has_upper_bound, now)
+        if arrivals.runs and arrivals.is_checked and not was_checked:
+            # Frame numbers from a clock that was ahead do not show what the radio has skipped.
             self.newest_frame, self._skipped_end_frame = -1, 0
             self.invalidation_count += 1
 
+    def _update_clock(self, now: float) -> None:
+        self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
+        self._radio_offset_s = -math.inf
+        self._arrivals.bound_unknown_offsets(now)
+        if not self.clock.has_upper_bound:
+            return
+        future_frame = self._get_future_frame(now)
+        self._absent_end_frame = min(self._absent_end_frame, future_frame)
+        span = self._store.find_span(future_frame, FRAME_LIMIT)
+        if span and span.start not in self._arrivals.early:
+            # The cluster's clock was ahead when it confirmed them, and has been corrected.
+            self._arrivals.add_frames(span.start, span.stop, now)
+            self._check_arrivals(now)
+
     def _accept_matrix(self, values: bytes) -> None:
-        if hashlib.sha256(values).digest() == self._matrix_digest:
+        current = self._store.current
+        if current and hashlib.sha256(values).digest() == current.digest:
             return
         expected_size = self._measurement_bytes * self._band.channel_count
         if len(values) != expected_size:
             raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
-        end_frame = self.saved_end_frame
-        _, unsaved_count = self._log.count_frames(end_frame, FRAME_LIMIT)
-        if unsaved_count or max(self._valid, default=-1) >= end_frame:
+        if self._count_frames(self.saved_end_frame, FRAME_LIMIT)[1]:
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
-            self._load_matrix(values)
+            self._store.select_matrix(values)
         except InputError as error:
             raise ProtocolError(str(error)) from None
-        data = storage.encode_matrix_header(self._owner, values) + values
-        name = storage.MATRIX_FILE
-        self._matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
-
-    def _load_matrix(self, values: bytes) -> None:
-        """Use the matrix and its stored measurements. Those of a previous matrix are evicted."""
-        matrix = np.frombuffer(values, "<f4").reshape(self._band.projection_count, -1)
-        previous_pursuit, self.pursuit = self.pursuit, LocalPursuit(matrix)
-        if previous_pursuit:
-            self._evict_frames(self.saved_end_frame)
-            for frame in list(self._unwritten):
-                self._drop_unwritten(frame, RefusalReason.FRAME_CLOSED)
-            self._valid, self._writing, self._migration_writes = {}, {}, []
-        self.fingerprint = compute_fingerprint(matrix)
-        self._matrix_digest = hashlib.sha256(values).digest()
-        self._log = MeasurementLog(self._files, self._measurement_bytes, self._matrix_digest)
-
-    def _start_migration(self, matrix: bytes) -> None:
-        """Make the next successful commit convert the data directory from format version 1."""
-        self._unwritten = stored = storage.read_version_1_log(self._files, self._measurement_bytes)
-        self._migrated_frames = set(stored)
-        self._valid = {
-            frame: values
-            for frame, values in stored.items()
-            if values != stored.get(frame - 1) and is_valid_measurement(values)
-        }
-        self._migration_writes = [
-            Write(storage.MATRIX_FILE, 0, storage.encode_matrix_header(self._owner, matrix)),
-            *(Write(name, 0, b"") for name in storage.VERSION_1_LOG_FILES),
-        ]

@@ -25,6 +25,9 @@ class LevelMeter:
     def add_measurement(self, frame: int, measurement: bytes) -> None:
         self._ring[frame % len(self._ring)] = frame, measurement
 
+    def clear_measurements(self) -> None:
+        self._ring = [(-1, self._missing)] * len(self._ring)
+
     def answer_request(self, request: LevelRequest, matrix: PreparedMatrix) -> LevelAnswer:
         columns, whitening = matrix.columns, matrix.whitening
         supports = _decode_runs(request.supports, len(columns))

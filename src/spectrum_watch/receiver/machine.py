@@ -14,6 +14,8 @@ from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
     PROVISIONAL_OUTCOMES,
     Answer,
+    ClockProbe,
+    ClockReply,
     Health,
     OpenFrames,
     Outcome,
@@ -24,9 +26,10 @@ from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.ingest import CACHED_FRAME_COUNT, Ingest
+from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.levels import LevelMeter
 from spectrum_watch.receiver.storage import Files, Write
+from spectrum_watch.receiver.store import CACHED_FRAME_COUNT
 
 MAX_HELD_COUNT = 1024
 """The oldest held tasks beyond this are dropped, and count as late."""
@@ -39,6 +42,9 @@ SETUP_DELAY_S = 1.5
 spares a returning radio nearly all of its resends. TLS handshakes can queue for about this long."""
 
 MAX_REQUEST_AGE_S = 0.2
+
+STALLED_WRITE_S = 5.0
+"""A write that delays the next commit by this long is reported."""
 
 READ_AHEAD_COUNT = 128
 """Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
@@ -63,6 +69,7 @@ class Receiver(StateMachine):
         receiver_id: int,
         files: Files,
         read_wall_clock: Callable[[], float],
+        boot_id: str = "",
     ) -> None:
         super().__init__()
         self.radio = NodeId(Role.RADIO, receiver_id)
@@ -76,6 +83,7 @@ class Receiver(StateMachine):
             partial(self.send, self.radio),
             self.counters,
             read_wall_clock,
+            boot_id,
         )
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
@@ -83,13 +91,14 @@ class Receiver(StateMachine):
         calibration_db = configuration.receivers[receiver_id].calibration_db
         self._levels = LevelMeter(configuration.band, calibration_db or 0.0)
         self._level_period_s = get_window_size(configuration.band) * period_ms / 1000
+        self._level_source = self.ingest.pursuit, self.ingest.invalidation_count
         self._clock_frame = 0
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
         """When the next group commit is due."""
-        self.is_committing = False
+        self.is_committing = self._is_write_stalled = False
         self._tasks: list[_OpenTask] = []
         """New tasks, and those of frames that had not ended."""
         self._held: list[_OpenTask] = []
@@ -150,9 +159,14 @@ class Receiver(StateMachine):
             for task in message.tasks:
                 self._tasks.append((peer, saved_end_frame + task.frame_offset, task))
             return
+        if type(message) is ClockReply:
+            self.ingest.observe_reply(message, now)
+            return
         if type(message) is OpenFrames:
+            self.ingest.observe_open_frames(message)
             return
         if type(message) is LevelRequest:
+            self._clear_stale_levels()
             if self.ingest.pursuit:
                 self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
             if self.commit_time < now + self._level_period_s:  # Share this wake-up.
@@ -165,6 +179,7 @@ class Receiver(StateMachine):
         if type(message) is Measurement:
             self._add_level_sample(message.frame)
         elif type(message) is Matrix:
+            self._clear_stale_levels()
             self._send_setup(now)
             self._report_health()
 
@@ -215,7 +230,7 @@ class Receiver(StateMachine):
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
-        self.is_committing = False
+        self.is_committing = self._is_write_stalled = False
         self.ingest.finish_commit(writes, error)
 
     def has_latest_frame(self) -> bool:
@@ -229,7 +244,7 @@ class Receiver(StateMachine):
         tasks, self._tasks = self._tasks, []
         if self._has_radio_data:
             self._has_radio_data = False
-            if self.ingest.newest_frame > self._newest_frame:
+            if self.ingest.newest_frame not in (-1, self._newest_frame):
                 self._newest_frame = self.ingest.newest_frame
                 self._sending_until = now + self._sending_timeout_s
             if held := self._held:
@@ -244,6 +259,8 @@ class Receiver(StateMachine):
             self.outbox.append((aggregator, answer))
             self._lacks_measurements = not PROVISIONAL_OUTCOMES.issuperset(outcomes.values())
         self._answers.clear()
+        if self._requester and self.ingest.clock.start_probe(now):
+            self.send(self._requester, ClockProbe(self.radio.number, now))
         if self._is_radio_sending != (now < self._sending_until):
             self._is_radio_sending = not self._is_radio_sending
             self._report_health()
@@ -253,6 +270,7 @@ class Receiver(StateMachine):
             (bool(self._held) and not self._is_paced)
             or self.ingest.pursuit is None
             or self._setup_deadline is not None
+            or self.ingest.clock.get_request_age(now) > MAX_REQUEST_AGE_S
         )
         if now >= self.commit_time and not self.is_committing:
             period = self._commit_period_s
@@ -264,6 +282,9 @@ class Receiver(StateMachine):
             self._report_health()
             self.writes = self.ingest.start_commit(now)
             self.is_committing = bool(self.writes)
+        elif now >= self.commit_time + STALLED_WRITE_S and not self._is_write_stalled:
+            self._is_write_stalled = True
+            self._report_health()
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
 
@@ -271,9 +292,16 @@ class Receiver(StateMachine):
         if values := self.ingest.get_measurement(frame):
             self._levels.add_measurement(frame, values)
 
+    def _clear_stale_levels(self) -> None:
+        source = self.ingest.pursuit, self.ingest.invalidation_count
+        if source != self._level_source:
+            self._level_source = source
+            self._levels.clear_measurements()
+
     def _is_setup_due(self, deadline: float, now: float) -> bool:
-        request_age_s = self.ingest.clock.get_request_age(now)
-        return now >= deadline or request_age_s <= MAX_REQUEST_AGE_S or self.ingest.pursuit is None
+        clock = self.ingest.clock
+        is_current = clock.has_upper_bound and clock.get_request_age(now) <= MAX_REQUEST_AGE_S
+        return now >= deadline or is_current or self.ingest.pursuit is None
 
     def _send_setup(self, now: float) -> None:
         self._setup_deadline, self._radio_active_at = None, now
@@ -282,15 +310,21 @@ class Receiver(StateMachine):
     def _answer_tasks(self, tasks: list[_OpenTask], now: float, *, were_held: bool) -> None:
         """Answer in the order asked, so that votes never follow the same frame's later terms."""
         ingest, pursuit = self.ingest, self.ingest.pursuit
+        if not ingest.is_clock_checked:
+            self._tasks = (self._tasks + tasks)[-MAX_HELD_COUNT:]
+            return
         for item in tasks:
             aggregator, frame, task = item
             if pursuit is None or (frame < ingest.saved_end_frame and task.frame_offset >= 0):
                 continue
-            if task.query and (measurement := ingest.get_measurement(frame)):
+            if task.query and (found := ingest.find_measurement(frame)):
+                generation, measurement = found
+                if not were_held:
+                    ingest.note_query(frame)
                 if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
                     self._old_frame = frame
                 try:
-                    payload = pursuit.answer_query(task.query, measurement)
+                    payload = generation.pursuit.answer_query(task.query, measurement)
                 except ProtocolError:
                     self.counters["malformed_requests"] += 1
                 else:
@@ -302,6 +336,8 @@ class Receiver(StateMachine):
             outcome = ingest.classify_span(frame, frame + task.frame_count)
             if outcome is Outcome.WAITING:
                 outcome = self._classify_wait(frame, now)
+                if outcome is Outcome.WAITING and task.query:
+                    ingest.note_absence(frame + 1)
                 if task.is_live:
                     self._held.append(item)
                 if were_held:
@@ -316,14 +352,17 @@ class Receiver(StateMachine):
         return Outcome.IMMINENT if is_near else Outcome.DELAYED
 
     def _report_health(self) -> None:
-        ingest = self.ingest
+        ingest, problem = self.ingest, self.ingest.problem
+        if self._is_write_stalled:
+            problem = f"a write to the measurement log has taken over {STALLED_WRITE_S:.0f} s"
         health = Health(
             ingest.fingerprint,
-            ingest.problem and ingest.problem[:256],
+            problem and problem[:256],
             dict(self.counters),
             self._is_radio_sending,
             ingest.clock_offset_ms,
             ingest.radio_condition,
+            previous_fingerprints=ingest.list_previous_fingerprints(),
         )
         for aggregator, reported in self._aggregators.items():
             if reported != health:

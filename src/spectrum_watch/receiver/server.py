@@ -2,14 +2,20 @@
 
 import logging
 import time
+from pathlib import Path
 
 import numpy as np
 
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.express_kernel import INTERRUPTED, add_task
-from spectrum_watch.receiver.express_loop import REQUEST_TIMEOUT_S, follow_requests
+from spectrum_watch.receiver.express_loop import (
+    REQUEST_TIMEOUT_S,
+    LinkState,
+    Output,
+    follow_requests,
+)
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.recovery.pursuit import LocalPursuit
@@ -22,9 +28,10 @@ from spectrum_watch.transport.compiled_link import (
 )
 from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
-from spectrum_watch.transport.sockets import get_min_round_trip_s, set_blocking_reads
+from spectrum_watch.transport.sockets import set_blocking_reads
 
 DISK_POLL_S = 0.025
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +42,13 @@ class _ReceiverServer(Server):
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
         configuration = cluster.configuration
         self._disk = Disk(cluster.get_data_directory(node))
-        self._receiver = Receiver(configuration, node.number, self._disk.files, time.time)
+        self._receiver = Receiver(
+            configuration,
+            node.number,
+            self._disk.files,
+            time.time,
+            BOOT_ID_PATH.read_text().strip(),
+        )
         self._express_links: dict[Link, Handle] = {}
         """The aggregator's link and the radio's, while `Receiver.express` is set."""
         self._has_handles = True
@@ -43,15 +56,6 @@ class _ReceiverServer(Server):
         self._deadline = 0.0
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
-
-    def handle_open(self, peer: NodeId, now: float) -> None:
-        if peer.role is Role.AGGREGATOR:
-            self._receiver.ingest.clock.round_trip_s = max(
-                get_min_round_trip_s(link.socket)
-                for node, link in self.peers.items()
-                if node.role is Role.AGGREGATOR
-            )
-        super().handle_open(peer, now)
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         if link.peer == self._receiver.radio:
@@ -69,10 +73,11 @@ class _ReceiverServer(Server):
     def _follow_requests(self, express: Express, deadline: float) -> None:
         aggregator, radio = links = self._express_links
         set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
-        status, output, link_states = follow_requests(
+        status, output_fields, link_states = follow_requests(
             *express.arguments, *links.values(), self._buffers, deadline
         )
         aggregator.socket.setblocking(False)
+        output = Output(*output_fields)
         aggregator.sent_at = max(aggregator.sent_at, output.sent_at)
         aggregator.sent_messages += output.message_count
         aggregator.sent_bytes += output.byte_count
@@ -82,7 +87,7 @@ class _ReceiverServer(Server):
         if status == INTERRUPTED:
             self._receiver.stop_express(now)
         for index, link in ((1, radio), (0, aggregator)):
-            received_at, start, end = link_states[index]
+            received_at, start, end = LinkState(*link_states[index])
             link.note_external_reads(received_at)
             if end < 0:
                 self.close_link(link, create_error(end), now)

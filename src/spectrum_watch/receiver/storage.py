@@ -1,13 +1,14 @@
 """A receiver's stored formats (version 2): its matrix and its measurement log. No I/O.
 
-`matrix` is one JSON header line followed by the radio's matrix.
+`matrix` is one JSON header line followed by the radio's matrix. A further matrix and its
+measurements take the first unused pair of `GENERATION_FILES`.
 
 `measurements` is an array of blocks. A block holds one aligned range of `BLOCK_FRAME_COUNT` frames,
 each in its own fixed-size slot: CRC-32, frame, validity flag, values. So a measurement is one read
 away, and the index in memory is two bitmaps per block. A block is reused once its whole range is
 discarded, lowest offset first: a healthy receiver keeps overwriting the same two or three, which
-spares each write a file system journal commit. Ranges are discarded in ascending order, so a
-block's highest intact frame identifies its range, and the other slots are leftovers. The checksum
+spares each write a file system journal commit. A block is zeroed before a lower range reuses it, so
+its highest intact frame identifies its range, and the other slots are leftovers. The checksum
 is seeded with the matrix's digest, so no measurement is ever read under another matrix.
 
 Version 1 had two files of unordered slots (CRC-32, frame, values). They are read until the header
@@ -16,10 +17,11 @@ says version 2, which is written after their measurements have been copied.
 
 import hashlib
 import heapq
+import itertools
 import struct
 import zlib
 from bisect import bisect_left, insort
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -32,6 +34,9 @@ MATRIX_FILE = "matrix"
 LOG_FILE = "measurements"
 VERSION_1_LOG_FILES = ("measurements-0", "measurements-1")
 BLOCK_FRAME_COUNT = 256
+MAX_GENERATION_COUNT = 16
+MAX_ERASED_BLOCK_COUNT = 16
+"""In one commit."""
 
 _CHECKSUM = struct.Struct("<I")
 _FRAME = struct.Struct("<Q")
@@ -60,6 +65,17 @@ class Write(NamedTuple):
     """If empty, the file may be truncated at `offset`."""
 
 
+class GenerationFiles(NamedTuple):
+    matrix: str
+    log: str
+
+
+GENERATION_FILES = [GenerationFiles(MATRIX_FILE, LOG_FILE)] + [
+    GenerationFiles(f"{MATRIX_FILE}.{index}", f"{LOG_FILE}.{index}")
+    for index in range(1, MAX_GENERATION_COUNT)
+]
+
+
 class StoredMatrix(NamedTuple):
     format_version: int
     values: bytes
@@ -76,20 +92,33 @@ def encode_matrix_header(owner: str, values: bytes) -> bytes:
     return msgspec.json.encode(header) + b"\n"
 
 
-def read_matrix(owner: str, files: Files) -> StoredMatrix | None:
-    """Return the stored matrix, or None if it is absent or damaged; the radio then resends it."""
-    line, _, values = files.get(MATRIX_FILE, b"")[:].partition(b"\n")
-    try:
-        header = msgspec.json.decode(line, type=_MatrixHeader)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return None
-    if not 1 <= header.format_version <= FORMAT_VERSION:
+def check_identity(format_version: int, owner: str, expected_owner: str) -> None:
+    if not 1 <= format_version <= FORMAT_VERSION:
         raise InputError(
-            f"the data directory has format version {header.format_version}; "
+            f"the data directory has format version {format_version}; "
             f"this release reads versions 1 to {FORMAT_VERSION}"
         )
-    if header.owner != owner:
-        raise InputError(f"the data directory belongs to {header.owner}, not to {owner}")
+    if owner != expected_owner:
+        raise InputError(f"the data directory belongs to {owner}, not to {expected_owner}")
+
+
+def read_matrix(
+    files: Files, file_name: str, owner: str, is_owner_verified: bool
+) -> StoredMatrix | None:
+    """Return the stored matrix, or None if it is absent or damaged; the radio then resends it.
+
+    The header has no checksum. If `is_owner_verified`, another owner or version in it is damage.
+    """
+    line, _, values = files.get(file_name, b"")[:].partition(b"\n")
+    try:
+        header = msgspec.json.decode(line, type=_MatrixHeader)
+        check_identity(header.format_version, header.owner, owner)
+    except InputError:
+        if not is_owner_verified:
+            raise
+        return None
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
     is_intact = hashlib.sha256(values).hexdigest() == header.sha256
     return StoredMatrix(header.format_version, values) if is_intact else None
 
@@ -128,30 +157,30 @@ class MeasurementLog:
     A block's key is `frame // BLOCK_FRAME_COUNT`.
     """
 
-    def __init__(self, files: Files, measurement_bytes: int, matrix_digest: bytes) -> None:
+    def __init__(
+        self, files: Files, file_name: str, measurement_bytes: int, matrix_digest: bytes
+    ) -> None:
         self.damaged_count = 0
-        self.last_recovered_frame = -1
-        """The highest frame that was on disk at the start."""
+        self._file_name = file_name
+        self._newest = -1, 0
+        """The frame and block offset of the last write. That slot stays on disk when it is
+        discarded, so that a repetition of its values is recognized after a restart."""
+        self._leftovers: dict[int, tuple[int, int]] = {}
+        """By block offset: the highest key and the number of discarded slots still on disk."""
+        self._erasing: list[int] = []
         self._files = files
         self._measurement_bytes = measurement_bytes
         self._slot_bytes = _HEADER.size + measurement_bytes
         self._block_bytes = BLOCK_FRAME_COUNT * self._slot_bytes
         self._seed = zlib.crc32(matrix_digest)
         self._blocks: dict[int, _Block] = {}
-        offsets = range(0, len(files.get(LOG_FILE, b"")), self._block_bytes)
+        offsets = range(0, len(files.get(file_name, b"")), self._block_bytes)
         for offset in offsets:
             self._index_block(offset)
         self.frame_count = sum(block.stored.bit_count() for block in self._blocks.values())
         self._keys = sorted(self._blocks)
         self._end_offset = len(offsets) * self._block_bytes
         self._free_offsets = sorted({*offsets} - {item.offset for item in self._blocks.values()})
-
-    @property
-    def first_frame(self) -> int | None:
-        for key in self._keys:
-            if stored := self._blocks[key].stored:
-                return key * BLOCK_FRAME_COUNT + (stored & -stored).bit_length() - 1
-        return None
 
     def read_measurement(self, frame: int, *, valid_only: bool) -> bytes | None:
         """Return the stored values. A slot that fails its checksum leaves the index."""
@@ -166,67 +195,109 @@ class MeasurementLog:
         self._clear_slots(block, 1 << slot)
         return None
 
-    def count_frames(self, start: int, end: int) -> tuple[int, int]:
-        """Return how many frames from `start` up to `end` are stored, and how many are valid."""
-        stored_count = valid_count = 0
+    def iterate_masks(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
+        """Yield (key, stored slots, valid slots) for the stored frames from `start` up to `end`."""
         for key in self._list_keys(start, end):
             block, mask = self._blocks[key], _get_slot_mask(key, start, end)
-            stored_count += (block.stored & mask).bit_count()
-            valid_count += (block.valid & mask).bit_count()
-        return stored_count, valid_count
+            if block.stored & mask:
+                yield key, block.stored & mask, block.valid & mask
 
-    def invalidate_frames(self, start: int, end: int) -> None:
+    def discard_frames(self, start: int, end: int) -> None:
+        """Remove the frames from `start` up to `end` from the index, and free the blocks within."""
         for key in self._list_keys(start, end):
-            self._blocks[key].valid &= ~_get_slot_mask(key, start, end)
+            block, previous_count = self._blocks[key], self.frame_count
+            self._clear_slots(block, _get_slot_mask(key, start, end))
+            highest_key, count = self._leftovers.get(block.offset, (key, 0))
+            count += previous_count - self.frame_count
+            self._leftovers[block.offset] = max(highest_key, key), count
+            if start <= key * BLOCK_FRAME_COUNT <= end - BLOCK_FRAME_COUNT:
+                heapq.heappush(self._free_offsets, self._blocks.pop(key).offset)
+                del self._keys[bisect_left(self._keys, key)]
 
-    def discard_frames(self, end: int) -> None:
-        """Remove every frame before `end` from the index, and free the blocks that end by then."""
-        for key in self._list_keys(0, end):
-            self._clear_slots(self._blocks[key], _get_slot_mask(key, 0, end))
-        block_count = bisect_left(self._keys, end // BLOCK_FRAME_COUNT)
-        for key in self._keys[:block_count]:
-            heapq.heappush(self._free_offsets, self._blocks.pop(key).offset)
-        del self._keys[:block_count]
+    def reserve_block(self, frame: int, max_block_count: int) -> bool:
+        """Return whether `frame` has a block, after allocating one if the limit allows."""
+        key = frame // BLOCK_FRAME_COUNT
+        if key not in self._blocks and len(self._blocks) < max_block_count:
+            self._allocate_block(key)
+        return key in self._blocks
 
-    def prepare_writes(self, batch: Mapping[int, bytes], valid: Container[int]) -> list[Write]:
-        """Return the writes for `batch`, which enters the index at `confirm_writes`."""
+    def prepare_writes(
+        self, batch: Mapping[int, bytes], valid: Container[int], max_leftover_count: int
+    ) -> list[Write]:
+        """Return the writes for `batch`, which enters the index at `confirm_writes`.
+
+        A start cannot tell discarded slots from open ones, so they would use up the capacity until
+        the first request. Those beyond `max_leftover_count` are therefore zeroed.
+        """
+        kept_masks: dict[int, int] = {}
         runs: list[tuple[int, bytearray]] = []
         next_offset = -1
         for frame, values in batch.items():
             key, slot = divmod(frame, BLOCK_FRAME_COUNT)
             block = self._blocks.get(key) or self._allocate_block(key)
+            if block.offset in self._leftovers and self._leftovers[block.offset][0] > key:
+                kept_masks[block.offset] = 0
             offset = block.offset + slot * self._slot_bytes
             if offset != next_offset:
                 runs.append((offset, data := bytearray()))
             body = _FRAME.pack(frame if frame in valid else frame | _INVALID_FLAG) + values
             data += _CHECKSUM.pack(zlib.crc32(body, self._seed)) + body
             next_offset = offset + self._slot_bytes
-        writes = [Write(LOG_FILE, offset, bytes(data)) for offset, data in runs]
-        return self._prepare_truncation() + writes
+        writes = self._prepare_truncation()
+        kept_masks = self._select_erased_blocks(max_leftover_count) | kept_masks
+        self._erasing = list(kept_masks)
+        for offset, kept_mask in kept_masks.items():
+            writes += self._prepare_erasure(offset, kept_mask)
+        return writes + [Write(self._file_name, offset, bytes(data)) for offset, data in runs]
 
     def confirm_writes(self, frames: Iterable[int], valid: Container[int]) -> None:
+        for offset in self._erasing:
+            self._leftovers[offset] = self._leftovers[offset][0], 0
         for frame in frames:
             key, slot = divmod(frame, BLOCK_FRAME_COUNT)
-            if block := self._blocks.get(key):  # It may have been discarded during the write.
-                block.stored |= 1 << slot
-                block.valid |= (frame in valid) << slot
-                self.frame_count += 1
+            block = self._blocks[key]
+            if block.offset in self._leftovers and self._leftovers[block.offset][0] != key:
+                del self._leftovers[block.offset]
+            self.frame_count += not block.stored >> slot & 1
+            block.stored |= 1 << slot
+            block.valid |= (frame in valid) << slot
+            self._newest = frame, block.offset
+
+    def _select_erased_blocks(self, max_leftover_count: int) -> dict[int, int]:
+        """Return the slots to keep, by block offset."""
+        counts = {offset: count for offset, (_, count) in self._leftovers.items() if count}
+        if sum(counts.values()) <= max_leftover_count:
+            return {}
+        masks = {block.offset: block.stored for block in self._blocks.values()}
+        frame, offset = self._newest
+        masks[offset] = masks.get(offset, 0) | 1 << frame % BLOCK_FRAME_COUNT
+        offsets = heapq.nlargest(MAX_ERASED_BLOCK_COUNT, counts, key=counts.__getitem__)
+        return {offset: masks.get(offset, 0) for offset in offsets}
+
+    def _prepare_erasure(self, offset: int, kept_mask: int) -> Iterator[Write]:
+        flags = (kept_mask >> slot & 1 for slot in range(BLOCK_FRAME_COUNT))
+        for is_kept, slots in itertools.groupby(flags):
+            size = len(list(slots)) * self._slot_bytes
+            if not is_kept:
+                yield Write(self._file_name, offset, bytes(size))
+            offset += size
 
     def _index_block(self, offset: int) -> None:
         fields = [field for field, _ in self._read_slots(offset, self._block_bytes)]
         if not fields:
             return
         last_frame = max(field & ~_INVALID_FLAG for field in fields)
-        self.last_recovered_frame = max(self.last_recovered_frame, last_frame)
+        self._newest = max(self._newest, (last_frame, offset))
         key, block = last_frame // BLOCK_FRAME_COUNT, _Block(offset)
         for field in fields:
             if (slot := (field & ~_INVALID_FLAG) - key * BLOCK_FRAME_COUNT) >= 0:
                 block.stored |= 1 << slot
                 block.valid |= (field < _INVALID_FLAG) << slot
-        self._blocks.setdefault(key, block)  # Only a discarded range can be in two blocks.
+        if self._blocks.setdefault(key, block) is not block:
+            self._leftovers[offset] = key, 0  # Only a discarded range can be in two blocks.
 
     def _read_slots(self, offset: int, size: int) -> list[tuple[int, bytes]]:
-        data = self._files.get(LOG_FILE, b"")[offset : offset + size]
+        data = self._files.get(self._file_name, b"")[offset : offset + size]
         return _decode_slots(data, self._measurement_bytes, self._seed)
 
     def _list_keys(self, start: int, end: int) -> list[int]:
@@ -249,12 +320,15 @@ class MeasurementLog:
         """Shrink a mostly free file: a start reads all of it."""
         if len(self._free_offsets) <= 4 * (len(self._blocks) + 1):
             return []
-        last_offset = max((block.offset for block in self._blocks.values()), default=0)
+        last_offset = max([self._newest[1], *(block.offset for block in self._blocks.values())])
         if last_offset + self._block_bytes == self._end_offset:
             return []
         self._end_offset = last_offset + self._block_bytes
         self._free_offsets = sorted(item for item in self._free_offsets if item < self._end_offset)
-        return [Write(LOG_FILE, self._end_offset, b"")]
+        for offset, (key, _) in self._leftovers.items():
+            if offset >= self._end_offset:  # The key is kept because the truncation may fail.
+                self._leftovers[offset] = key, 0
+        return [Write(self._file_name, self._end_offset, b"")]
 
 
 def _get_slot_mask(key: int, start: int, end: int) -> int:

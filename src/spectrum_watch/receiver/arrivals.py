@@ -1,0 +1,108 @@
+"""Which stored measurements may have arrived before their frames began. No I/O.
+
+Until it knows the cluster's time, a receiver cannot tell a radio that is ahead from a local clock
+that is behind. So it stores the measurements with their monotonic arrival times, and checks those
+later. An "offset" here is a frame's start in Unix time minus its monotonic arrival time.
+"""
+
+import math
+from typing import NamedTuple
+
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.receiver.clock import MAX_DRIFT
+
+RESOLUTION_S = 0.02
+MAX_RUN_COUNT = 256
+MAX_BURST_PAUSE_S = 1.0
+MAX_BURST_GAP_S = 0.1
+
+
+class Run(NamedTuple):
+    """Frames whose offsets differ by at most `RESOLUTION_S`, and the backlog that preceded them."""
+
+    first_frame: int
+    end_frame: int
+    offset_s: float | None
+    measured_at: float
+    """The arrival time of the frame that `offset_s` is from."""
+    is_early: bool = False
+    """The last result of `check_runs`."""
+
+
+class Arrivals:
+    def __init__(self, frame_period_s: float, runs: list[Run]) -> None:
+        self.runs = runs
+        """Disjoint, in order of arrival. A run is removed once the cluster's clock confirms it."""
+        self.early = FrameSet()
+        """The frames of the early runs."""
+        self.is_checked = not runs
+        """Whether every run has been compared with an upper bound of the cluster's time."""
+        self._frame_period_s = frame_period_s
+        self._index_early_frames()
+
+    def add_frames(self, first_frame: int, end_frame: int, now: float) -> None:
+        """Record unconfirmed frames, of which the last had arrived by `now`."""
+        self.remove_frames(first_frame, end_frame)
+        period_s, runs = self._frame_period_s, self.runs
+        offset_s, measured_at = (end_frame - 1) * period_s - now, now
+        while runs and (last := runs[-1]).end_frame <= first_frame and not last.is_early:
+            if last.offset_s is None:
+                break
+            if abs(offset_s - last.offset_s) <= RESOLUTION_S:
+                offset_s, measured_at = last.offset_s, last.measured_at
+            elif offset_s < last.offset_s or not self._is_backlog(last, first_frame, now):
+                break
+            first_frame = runs.pop().first_frame
+        runs.append(Run(first_frame, end_frame, offset_s, measured_at))
+        if len(runs) > MAX_RUN_COUNT:
+            runs.remove(min(runs, key=lambda run: run.offset_s or math.inf))
+        self.is_checked = False
+
+    def remove_frames(self, first_frame: int, end_frame: int) -> None:
+        if any(run.first_frame < end_frame and first_frame < run.end_frame for run in self.runs):
+            self.runs = [
+                part
+                for run in self.runs
+                for part in (
+                    run._replace(end_frame=min(run.end_frame, first_frame)),
+                    run._replace(first_frame=max(run.first_frame, end_frame)),
+                )
+                if part.first_frame < part.end_frame
+            ]
+            self._index_early_frames()
+
+    def bound_unknown_offsets(self, now: float) -> None:
+        """Use that the frames of an earlier boot had arrived by `now`. Early ones stay early."""
+        for index, run in enumerate(self.runs):
+            if run.offset_s is None and not run.is_early:
+                offset_s = (run.end_frame - 1) * self._frame_period_s - now
+                self.runs[index] = run._replace(offset_s=offset_s, measured_at=now)
+
+    def check_runs(self, max_offset_s: float, is_upper_bound: bool, now: float) -> None:
+        """Confirm the runs up to `max_offset_s`. If `is_upper_bound`, the others are early.
+
+        An early run is still confirmed later if the cluster's clock was behind, and is corrected.
+        """
+        self.bound_unknown_offsets(now)
+        self.runs = [
+            run._replace(is_early=run.is_early or is_upper_bound)
+            for run in self.runs
+            if run.offset_s is None
+            or run.offset_s > max_offset_s + MAX_DRIFT * (now - run.measured_at)
+        ]
+        self.is_checked = all(run.is_early for run in self.runs)
+        self._index_early_frames()
+
+    def _is_backlog(self, run: Run, next_frame: int, now: float) -> bool:
+        """Return whether `run` is part of a burst that `next_frame` continues.
+
+        The same clock labelled both, so the later frame's offset also holds for the delayed ones.
+        """
+        gap_s = (next_frame - run.end_frame) * self._frame_period_s
+        return gap_s <= MAX_BURST_GAP_S and now - run.measured_at <= MAX_BURST_PAUSE_S
+
+    def _index_early_frames(self) -> None:
+        self.early = FrameSet()
+        for run in self.runs:
+            if run.is_early:
+                self.early.add_range(run.first_frame, run.end_frame)

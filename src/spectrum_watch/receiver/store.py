@@ -1,0 +1,237 @@
+"""A receiver's matrices, and the measurements of each in memory and on disk. No I/O."""
+
+import hashlib
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.fusion import FingerprintRanges
+from spectrum_watch.protocol.records import FRAME_LIMIT
+from spectrum_watch.receiver import storage
+from spectrum_watch.receiver.storage import (
+    BLOCK_FRAME_COUNT,
+    GENERATION_FILES,
+    Files,
+    GenerationFiles,
+    MeasurementLog,
+    Write,
+)
+from spectrum_watch.recovery.matrix import compute_fingerprint
+from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
+
+CACHED_FRAME_COUNT = 256
+"""How many written measurements stay in memory. Older ones are read from the log."""
+
+OVERFLOW_FRAME_COUNT = 4096
+"""How many measurements that a full log has refused stay usable in memory."""
+
+MAX_FINGERPRINT_RANGE_COUNT = 64
+_TOO_MANY_MATRICES = (
+    f"the matrix cannot change while measurements of {len(GENERATION_FILES)} matrices, "
+    f"or from before {MAX_FINGERPRINT_RANGE_COUNT} changes of the matrix, await their maps"
+)
+
+
+class Generation:
+    """One matrix and the measurements that were taken with it."""
+
+    def __init__(self, band: Band, files: Files, names: GenerationFiles, values: bytes) -> None:
+        matrix = np.frombuffer(values, "<f4").reshape(band.projection_count, -1)
+        self.names = names
+        self.pursuit = LocalPursuit(matrix)
+        self.fingerprint = compute_fingerprint(matrix)
+        self.digest = hashlib.sha256(values).digest()
+        self.log = MeasurementLog(files, names.log, 4 * band.projection_count, self.digest)
+        self.unwritten: dict[int, bytes] = {}
+        """The accepted measurements that are not in `log`, in order of arrival."""
+        self.valid: dict[int, bytes] = {}
+        """The valid measurements of `unwritten`, and the most recent ones of `log`."""
+        self.overflow: dict[int, bytes] = {}
+        self.writing: dict[int, bytes] = {}
+        """The part of `unwritten` that the current commit writes."""
+        self.matrix_writes: list[Write] = []
+        self.migration_writes: list[Write] = []
+        self.migrated_frames: set[int] = set()
+        """The frames of `unwritten` that are on disk in format version 1."""
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.log.frame_count or self.unwritten or self.overflow)
+
+    def get_measurement(self, frame: int, *, valid_only: bool) -> bytes | None:
+        return (
+            (self.valid if valid_only else self.unwritten).get(frame)
+            or self.overflow.get(frame)
+            or self.log.read_measurement(frame, valid_only=valid_only)
+        )
+
+    def iterate_masks(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
+        """Like `MeasurementLog.iterate_masks`, with the frames in memory. Keys may repeat."""
+        yield from self.log.iterate_masks(start, end)
+        frames = range(start, end)
+        for buffer, valid in (self.unwritten, self.valid), (self.overflow, self.overflow):
+            for frame in frames if len(frames) < len(buffer) else buffer:
+                if frame in frames and frame in buffer:
+                    key, slot = divmod(frame, BLOCK_FRAME_COUNT)
+                    yield key, 1 << slot, (frame in valid) << slot
+
+    def find_span(self, start: int, end: int) -> range:
+        """Return the shortest range that holds its stored frames from `start` up to `end`."""
+        first_frame, end_frame = end, start
+        for key, stored, _ in self.iterate_masks(start, end):
+            base_frame = key * BLOCK_FRAME_COUNT
+            first_frame = min(first_frame, base_frame + (stored & -stored).bit_length() - 1)
+            end_frame = max(end_frame, base_frame + stored.bit_length())
+        return range(first_frame, end_frame)
+
+    def drop_unwritten(self, frame: int, *, is_usable: bool) -> None:
+        del self.unwritten[frame]
+        if (values := self.valid.pop(frame, None)) and is_usable:
+            self.overflow[frame] = values
+            if len(self.overflow) > OVERFLOW_FRAME_COUNT:
+                del self.overflow[next(iter(self.overflow))]
+
+    def discard_frames(self, closed: FrameSet) -> None:
+        for start, end in closed.list_ranges():
+            self.log.discard_frames(start, end)
+        self.overflow = {key: item for key, item in self.overflow.items() if key not in closed}
+
+    def prepare_writes(self, max_leftover_count: int) -> list[Write]:
+        writes = self.log.prepare_writes(self.writing, self.valid, max_leftover_count)
+        return self.matrix_writes + writes + self.migration_writes
+
+    def confirm_writes(self) -> None:
+        self.matrix_writes, self.migration_writes, self.migrated_frames = [], [], set()
+        self.log.confirm_writes(self.writing, self.valid)
+        for frame in self.writing:
+            del self.unwritten[frame]
+        cached = [frame for frame in self.valid if frame not in self.unwritten]
+        for frame in cached[:-CACHED_FRAME_COUNT]:
+            del self.valid[frame]
+
+
+class MeasurementStore:
+    """Keeps a replaced matrix for as long as any of its measurements may get a map."""
+
+    def __init__(self, band: Band, files: Files, owner: str, is_owner_verified: bool) -> None:
+        self.generations: list[Generation] = []
+        """The last has the radio's current matrix."""
+        self._band, self._files, self._owner = band, files, owner
+        self._obsolete: set[GenerationFiles] = set()
+        for names in GENERATION_FILES:
+            if matrix := storage.read_matrix(files, names.matrix, owner, is_owner_verified):
+                self.generations.append(generation := Generation(band, files, names, matrix.values))
+                if matrix.format_version == 1:
+                    self._start_migration(generation, matrix.values)
+        # If this order is wrong, `Setup` makes the radio send its matrix again.
+        self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
+        self.current = self.generations[-1] if self.generations else None
+
+    @property
+    def written_count(self) -> int:
+        return sum(generation.log.frame_count for generation in self.generations)
+
+    def select_matrix(self, values: bytes) -> None:
+        """Make `values` the current matrix."""
+        if len(self.list_previous_fingerprints()) >= MAX_FINGERPRINT_RANGE_COUNT:
+            raise InputError(_TOO_MANY_MATRICES)
+        digest = hashlib.sha256(values).digest()
+        generation = next((item for item in self.generations if item.digest == digest), None)
+        if generation is None:
+            names = self._select_files(digest)
+            generation = Generation(self._band, self._files, names, values)
+            data = storage.encode_matrix_header(self._owner, values) + values
+            name = names.matrix
+            generation.matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
+        else:
+            self.generations.remove(generation)
+        self.generations.append(generation)
+        self.current = generation
+
+    def list_previous_fingerprints(self) -> FingerprintRanges:
+        """Return disjoint ranges that hold the frames of replaced matrices, and no other frame."""
+        ranges: list[tuple[int, int, bytes]] = []
+        start = 0
+        while len(self.generations) > 1 and len(ranges) < MAX_FINGERPRINT_RANGE_COUNT:
+            (start, index), (end, _), *_ = sorted(
+                (generation.find_span(start, FRAME_LIMIT).start, index)
+                for index, generation in enumerate(self.generations)
+            )
+            if start == FRAME_LIMIT:
+                break
+            if (generation := self.generations[index]) is not self.current and start < end:
+                ranges.append(
+                    (start, generation.find_span(start, end).stop, generation.fingerprint)
+                )
+            start = max(end, start + 1)
+        return tuple(ranges)
+
+    def find_measurement(self, frame: int, *, valid_only: bool) -> tuple[Generation, bytes] | None:
+        for generation in reversed(self.generations):
+            if values := generation.get_measurement(frame, valid_only=valid_only):
+                return generation, values
+        return None
+
+    def find_span(self, start: int, end: int) -> range:
+        spans = [generation.find_span(start, end) for generation in self.generations]
+        first_frame = min((span.start for span in spans), default=end)
+        return range(first_frame, max((span.stop for span in spans), default=start))
+
+    def find_preceding(self, frame: int) -> tuple[int, bytes]:
+        """Return the last stored frame before `frame` and its values, or -1 and no values."""
+        if not (found := self.find_measurement(frame - 1, valid_only=False)):
+            frame = self.find_span(0, frame).stop
+            found = self.find_measurement(frame - 1, valid_only=False)
+        return (frame - 1, found[1]) if found else (-1, b"")
+
+    def count_frames(self, start: int, end: int) -> tuple[int, int]:
+        """Return how many frames from `start` up to `end` are stored, and how many are valid."""
+        stored: defaultdict[int, int] = defaultdict(int)
+        valid: defaultdict[int, int] = defaultdict(int)
+        for generation in self.generations:
+            for key, stored_mask, valid_mask in generation.iterate_masks(start, end):
+                stored[key] |= stored_mask
+                valid[key] |= valid_mask
+        return sum(map(int.bit_count, stored.values())), sum(map(int.bit_count, valid.values()))
+
+    def discard_frames(self, closed: FrameSet) -> list[Write]:
+        """Return the writes that delete the matrices which no measurement needs any more."""
+        for generation in list(self.generations):
+            generation.discard_frames(closed)
+            if generation.is_empty and generation is not self.current:
+                self.generations.remove(generation)
+                self._obsolete.add(generation.names)
+        return [Write(name, 0, b"") for name in itertools.chain(*sorted(self._obsolete))]
+
+    def confirm_deletions(self, writes: list[Write]) -> None:
+        self._obsolete = {item for item in self._obsolete if Write(item.log, 0, b"") not in writes}
+
+    def _select_files(self, digest: bytes) -> GenerationFiles:
+        """Prefer a log that has measurements of this matrix, whose own file was damaged."""
+        used = {generation.names for generation in self.generations} | self._obsolete
+        if not (unused := [names for names in GENERATION_FILES if names not in used]):
+            raise InputError(_TOO_MANY_MATRICES)
+        size = 4 * self._band.projection_count
+        return max(
+            unused,
+            key=lambda names: MeasurementLog(self._files, names.log, size, digest).frame_count,
+        )
+
+    def _start_migration(self, generation: Generation, matrix: bytes) -> None:
+        """Make the next successful commit convert the data directory from format version 1."""
+        stored = storage.read_version_1_log(self._files, 4 * self._band.projection_count)
+        generation.unwritten, generation.migrated_frames = stored, set(stored)
+        generation.valid = {
+            frame: values
+            for frame, values in stored.items()
+            if values != stored.get(frame - 1) and is_valid_measurement(values)
+        }
+        generation.migration_writes = [
+            Write(generation.names.matrix, 0, storage.encode_matrix_header(self._owner, matrix)),
+            *(Write(name, 0, b"") for name in storage.VERSION_1_LOG_FILES),
+        ]
