@@ -89,10 +89,11 @@ def test_ambiguous_or_malformed_file_names_the_cause(text, message):
 
 
 @pytest.mark.parametrize(
-    ("limit", "unit"), [("MAX_FILE_BYTES", "bytes"), ("MAX_ROW_COUNT", "rows")]
+    ("limit", "unit"),
+    [("licences.MAX_FILE_BYTES", "bytes"), ("licence_rows.MAX_ROW_COUNT", "rows")],
 )
 def test_file_over_a_limit_is_refused(monkeypatch, limit, unit):
-    monkeypatch.setattr(f"spectrum_watch.formats.licences.{limit}", 1)
+    monkeypatch.setattr(f"spectrum_watch.formats.{limit}", 1)
     with pytest.raises(InputError, match=f"limit of 1 {unit}"):
         parse_licences(b"id,f MHz\nA,1\nB,2")
 
@@ -167,3 +168,74 @@ def test_licence_covers_the_channels_it_overlaps_while_valid():
     frames = (start - 1, start, end - 1, end)
     assert [table.find_licences(1, frame) for frame in frames] == [[], [wide], [wide], []]
     assert LicenceTable([], band).find_licences(1, start) == []
+
+
+@pytest.mark.parametrize("status", ["revoked", "pending", "terminated", "expired"])
+def test_future_termination_date_does_not_override_the_status(status):
+    text = f"id,f MHz,status,termination date\nA,1,{status},2099-12-31\nB,2,active,2099-12-31\n"
+    assert [item.id for item in parse_licences(text.encode())] == ["B"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("id,f MHz,current status,cancellation date\nA,1,expired,\n", "'current status'"),
+        ("id,f MHz,state\nA,1,Pending\n", "'state'"),
+        ("id,f MHz,status,remarks\nA,1,issued,REVOKED\n", "'remarks'"),
+        ("id,f MHz,status,status text\nA,1,pending,\n", "'status'"),
+        ("id,f MHz,licence end\nA,1,2099-12-31\n", "'licence end'"),
+        ("id,f MHz,expiry,status,suspendedOn\nA,1,2099-12-31,,2020-01-01\n", "'suspendedOn'"),
+        ("id,f MHz,commencement\nA,1,2099-12-31\n", "'commencement'"),
+        ("id,f MHz,is_active\nA,1,FALSE\n", "'is_active'"),
+        ("id,f MHz,status,revoked?\nA,1,issued,yes\n", "'revoked"),
+        ("id,f MHz,unit\nA,455.5,kHz\n", "'unit'"),
+        ("id,low MHz,high MHz,expiry\nA,1,2,2099-12-31\nB,3,4.", "line 3 .* cut"),
+        ("id,low MHz,high MHz,expiry\nA,1,2,2099-12-31\nB,3,4,", "line 3 .* cut"),
+        ("id,low MHz,high MHz\nA,1,2\nid,low MHz,high MHz,expiry\nB,3,4,\n", "line 1 .* above"),
+        ("A,1,2\nid,low MHz,high MHz\nL,3,4\n", "line 1 .* above"),
+        ("id,f MHz\nA,1\n#B,2\n", "line 3 .* comment"),
+        ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
+        ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),
+    ],
+)
+def test_file_that_could_license_too_much_or_too_little_is_refused(text, message):
+    with pytest.raises(InputError, match=message):
+        parse_licences(text.encode())
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,f MHz,status,payment status,amended,weekend\nA,1,active,pending,2020-01-01,yes",
+        "id,f MHz,unit,active,first start\nA,1,MHz,yes,2020-01-01",
+        "id,f MHz,expiry,fee period end\nA,1,2098-01-01,2099-01-01",
+        "Records,1,\nid,f MHz,holder\n#1,1,\n",
+        "id,f MHz,notes\nA,1\n",
+    ],
+)
+def test_harmless_columns_and_rows_are_accepted(text):
+    assert [item.low_hz for item in parse_licences(text.encode())] == [1e6]
+
+
+@pytest.mark.parametrize("name", ["tx MHz", "frequency MHz"])
+def test_band_column_beside_a_frequency_licenses_nothing(name):
+    register = parse_register(f"id,frequency band MHz,{name}\nA,450-470,455.5\n".encode())
+    assert [item.low_hz for item in register.licences] == [455.5e6]
+    assert register.ignored_columns == ["frequency band MHz"]
+
+
+def test_midnight_is_an_instant_in_a_column_of_times():
+    text = b"id,f MHz,valid until (UTC)\nA,1,2028-01-01 00:00:00\nB,2,2028-01-01 12:00:00"
+    assert parse_licences(text)[0].valid_until == END
+
+
+@pytest.mark.parametrize("separator", "|+&")
+def test_widest_of_several_designators_applies(separator):
+    (licence,) = parse_licences(f"id,f MHz,emission\nA,1,11K0F3E{separator}20K0F3E".encode())
+    assert licence.high_hz - licence.low_hz == 20e3
+
+
+def test_licence_that_ends_at_a_channel_edge_covers_no_further_channel():
+    band = Band(start_hz=0, width_hz=2e9, channel_count=3000)
+    coverage = LicenceTable([Licence("A", "", 64e6, 66e6)], band).compute_coverage(0)
+    assert [channel for channel in range(3000) if coverage[channel]] == [96, 97, 98]

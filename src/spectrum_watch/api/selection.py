@@ -56,7 +56,8 @@ class ChannelRange(Struct):
 @cache
 def compute_edges_hz(band: Band) -> Sequence[float]:
     """Return each channel's lower edge, then the band's upper edge."""
-    return [band.start_hz + edge * band.channel_width_hz for edge in range(band.channel_count + 1)]
+    count = band.channel_count  # Dividing last keeps an edge of whole Hz exact.
+    return [band.start_hz + edge * band.width_hz / count for edge in range(count + 1)]
 
 
 def describe_channels(band: Band, channels: range) -> ChannelRange:

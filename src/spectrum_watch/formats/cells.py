@@ -24,6 +24,9 @@ _NUMBER_PATTERNS = {
 _DATE_AND_TIME = re.compile(
     r"(.+?)(?:,?[t ](\d{1,2}:\d\d(?::\d\d(?:\.\d+)?)?) ?([ap]m)? ?(z|utc|[+-]\d\d(?::?\d\d)?)?)?"
 )
+_TIME_AFTER_MIDNIGHT = re.compile(
+    r"[t ](?!0?0:00(:00)?(?![:\d])|12:00(:00)? ?am)\d\d?:\d\d", re.IGNORECASE
+)
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"
 )
@@ -68,10 +71,16 @@ DISTANCE_KM = Quantity(
 )
 
 
-def parse_quantities(quantity: Quantity, delimiter: str, cells: Sequence[Cell]) -> list[float]:
+def has_decimal_comma(text: str) -> bool:
+    """Return whether a number in `text` has a comma that cannot separate thousands."""
+    return "," in text and bool(re.search(r"\.\d+,|(?<![\d,])0,|,\d(\d{3,}|\d?(?![\d,]))", text))
+
+
+def parse_quantities(
+    quantity: Quantity, expects_decimal_commas: bool, cells: Sequence[Cell]
+) -> list[float]:
     """Return each cell's value in `quantity.unit`."""
-    # A locale with decimal commas either writes one somewhere or avoids the comma delimiter.
-    marks = "." if delimiter == "," and not any("," in cell.text for cell in cells) else ".,"
+    marks = ".," if expects_decimal_commas or any("," in cell.text for cell in cells) else "."
     return _resolve_readings(
         cells,
         [_read_quantity(quantity, cell, marks) for cell in cells],
@@ -84,14 +93,23 @@ def parse_quantities(quantity: Quantity, delimiter: str, cells: Sequence[Cell]) 
 
 def parse_dates(cells: Sequence[Cell]) -> list[tuple[datetime, datetime]]:
     """Return each cell's half-open interval: a whole UTC day, or an instant."""
+    timed_columns = {cell.column for cell in cells if _TIME_AFTER_MIDNIGHT.search(cell.text)}
     return _resolve_readings(
         cells,
-        [_read_date(cell) for cell in cells],
+        [_read_date(cell, cell.column in timed_columns) for cell in cells],
         lambda values: (
             f"could be {' or '.join(str(start.date()) for start, _ in values)}; "
             "write dates as YYYY-MM-DD"
         ),
     )
+
+
+def list_possible_dates(text: str) -> list[tuple[datetime, datetime]]:
+    """Return the interval of each reading of `text` in UTC, or none if it is no date."""
+    try:
+        return list(_read_date(Cell(0, "", text, "utc"), False).values())
+    except InputError:
+        return []
 
 
 def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:
@@ -106,7 +124,7 @@ def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:
 
 def parse_designator(cell: Cell) -> float | None:
     """Return the widest bandwidth in Hz among ITU emission designators such as `12K5G7W`."""
-    matches = map(_DESIGNATOR.fullmatch, re.split("[,;/ ]+", cell.text.upper()))
+    matches = map(_DESIGNATOR.fullmatch, re.split(r"[^\w.-]+", cell.text.upper()))
     return max(
         (
             float(f"0{match[1]}.{match[3]}e{3 * 'HKMG'.index(match[2])}")
@@ -154,7 +172,7 @@ def _read_quantity(quantity: Quantity, cell: Cell, marks: str) -> dict[str, floa
     return values
 
 
-def _read_date(cell: Cell) -> dict[str, tuple[datetime, datetime]]:
+def _read_date(cell: Cell, is_timed_column: bool) -> dict[str, tuple[datetime, datetime]]:
     match = _DATE_AND_TIME.fullmatch(cell.text.lower())
     assert match, "the pattern matches any non-empty line"
     date_text, clock_text, meridiem, zone = match.groups()
@@ -169,7 +187,7 @@ def _read_date(cell: Cell) -> dict[str, tuple[datetime, datetime]]:
         except ValueError as error:
             raise cell.create_error(f"has an invalid time: {error}") from None
     # Spreadsheets and data frames write a plain date with a zoneless midnight.
-    is_whole_day = not zone and clock == time()
+    is_whole_day = not (zone or (clock_text and is_timed_column)) and clock == time()
     if not (zone or is_whole_day or cell.unit == "utc"):
         raise cell.create_error("has no time zone; append Z or an offset, or put UTC in the header")
 

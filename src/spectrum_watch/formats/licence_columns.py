@@ -15,7 +15,7 @@ _HOLDER = "(holder|licen[cs]ee)"
 _FREQUENCY_PATTERNS = {
     "low": [f"{_FREQUENCY}?(low|lower|min|minimum|start|from){_FREQUENCY}?(edge)?"],
     "high": [f"{_FREQUENCY}?(high|upper|max|maximum|end|stop|to){_FREQUENCY}?(edge)?"],
-    "range": [f"{_FREQUENCY}?range|{_FREQUENCY}band"],
+    "range": [f"{_FREQUENCY}?range", f"{_FREQUENCY}band"],
     "centre": [f"{_FREQUENCY}|{_FREQUENCY}?(centre|center|assigned|carrier){_FREQUENCY}?"],
     "bandwidth": ["(channel|necessary|occupied)?(bandwidth|width|bw)"],
     "designator": ["(classof|designationof)?emissions?(code|designator|designation|class)?"],
@@ -53,6 +53,8 @@ _QUALIFIER = re.compile(
 )
 _UNIT = "(?:(?:in)?(?P<unit>[kmg]?hz|utc|k?m))?"
 _LAYOUTS = (("low", "high"), ("range",), ("centre",))
+_BAND = ("range", 1)
+"""The field and precedence of a column named `frequency band`."""
 WIDTH_FIELDS = ("bandwidth", "designator")
 AREA_FIELDS = ("latitude", "longitude", "radius")
 # Ignoring a column with such a name, when none of these fields exists, keeps a licence in force.
@@ -137,6 +139,11 @@ def _group_columns(line: int, header: list[str]) -> dict[str, dict[str, Column]]
     meanings = [
         (item, index) for index, name in enumerate(header) if (item := classify_column(name))
     ]
+    if any(item.field in ("low", "centre") for item, _ in meanings):
+        # Beside an assigned frequency, a band only names the allocation that holds it.
+        meanings = [
+            (item, index) for item, index in meanings if (item.field, item.precedence) != _BAND
+        ]
     for meaning, index in sorted(meanings, key=lambda pair: pair[0].precedence):
         column = Column(index, header[index], meaning.unit)
         chosen = groups.setdefault(meaning.qualifier, {}).setdefault(meaning.field, column)

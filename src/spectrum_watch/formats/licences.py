@@ -3,45 +3,34 @@
 The file is read by column, and each distinct text of a column is parsed once.
 """
 
-import csv
-import io
 import re
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from functools import partial
-from itertools import islice, repeat
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from spectrum_watch.api import Licence
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats import cells
 from spectrum_watch.formats.cells import Cell
-from spectrum_watch.formats.licence_columns import Column, classify_column, map_columns
+from spectrum_watch.formats.licence_columns import AREA_FIELDS, Column
+from spectrum_watch.formats.licence_conflicts import (
+    NOT_IN_FORCE_STATUSES,
+    RowReading,
+    describe_conflict,
+)
+from spectrum_watch.formats.licence_rows import MAX_ROW_COUNT, RegisterTable
 
 MAX_FILE_BYTES = 256 * 2**20
-MAX_ROW_COUNT = 500_000
 MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
-MAX_CELL_LENGTH = 256
-MAX_TITLE_ROW_COUNT = 50
 UNKNOWN_BANDWIDTH_HZ = 1
 """Makes a licence without a bandwidth cover only the channel that holds its frequency."""
 
-_NO_VALUE = re.compile(
-    r"|[-\u2013\u2014]+|n/?a|none|null|never|indefinite|perpetual|unlimited", re.IGNORECASE
-)
 _IN_FORCE = re.compile(
     r"|a|active|valid|granted|issued|licen[cs]ed|approved|renewed|current|live|in force"
 )
-_NOT_IN_FORCE = re.compile(
-    r"expired|lapsed|cancell?ed|revoked|terminated|surrendered|withdrawn|suspended|inactive"
-    r"|pending|planned|refused|rejected|declined|not granted"
-)
-_TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
-_CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f\ufeff\u200b]")
 _RANGE_SEPARATOR = re.compile(r" ?(?:(?<![eE])[-\u2013\u2014]|\.\.|to) ?")
 
-Value = TypeVar("Value")
 Edges = tuple[float, float]
 Area = tuple[float | None, float | None, float | None]
 
@@ -54,135 +43,73 @@ class Register(NamedTuple):
 
 def parse_register(data: bytes) -> Register:
     """Read a licence CSV. Any row that cannot be read with certainty refuses the whole file."""
-    table = _Table(_decode_text(data))
+    table = RegisterTable(_decode_text(data))
     fields, now = table.columns.fields, datetime.now(UTC)
+    expects_commas = _expects_decimal_commas(table)
     licences: list[Licence] = []
     for index, (licence_id, holder, ranges, (start, end, is_cancelled), status, area) in enumerate(
         zip(
             table.texts[fields["id"]],
             _read_holders(table),
-            _read_ranges(table),
+            _read_ranges(table, expects_commas),
             _read_validity(table),
             _read_statuses(table),
-            _read_areas(table),
+            _read_areas(table, expects_commas),
             strict=True,
         )
     ):
         if not licence_id:
             raise table.create_error(fields["id"], index, "is empty; fill it in, or delete the row")
-        if status and not is_cancelled and not (end and end <= now):
+        has_ended = end is not None and end <= now
+        if status and not (
+            has_ended or (is_cancelled and _is_date_of(status, fields["cancelled"]))
+        ):
             table.warn(index, f"skipped for the status {status!r}")
-        else:
-            licences += [
-                Licence(licence_id, holder, low_hz, high_hz, start, end, *area)
-                for low_hz, high_hz in ranges
-            ]
+            continue
+        if index in table.ignored_cells and not has_ended:
+            _check_ignored_cells(table, index, max(start or now, now), end)
+        licences += [
+            Licence(licence_id, holder, low_hz, high_hz, start, end, *area)
+            for low_hz, high_hz in ranges
+        ]
     return Register(licences, table.columns.ignored_names, table.list_warnings())
 
 
-class _Table:
-    """The recognized columns of a file, without its title, comment, total and empty rows."""
-
-    def __init__(self, text: str) -> None:
-        self.delimiter, header_line, header = _find_header(text)
-        self.columns = map_columns(header_line, header)
-        groups = self.columns.fields, *self.columns.ranges
-        self.texts: dict[Column, list[str]] = {
-            item: [] for group in groups for item in group.values()
-        }
-        self.lines: list[int] = []
-        self._warning_counts: Counter[str] = Counter()
-        self._warning_lines: dict[str, int] = {}
-        for line, row in _split_rows(text, self.delimiter, strict=True):
-            row += [""] * (len(header) - len(row))
-            if line <= header_line or not self._is_licence(row, header):
-                continue
-            if any(map(_normalize_text, row[len(header) :])):
-                raise InputError(
-                    f"line {line} has more than the header's {len(header)} cells; "
-                    f"put quotation marks around a value that contains {self.delimiter!r}"
-                )
-            if len(self.lines) == MAX_ROW_COUNT:
-                raise InputError(f"the licence file exceeds the limit of {MAX_ROW_COUNT} rows")
-            self.lines.append(line)
-            for column, texts in self.texts.items():
-                texts.append(row[column.position])
-        for column, texts in self.texts.items():
-            normalized = {item: _normalize_text(item) for item in set(texts)}
-            texts[:] = map(normalized.__getitem__, texts)
-            if len(longest := max(texts, key=len, default="")) > MAX_CELL_LENGTH:
-                problem = f"is longer than {MAX_CELL_LENGTH} characters"
-                raise self.create_error(column, texts.index(longest), problem)
-
-    def _is_licence(self, row: list[str], header: list[str]) -> bool:
-        first = _normalize_text(row[0])
-        if first in ("", header[0]) or first.startswith("#"):
-            texts = list(map(_normalize_text, row))
-            return any(texts[1:]) and texts != header
-        # A row with an id of its own is a licence, even if its holder is called "Total".
-        licence_id = row[self.columns.fields["id"].position]
-        return not (_TOTAL.fullmatch(first) and _normalize_text(licence_id) in ("", first))
-
-    def list_cells(self, column: Column | None) -> list[Cell]:
-        """Return the first cell with each distinct text, except for texts that mean "no value"."""
-        if column is None:
-            return []
-        first_lines: dict[str, int] = {}
-        for text, line in zip(self.texts[column], self.lines, strict=True):
-            first_lines.setdefault(text, line)
-        return [
-            Cell(line, column.name, text, column.unit)
-            for text, line in first_lines.items()
-            if not _NO_VALUE.fullmatch(text)
-        ]
-
-    def parse_columns(
-        self, columns: Iterable[Column | None], parse: Callable[[list[Cell]], Iterable[Value]]
-    ) -> list[list[Value | None]]:
-        """Return each column's values. `parse` gets the cells of all, to resolve ambiguous ones."""
-        groups = [(column, self.list_cells(column)) for column in columns]
-        values = iter(parse([cell for _, group in groups for cell in group]))
-        parsed = []
-        for column, group in groups:
-            by_text = {cell.text: next(values) for cell in group}
-            parsed.append(list(map(by_text.get, self.get_texts(column))))
-        return parsed
-
-    def parse_column(
-        self, column: Column | None, parse: Callable[[Cell], Value]
-    ) -> list[Value | None]:
-        return self.parse_columns([column], lambda group: map(parse, group))[0]
-
-    def get_texts(self, column: Column | None) -> Iterable[str]:
-        return self.texts[column] if column else repeat("", len(self.lines))
-
-    def create_error(self, column: Column, index: int, problem: str) -> InputError:
-        cell = Cell(self.lines[index], column.name, self.texts[column][index], column.unit)
-        return cell.create_error(problem)
-
-    def warn(self, index: int, message: str) -> None:
-        self._warning_counts[message] += 1
-        self._warning_lines.setdefault(message, self.lines[index])
-
-    def list_warnings(self) -> list[str]:
-        return [
-            f"{count:,} of {len(self.lines):,} rows {message} "
-            f"(first: line {self._warning_lines[message]})"
-            for message, count in self._warning_counts.items()
-        ]
+def _is_date_of(status: str, column: Column) -> bool:
+    """Return whether `column` says when `status` applies. A termination date can be an expiry."""
+    return status != "terminated" and status[:4] in column.name.lower()
 
 
-def _read_holders(table: _Table) -> Iterator[str]:
+def _check_ignored_cells(
+    table: RegisterTable, index: int, start: datetime, end: datetime | None
+) -> None:
+    status_column = table.columns.fields.get("status")
+    has_status = bool(status_column and table.texts[status_column][index])
+    reading = RowReading(start, end, has_status, [item.unit for item in table.frequency_columns])
+    for name, text in table.ignored_cells[index]:
+        if conflict := describe_conflict(name, text, reading):
+            raise Cell(table.lines[index], name, text, None).create_error(conflict)
+
+
+def _expects_decimal_commas(table: RegisterTable) -> bool:
+    """A locale with decimal commas either writes one somewhere or avoids the comma delimiter."""
+    columns = [*map(table.columns.fields.get, AREA_FIELDS), *table.frequency_columns]
+    columns += [group.get("bandwidth") for group in table.columns.ranges]
+    texts = (text for column in columns for text in set(table.get_texts(column)))
+    return table.delimiter != "," or any(map(cells.has_decimal_comma, texts))
+
+
+def _read_holders(table: RegisterTable) -> Iterator[str]:
     columns = map(table.columns.fields.get, ("holder", "first_name", "surname"))
     for holder, *names in zip(*map(table.get_texts, columns), strict=True):
         yield holder if holder.strip("-") else " ".join(name for name in names if name.strip("-"))
 
 
-def _read_statuses(table: _Table) -> list[str | None]:
+def _read_statuses(table: RegisterTable) -> list[str | None]:
     """Return the status of each row that is not in force, and None for the others."""
 
     def parse_status(cell: Cell) -> str | None:
-        if _NOT_IN_FORCE.fullmatch(status := cell.text.lower()):
+        if (status := cell.text.lower()) in NOT_IN_FORCE_STATUSES:
             return status
         if _IN_FORCE.fullmatch(status):
             return None
@@ -193,7 +120,7 @@ def _read_statuses(table: _Table) -> list[str | None]:
     return table.parse_column(table.columns.fields.get("status"), parse_status)
 
 
-def _read_validity(table: _Table) -> Iterator[tuple[datetime | None, datetime | None, bool]]:
+def _read_validity(table: RegisterTable) -> Iterator[tuple[datetime | None, datetime | None, bool]]:
     """Yield each row's start, its end, and whether it has a cancellation date."""
     fields = table.columns.fields
     columns = map(fields.get, ("valid_from", "valid_until", "cancelled"))
@@ -208,14 +135,14 @@ def _read_validity(table: _Table) -> Iterator[tuple[datetime | None, datetime | 
         yield start, end, cancellation_day is not None
 
 
-def _read_areas(table: _Table) -> Iterator[Area]:
+def _read_areas(table: RegisterTable, expects_commas: bool) -> Iterator[Area]:
     fields = table.columns.fields
     rows = zip(
         table.parse_column(fields.get("latitude"), partial(cells.parse_degrees, "NS", 90)),
         table.parse_column(fields.get("longitude"), partial(cells.parse_degrees, "EW", 180)),
         *table.parse_columns(
             [fields.get("radius")],
-            partial(cells.parse_quantities, cells.DISTANCE_KM, table.delimiter),
+            partial(cells.parse_quantities, cells.DISTANCE_KM, expects_commas),
         ),
         strict=True,
     )
@@ -227,26 +154,43 @@ def _read_areas(table: _Table) -> Iterator[Area]:
         yield (latitude, longitude, radius_km) if radius_km else (None, None, None)
 
 
-def _read_ranges(table: _Table) -> Iterator[Iterable[Edges]]:
+def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterable[Edges]]:
     """Yield each row's distinct frequency ranges, of which there is at least one."""
     groups = [_split_range_column(table, group) for group in table.columns.ranges]
     columns = {
         item: None for group in groups for field, item in group.items() if field != "designator"
     }
-    parse = partial(cells.parse_quantities, cells.FREQUENCY_HZ, table.delimiter)
+    parse = partial(cells.parse_quantities, cells.FREQUENCY_HZ, expects_commas)
     frequencies = dict(zip(columns, table.parse_columns(columns, parse), strict=True))
     readers = [
         (_read_edges if "low" in group else _read_centres)(table, group, frequencies)
         for group in groups
     ]
+    mixed_pairs = [
+        (group["centre"], group_index)
+        for group in groups
+        for group_index, other in enumerate(groups)
+        if "centre" in group and "low" in other
+    ]
     for index, ranges in enumerate(zip(*readers, strict=True)):
         if not any(ranges):
             column = groups[0].get("low") or groups[0]["centre"]
             raise table.create_error(column, index, "is empty; fill it in, or delete the row")
+        for column, group_index in mixed_pairs:
+            edges, centre_hz = ranges[group_index], frequencies[column][index]
+            if (
+                edges
+                and centre_hz
+                and edges[0] <= centre_hz <= edges[1]
+                and ranges.count(edges) == 1
+            ):
+                name = groups[group_index]["low"].name
+                problem = f"lies within {name!r}, which could be only its band; delete one of them"
+                raise table.create_error(column, index, problem)
         yield dict.fromkeys(filter(None, ranges))
 
 
-def _split_range_column(table: _Table, group: dict[str, Column]) -> dict[str, Column]:
+def _split_range_column(table: RegisterTable, group: dict[str, Column]) -> dict[str, Column]:
     """Replace a column of ranges by two columns of their edges."""
     if (column := group.get("range")) is None:
         return group
@@ -265,7 +209,7 @@ def _split_range_column(table: _Table, group: dict[str, Column]) -> dict[str, Co
 
 
 def _read_edges(
-    table: _Table, group: dict[str, Column], frequencies: Mapping[Column, list[float | None]]
+    table: RegisterTable, group: dict[str, Column], frequencies: Mapping[Column, list[float | None]]
 ) -> Iterator[Edges | None]:
     low, high = group["low"], group["high"]
     for index, (low_hz, high_hz) in enumerate(
@@ -284,7 +228,7 @@ def _read_edges(
 
 
 def _read_centres(
-    table: _Table, group: dict[str, Column], frequencies: Mapping[Column, list[float | None]]
+    table: RegisterTable, group: dict[str, Column], frequencies: Mapping[Column, list[float | None]]
 ) -> Iterator[Edges | None]:
     designated_hz = table.parse_column(group.get("designator"), cells.parse_designator)
     widths_hz = frequencies[group["bandwidth"]] if "bandwidth" in group else designated_hz
@@ -312,34 +256,3 @@ def _decode_text(data: bytes) -> str:
     except UnicodeDecodeError as error:
         line = data.count(b"\n", 0, error.start) + 1
         raise InputError(f"line {line} is not UTF-8; save the file as 'CSV UTF-8'") from None
-
-
-def _normalize_text(text: str) -> str:
-    return " ".join((text if text.isprintable() else _CONTROL_CODES.sub(" ", text)).split())
-
-
-def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[tuple[int, list[str]]]:
-    """Yield each row's first line number and its cells."""
-    stream = io.StringIO(text, newline="")
-    reader = csv.reader(stream, delimiter=delimiter, skipinitialspace=True, strict=strict)
-    line = 1
-    try:
-        for row in reader:
-            yield line, row
-            line = reader.line_num + 1
-    except csv.Error as error:
-        raise InputError(f"line {line}: {error}; check the row's quotation marks") from None
-
-
-def _find_header(text: str) -> tuple[str, int, list[str]]:
-    """Return the delimiter, line number and cells of the row that names the most known columns."""
-    head = text[: csv.field_size_limit() // 2]
-    return max(
-        (
-            (delimiter, line, list(map(_normalize_text, row)))
-            for delimiter in ",;\t|"
-            for line, row in islice(_split_rows(head, delimiter, False), MAX_TITLE_ROW_COUNT)
-        ),
-        key=lambda item: len({found.field for found in map(classify_column, item[2]) if found}),
-        default=(",", 1, []),
-    )

@@ -1,0 +1,21 @@
+# Licence registers were misread
+
+Found by independent testers (models). Most of these hid an unlicensed emitter. Each has a case in
+`tests/formats/test_licences.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A revoked or pending row with a future termination date was in force | Any cancellation date overrode the status | Only the date of that same status does |
+| `current status` or `licence end` was ignored | Ignored columns were judged by name, and only if no similar column was read | Their cells are compared with the row's reading, and a contradiction is refused |
+| A `unit` column was ignored | The same | The same |
+| `frequency band` licensed the whole band | It counted as one more range | It is ignored beside other frequencies. Another range that holds a paired frequency is refused |
+| A file cut in mid-row replaced the table | Short rows were padded | An incomplete last row without a line end is refused |
+| 40 of 43 rows vanished above a second header | Every row above the best header was a title | A licence or header there is refused |
+| A row commented out with `#` loaded | Ids may start with `#` | A mixture of both forms is refused |
+| A second emission designator was dropped | Only some separators were known | Any punctuation separates |
+| An expiry at `00:00:00` UTC lasted another day | Midnight always meant a date | It is an instant in a column with other times |
+| A radius of `80.000` m became 80 m beside decimal commas | Each quantity chose its decimal mark alone | A decimal comma in any numeric column makes it ambiguous |
+| A licence up to 66 MHz covered the channel from 66 MHz | The edge was computed as 65999999.99999999 | Edges are divided last |
+
+**Cost.** Some files that loaded are now refused, with the line and the cause. A cut at a line end or inside the last
+cell's number cannot be detected, since CSV needs no final line end.

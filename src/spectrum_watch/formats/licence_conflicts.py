@@ -1,0 +1,63 @@
+"""Finds cells in a register's ignored columns that contradict how their row was read."""
+
+import re
+from collections.abc import Container
+from datetime import datetime
+from functools import lru_cache
+from typing import NamedTuple
+
+from spectrum_watch.formats.cells import FREQUENCY_HZ, list_possible_dates
+from spectrum_watch.formats.licence_columns import MAX_COLUMN_COUNT
+
+_ENDED = "expired lapsed canceled cancelled revoked terminated surrendered withdrawn suspended"
+_UNGRANTED = "inactive,pending,planned,refused,rejected,declined,not granted"
+ENDED_STATUSES = frozenset(_ENDED.split())
+NOT_IN_FORCE_STATUSES = ENDED_STATUSES.union(_UNGRANTED.split(","))
+
+_NAME_PATTERNS = {
+    "end": r"\b(end(s|ed|ing)?\b|until|expir|lapse|cease|cancel|revo[ck]|terminat|surrender|suspen"
+    "|withdraw)",
+    "start": r"\b(start|begin|commenc)",
+    "active": r"^(is )?(active|valid|current|in force)$",
+    "unit": r"^(freq(uency)? )?units?$",
+}
+_list_dates = lru_cache(maxsize=65_536)(list_possible_dates)
+
+
+class RowReading(NamedTuple):
+    start: datetime
+    """From when the row would be in force: not before the load."""
+    end: datetime | None
+    has_status: bool
+    header_units: Container[str | None]
+
+
+@lru_cache(maxsize=MAX_COLUMN_COUNT)
+def infer_meaning(column_name: str) -> str | None:
+    """Return the key of `_NAME_PATTERNS` that the words of an ignored column's name suggest."""
+    words = re.sub(r"[\W_]+|(?<=[a-z])(?=[A-Z])", " ", column_name).lower().strip()
+    return next((key for key, pattern in _NAME_PATTERNS.items() if re.search(pattern, words)), None)
+
+
+def describe_conflict(column_name: str, text: str, reading: RowReading) -> str | None:
+    meaning, word = infer_meaning(column_name), text.lower()
+    if meaning == "unit" and word in FREQUENCY_HZ.exponents:
+        is_consistent = word in reading.header_units or None in reading.header_units
+        return None if is_consistent else "differs from the header's unit; correct one of them"
+    if (
+        word in (ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES)
+        or (meaning == "active" and word in ("no", "n", "false", "0"))
+        or (meaning == "end" and word in ("yes", "y", "true"))
+    ):
+        field = "status"
+    elif meaning == "end" and any(
+        not reading.end or end < reading.end for _, end in _list_dates(text)
+    ):
+        field = "valid until"
+    elif meaning == "start" and any(start > reading.start for start, _ in _list_dates(text)):
+        field = "valid from"
+    else:
+        return None
+    return (
+        f"may limit the licence, but its column is not read; put it under {field!r}, or delete it"
+    )
