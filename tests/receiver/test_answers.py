@@ -222,3 +222,12 @@ def test_hung_write_is_reported_until_it_ends():
     driver.machine.finish_commit(writes, None)
     driver.commit()
     assert take_health(driver).problem is None
+
+
+def test_new_link_gets_answers_only_for_its_own_measurements():
+    driver = Driver()
+    driver.send_frames(5, 6)
+    driver.machine.handle_disconnect(RADIO, driver.now)
+    driver.machine.handle_connect(RADIO, driver.now)
+    assert driver.send_frames(6) + driver.commit() == [Acknowledgement([6])]
+    assert driver.send_frames(5) == [Acknowledgement([5])]

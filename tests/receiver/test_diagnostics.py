@@ -8,7 +8,11 @@ import pytest
 from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.coordinator.radio_faults import find_radio_faults
 from spectrum_watch.protocol.ingest import Measurement
-from spectrum_watch.receiver.diagnostics import SAMPLE_FRAME_COUNT, classify_measurements
+from spectrum_watch.receiver.diagnostics import (
+    SAMPLE_FRAME_COUNT,
+    RadioDiagnostics,
+    classify_measurements,
+)
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.simulation.scenarios import SCENARIOS, RadioArray, Scenario
 from tests.peers import generate_matrix
@@ -81,3 +85,34 @@ def test_condition_follows_the_radio():
             driver.now += COMMIT_PERIOD_S
             driver.commit()
         assert driver.ingest.radio_condition == expected
+
+
+def diagnose_radio(kind, frame_period_ms, receiver_id):
+    """Return the conditions during 30 s of 20 strong channels, and 25 s after a fault begins."""
+    generator = np.random.default_rng(receiver_id)
+    matrix = generator.standard_normal((64, 512), np.float32) / 8
+    prepared, diagnostics = prepare_matrix(matrix), RadioDiagnostics(receiver_id, frame_period_ms)
+    count, conditions = 1000 // frame_period_ms, []
+    for second in range(55):
+        amplitudes = 10 ** ((30 - np.arange(20)) / 20) * generator.standard_normal((count, 20))
+        values = amplitudes @ matrix[:, :20].T + generator.standard_normal((count, 64))
+        faults = {
+            "spur:333": 14 * np.cos(generator.uniform(0, 2 * np.pi, (count, 1))) * matrix[:, 333],
+            "projection_offsets": 10 / 8 * NOISE[0],
+            "dc_offset": 10 / 8,
+        }
+        values += faults[kind] * (second >= 30)
+        batch = dict(enumerate(row.tobytes() for row in values.astype("<f4")))
+        diagnostics.inspect_batch(prepared, batch, batch, second)
+        conditions.append(diagnostics.condition)
+    return set(conditions[:30]), conditions[-1]
+
+
+TOO_FEW_FRAMES = pytest.mark.xfail(strict=True, reason="a diagnosis needs 2 samples of 64 frames")
+
+
+@pytest.mark.parametrize("frame_period_ms", [10, 100, pytest.param(500, marks=TOO_FEW_FRAMES)])
+@pytest.mark.parametrize("kind", ["spur:333", "projection_offsets", "dc_offset"])
+def test_fault_beside_stronger_traffic_is_named_within_25_seconds(kind, frame_period_ms):
+    for receiver_id in range(4):
+        assert diagnose_radio(kind, frame_period_ms, receiver_id) == ({None, "signal"}, kind)

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from spectrum_watch.protocol.framing import HEARTBEAT, MessageReader, encode_message
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
-from spectrum_watch.protocol.ingest import Measurement, RadioToReceiver, Refusal, Skip
+from spectrum_watch.protocol.ingest import Acknowledgement, Measurement, RadioToReceiver, Refusal, Skip
 from spectrum_watch.receiver.express_kernel import IDLE, INTERRUPTED, respond
 from tests.peers import AGGREGATOR, RADIO
 from tests.receiver.driver import (
@@ -98,6 +98,16 @@ def test_backlog_and_recovery_frames_are_read_ahead(saved_end_frame):
     assert results[0] == results[1]
     assert [frame for frame, result in results[1].items() if type(result) is not bytes] == [150]
     assert driver.statuses.count(IDLE) >= 790
+
+
+def test_resent_measurement_that_recovery_uses_before_its_commit_is_acknowledged():
+    driver = ExpressDriver()
+    driver.deliver(AGGREGATOR, create_request([], 200, unclosed_count=200))
+    driver.send_frames(100, 101)
+    for frame in (100, 101):
+        driver.deliver(AGGREGATOR, create_request([frame], 200, unclosed_count=200))
+    driver.report_saved(200)
+    assert driver.commit() == [Acknowledgement([FIRST_FRAME - 1, 100, 101])]
 
 
 def test_measurement_that_ingest_refuses_is_never_answered():

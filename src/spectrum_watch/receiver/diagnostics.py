@@ -5,6 +5,7 @@ The result is only reported. It excludes no measurement from a map.
 
 import math
 from collections.abc import Container, Mapping
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +16,11 @@ from spectrum_watch.recovery.pursuit import is_valid_measurement
 from spectrum_watch.recovery.statistics import Shape
 
 SAMPLE_FRAME_COUNT = 128
-SAMPLE_STRIDE = 8
-CONFIRMATION_STRIDE = 2
+MIN_SAMPLE_FRAME_COUNT = 64
+"""With fewer frames, a fading channel has a tone's kurtosis too often."""
+SAMPLE_DURATION_MS = 8000
+SAMPLE_STRIDE_MS = 80
+CONFIRMATION_STRIDE_MS = 20
 EVENT_REPORT_S = 5.0
 BLOCK_CHANNEL_COUNT = 128
 """The terms of one block of channels fit the CPU's cache."""
@@ -26,9 +30,12 @@ MIN_OFFSET_POWER_RATIO = 2.0
 
 MAX_TONE_KURTOSIS = 1.8
 """A sinusoid's amplitude has kurtosis 1.5, a fading or noise-like one 3, and a burst's more."""
+KURTOSIS_MARGIN = 0.2
+"""Subtracted in proportion to the frames that a sample lacks, since its estimate varies more."""
 
 MAX_NOISE_DEVIATIONS = 6.0
 MIN_SIGNAL_DEVIATIONS = 12.0
+MIN_SQUARED_NORM = 0.01
 
 
 def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float32]) -> str | None:
@@ -39,7 +46,8 @@ def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float
     if matrix.whitening is not None:
         values, dc_direction = values @ matrix.whitening, dc_direction @ matrix.whitening
     values /= np.sqrt(np.mean(values**2))
-    if condition := _classify_mean(matrix.columns, dc_direction, values):
+    identity = np.eye(projection_count)
+    if condition := _classify_mean(matrix.columns, dc_direction, values, identity):
         return condition
     directions = (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
     channel_sums, frame_peaks = [], np.zeros(frame_count, np.float32)
@@ -49,16 +57,53 @@ def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float
         np.maximum(frame_peaks, terms.max(axis=0), out=frame_peaks)
     # A steady channel raises its mean term, and a hopping one each frame's largest term.
     scores = np.concatenate(channel_sums) * projection_count / frame_count
-    channel = scores.argmax()
-    steady_deviations = (scores[channel] - 1) / math.sqrt(2 / frame_count)
+    steady_deviations = (scores.max() - 1) / math.sqrt(2 / frame_count)
     if steady_deviations < MIN_SIGNAL_DEVIATIONS:
         deviations = max(steady_deviations, _standardize_peaks(matrix.shape, frame_peaks))
         if deviations >= MIN_SIGNAL_DEVIATIONS:
             return RadioCondition.SIGNAL
         return RadioCondition.NOISE_ONLY if deviations < MAX_NOISE_DEVIATIONS else None
-    powers = (values @ matrix.columns[channel]) ** 2
-    is_tone = np.mean(powers**2) < MAX_TONE_KURTOSIS * np.mean(powers) ** 2
-    return f"{RadioCondition.SPUR}:{channel}" if is_tone else RadioCondition.SIGNAL
+    # Strong channels mask a weaker fault, so test each channel's own amplitude and the residual.
+    channels, projection = _select_channels(matrix.columns, values)
+    if condition := _classify_mean(matrix.columns, dc_direction, values, projection):
+        return condition
+    columns = matrix.columns[channels].astype(np.float64)
+    powers = np.linalg.solve(columns @ columns.T, columns @ values.T) ** 2
+    limit = MAX_TONE_KURTOSIS - KURTOSIS_MARGIN * max(1 - frame_count / SAMPLE_FRAME_COUNT, 0)
+    is_tone = np.mean(powers**2, axis=1) < limit * np.mean(powers, axis=1) ** 2
+    tones = list(compress(channels, is_tone))
+    return f"{RadioCondition.SPUR}:{min(tones)}" if tones else RadioCondition.SIGNAL
+
+
+def _select_channels(
+    columns: NDArray[np.float32], values: NDArray[np.float64]
+) -> tuple[list[int], NDArray[np.float64]]:
+    """Return the channels that explain the variance, and the projection that removes them."""
+    frame_count, projection_count = values.shape
+    covariance, projection = np.cov(values, rowvar=False), np.eye(projection_count)
+    energies = np.einsum("ij,ij->i", columns @ covariance.astype(np.float32), columns)
+    squared_norms = np.ones(len(columns), np.float32)
+    min_score = 1 + MIN_SIGNAL_DEVIATIONS * math.sqrt(2 / frame_count)
+    channels: list[int] = []
+    while len(channels) < projection_count // 2:
+        channel = int((energies / np.maximum(squared_norms, MIN_SQUARED_NORM)).argmax())
+        direction = _normalize_vector(projection @ columns[channel])
+        product = projection @ (covariance @ direction)
+        mean_variance = np.vdot(projection, covariance) / (projection_count - len(channels))
+        if (variance := direction @ product) <= min_score * max(mean_variance, 0):
+            break
+        cosines = columns @ direction.astype(np.float32)
+        energies -= cosines * (columns @ (2 * product - variance * direction).astype(np.float32))
+        squared_norms -= cosines**2
+        projection -= np.outer(direction, direction)
+        channels.append(channel)
+    return channels, projection
+
+
+def _normalize_vector(vector: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the direction of a projected unit vector, or zero if hardly any of it is left."""
+    squared_norm = float(vector @ vector)
+    return vector / math.sqrt(squared_norm) if squared_norm > MIN_SQUARED_NORM else 0 * vector
 
 
 def _standardize_peaks(shape: Shape, peaks: NDArray[np.float32]) -> float:
@@ -76,14 +121,18 @@ def _standardize_peaks(shape: Shape, peaks: NDArray[np.float32]) -> float:
 
 
 def _classify_mean(
-    columns: NDArray[np.float32], dc_direction: NDArray[np.float64], values: NDArray[np.float64]
+    columns: NDArray[np.float32],
+    dc_direction: NDArray[np.float64],
+    values: NDArray[np.float64],
+    projection: NDArray[np.float64],
 ) -> str | None:
-    """Return the condition that explains a significant mean of `values`."""
-    mean = values.mean(axis=0)
+    """Return the condition that explains a significant mean of `values` after `projection`."""
+    mean = projection @ values.mean(axis=0)
     channel = np.abs(columns @ mean.astype(np.float32)).argmax()
+    dc_direction = dc_direction / np.linalg.norm(dc_direction)
     directions = {
-        RadioCondition.DC_OFFSET: dc_direction / np.linalg.norm(dc_direction),
-        f"{RadioCondition.SPUR}:{channel}": columns[channel],
+        RadioCondition.DC_OFFSET: _normalize_vector(projection @ dc_direction),
+        f"{RadioCondition.SPUR}:{channel}": _normalize_vector(projection @ columns[channel]),
     }
     condition = max(directions, key=lambda key: abs(directions[key] @ mean))
     amplitudes = values @ directions[condition]
@@ -96,10 +145,13 @@ def _classify_mean(
 class RadioDiagnostics:
     """Reports a condition other than `SIGNAL` only if two samples in a row show it."""
 
-    def __init__(self, receiver_id: int) -> None:
+    def __init__(self, receiver_id: int, frame_period_ms: int) -> None:
+        self._frame_period_ms = frame_period_ms
+        size = max(SAMPLE_DURATION_MS // frame_period_ms, MIN_SAMPLE_FRAME_COUNT)
+        self._regular_size = size = min(size, SAMPLE_FRAME_COUNT)
         self._sample: set[bytes] = set()
         # Different first sizes keep the receivers of one machine from classifying at the same time.
-        self._sample_size = SAMPLE_FRAME_COUNT // 2 + receiver_id * 37 % SAMPLE_FRAME_COUNT
+        self._sample_size = size // 2 + receiver_id * 37 % size
         self._skip_count = 0
         self._confirmed: str | None = None
         self._latest: str | None = None
@@ -124,7 +176,8 @@ class RadioDiagnostics:
             is_repeated = is_valid_measurement(values)
             event = RadioCondition.REPEATED_BUFFER if is_repeated else RadioCondition.INVALID_VALUES
             self.record_event(event, now)
-        stride = SAMPLE_STRIDE if self._latest == self._confirmed else CONFIRMATION_STRIDE
+        stride_ms = SAMPLE_STRIDE_MS if self._latest == self._confirmed else CONFIRMATION_STRIDE_MS
+        stride = max(stride_ms // self._frame_period_ms, 1)
         self._sample.update(measurements[self._skip_count :: stride][: self._sample_size])
         self._skip_count = (self._skip_count - len(measurements)) % stride
         if len(self._sample) < self._sample_size:
@@ -133,4 +186,4 @@ class RadioDiagnostics:
         condition = classify_measurements(matrix, sample.reshape(len(self._sample), -1))
         if condition in (self._latest, RadioCondition.SIGNAL, None):
             self._confirmed = condition
-        self._latest, self._sample, self._sample_size = condition, set(), SAMPLE_FRAME_COUNT
+        self._latest, self._sample, self._sample_size = condition, set(), self._regular_size

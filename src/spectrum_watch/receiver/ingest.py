@@ -80,7 +80,7 @@ class Ingest:
         """How often stored measurements have become invalid."""
         self._closed = FrameSet()
         self._closed.add_range(0, self.closed_end_frame)
-        self._diagnostics = RadioDiagnostics(receiver_id)
+        self._diagnostics = RadioDiagnostics(receiver_id, configuration.band.frame_period_ms)
         self._band = band = configuration.band
         self._frame_period_s = band.frame_period_ms / 1000
         self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
@@ -98,6 +98,8 @@ class Ingest:
         self._committing: list[Generation] = []
         self._deferred_frames: set[int] = set()
         """Those that the last commit left unanswered. The next one answers them."""
+        self._previous_link_frames: set[int] = set()
+        """Unwritten frames that the radio's current link has not sent. They get no answer."""
         self._absent_end_frame = 0
         self._late_arrivals: dict[int, float] = {}
         """The arrival times of unwritten frames whose maps may already list `no_measurement`."""
@@ -124,7 +126,7 @@ class Ingest:
     @property
     def problem(self) -> str | None:
         reason = self._last_refusal or (RefusalReason.LOG_FULL if self._is_log_full else None)
-        return self._disk_error or (reason and _PROBLEMS[reason])
+        return self._disk_error or (reason and _PROBLEMS.get(reason))
 
     @property
     def is_clock_checked(self) -> bool:
@@ -185,6 +187,10 @@ class Ingest:
         self.clock.observe_reply(reply.clock_time_ms / 1000, reply.probe.sent_at, now)
         self._check_arrivals(now)
 
+    def start_link(self) -> None:
+        generations = self._store.generations
+        self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
+
     def handle_message(self, message: Message, now: float) -> None:
         """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
         if type(message) is not Measurement:
@@ -228,6 +234,7 @@ class Ingest:
             or first_frame < max(self.saved_end_frame, self._absent_end_frame)
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
             or not self.is_clock_checked
+            or self._late_arrivals
         ):
             return None
         end_frame = first_frame + self._get_free_count(current)
@@ -310,13 +317,12 @@ class Ingest:
             frames = [item for item in generation.writing if item not in generation.migrated_frames]
             if error is None:
                 generation.confirm_writes()
-                if frames:
+                if frames := list(filter(self._take_awaited_frame, frames)):
                     self._reply(Acknowledgement(frames))
                 continue
             for frame in frames:
                 if frame < self.saved_end_frame:
-                    generation.drop_unwritten(frame, is_usable=False)
-                    self._reply(Refusal(frame, RefusalReason.DISK_ERROR))
+                    self._drop_unwritten(generation, frame, RefusalReason.DISK_ERROR)
 
     def _select_batches(self, now: float) -> None:
         """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
@@ -337,22 +343,19 @@ class Ingest:
             for frame, values in list(itertools.islice(generation.unwritten.items(), batch_size)):
                 arrived_at = self._late_arrivals.pop(frame, -math.inf)
                 if frame in closed and arrived_at > -math.inf:
-                    generation.drop_unwritten(frame, is_usable=False)
-                    self._refuse_frame(frame, RefusalReason.FRAME_CLOSED)
+                    self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
                 elif now < arrived_at + MAP_NOTICE_S and frame not in overdue:
                     self._late_arrivals[frame] = arrived_at
                     self._deferred_frames.add(frame)
                 elif frame in closed or frame in migrated:
                     batch[frame] = values
                 elif frame in early:
-                    generation.drop_unwritten(frame, is_usable=False)
-                    self._refuse_frame(frame, RefusalReason.FUTURE_FRAME)
+                    self._drop_unwritten(generation, frame, RefusalReason.FUTURE_FRAME)
                 elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
                     batch[frame] = values
                     free_count -= 1
                 elif frame in overdue:
-                    generation.drop_unwritten(frame, is_usable=True)
-                    self._refuse_frame(frame, RefusalReason.LOG_FULL)
+                    self._drop_unwritten(generation, frame, RefusalReason.LOG_FULL)
                 else:
                     self._deferred_frames.add(frame)
                     self._is_log_full = True
@@ -386,10 +389,22 @@ class Ingest:
         return False
 
     def _accept_resend(self, generation: Generation, frame: int) -> None:
+        self._previous_link_frames.discard(frame)
         if values := generation.overflow.pop(frame, None):
             generation.unwritten[frame] = generation.valid[frame] = values
         elif frame not in generation.unwritten or frame in generation.migrated_frames:
             self._reply(Acknowledgement([frame]))
+
+    def _take_awaited_frame(self, frame: int) -> bool:
+        """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""
+        is_awaited = frame not in self._previous_link_frames
+        self._previous_link_frames.discard(frame)
+        return is_awaited
+
+    def _drop_unwritten(self, generation: Generation, frame: int, reason: RefusalReason) -> None:
+        generation.drop_unwritten(frame, is_usable=reason is RefusalReason.LOG_FULL)
+        if self._take_awaited_frame(frame):
+            self._refuse_frame(frame, reason)
 
     def _refuse_frame(self, frame: int, reason: RefusalReason) -> None:
         self._counters[f"refused_{reason}"] += 1

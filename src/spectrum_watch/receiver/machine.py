@@ -128,6 +128,7 @@ class Receiver(StateMachine):
     def handle_connect(self, peer: NodeId, now: float) -> None:
         self.stop_express(now)
         if peer == self.radio:
+            self.ingest.start_link()
             self._radio_active_at, self._setup_deadline = now, now + SETUP_DELAY_S
         else:
             self._aggregators[peer] = None
