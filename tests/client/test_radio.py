@@ -50,6 +50,7 @@ def test_backlog_of_many_bursts_is_resent_in_order(tmp_path):
             radio.send(frame, generate_values(0))
         with run_node(cluster, RECEIVER):
             radio.wait_until_acknowledged()
+            radio.skip_to(np.int64(frames.stop))
     assert [frame for item in results for frame in item.frames] == list(frames)
 
 
@@ -90,7 +91,6 @@ def test_bad_arguments_are_refused(tmp_path):
     with Radio(cluster, 0, generate_matrix()) as radio:
         radio.send(1, generate_values(0))
         for frame, values, cause in [
-            (1, generate_values(1), "different measurement"),
             (2, np.zeros(15), "shape"),
             (2, generate_values(0) * 1j, "complex"),
             (-1, generate_values(0), "frame must be"),
@@ -98,3 +98,13 @@ def test_bad_arguments_are_refused(tmp_path):
             with pytest.raises(InputError, match=cause):
                 radio.send(frame, values)
         assert radio.unacknowledged_count == 1
+
+
+def test_frame_that_recurs_after_a_clock_step_is_a_conflict_and_keeps_the_first_values():
+    results = []
+    machine = RadioMachine(BAND, RECEIVER, generate_matrix(), results.append)
+    machine.submit(create_measurement(5))
+    machine.submit(create_measurement(5, seed=6))
+    assert results == [Refusal(5, RefusalReason.CONFLICT)]
+    assert machine.unacknowledged == {5: create_measurement(5)}
+    assert machine.counters == {"sent": 2, "conflict": 1}

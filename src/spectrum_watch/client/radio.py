@@ -48,6 +48,12 @@ def _convert_array(name: str, values: ArrayLike, shape: tuple[int, ...]) -> NDAr
     return array.astype("<f4", copy=False)
 
 
+def _convert_frame(frame: int) -> int:
+    if not 0 <= frame < FRAME_LIMIT:
+        raise InputError(f"frame must be between 0 and 2**48, got {frame}")
+    return int(frame)  # MessagePack does not encode NumPy integers.
+
+
 class RadioMachine(StateMachine):
     """The protocol logic of `Radio`, without I/O."""
 
@@ -66,9 +72,10 @@ class RadioMachine(StateMachine):
         self._setup = Setup(*shape, band.frame_period_ms, digest)
 
     def submit(self, measurement: Measurement) -> None:
-        if self.unacknowledged.setdefault(measurement.frame, measurement) != measurement:
-            raise InputError(f"frame {measurement.frame} already has a different measurement")
         self.counters["sent"] += 1
+        if self.unacknowledged.setdefault(measurement.frame, measurement) != measurement:
+            self._refuse_frame(measurement.frame, RefusalReason.CONFLICT)  # The clock stepped back.
+            return
         if len(self.unacknowledged) > MAX_UNACKNOWLEDGED_COUNT:
             del self.unacknowledged[next(iter(self.unacknowledged))]
             self.counters["dropped"] += 1
@@ -111,9 +118,12 @@ class RadioMachine(StateMachine):
         frames = [frame for frame in self.unacknowledged if frame < end_frame]
         for frame in frames:
             del self.unacknowledged[frame]
-            self.counters[RefusalReason.FRAME_CLOSED] += 1
-            if self._on_result:
-                self._on_result(Refusal(frame, RefusalReason.FRAME_CLOSED))
+            self._refuse_frame(frame, RefusalReason.FRAME_CLOSED)
+
+    def _refuse_frame(self, frame: int, reason: RefusalReason) -> None:
+        self.counters[reason] += 1
+        if self._on_result:
+            self._on_result(Refusal(frame, reason))
 
 
 class Radio:
@@ -161,9 +171,7 @@ class Radio:
 
     def send(self, frame: int, values: ArrayLike) -> None:
         array = _convert_array("values", values, (self._band.projection_count,))
-        if not 0 <= frame < FRAME_LIMIT:
-            raise InputError(f"frame must be between 0 and 2**48, got {frame}")
-        self._machine.submit(Measurement(int(frame), array.tobytes()))
+        self._machine.submit(Measurement(_convert_frame(frame), array.tobytes()))
         now = time.monotonic()
         self._machine.advance(now)
         self._server.send_outbox(now)
@@ -172,8 +180,9 @@ class Radio:
 
     def skip_to(self, frame: int) -> None:
         """Declare that nothing precedes `frame`, which spares the cluster its outage timeout."""
+        message = Skip(_convert_frame(frame))
         if self._machine.is_ready:
-            self._machine.unsent.append(Skip(frame))
+            self._machine.unsent.append(message)
             self.poll()
 
     def poll(self) -> None:
