@@ -45,8 +45,8 @@ class Driver:
             self.ingest.observe_cluster(10 * self.frame, frame * is_closed, frame * is_saved, now)
             self.ingest.handle_message(Measurement(frame, VALUES[frame % len(VALUES)]), now)
             if frame % COMMIT_FRAME_COUNT == 0 and (writes := self.ingest.start_commit(now)):
-                for name, offset, data in writes:
-                    self.disk.files[name].write(offset, data)
+                self.disk.perform_writes(writes)
+                for _, offset, data in writes:
                     self.page_count += -(-(offset % PAGE_BYTES + len(data)) // PAGE_BYTES)
                 self.ingest.finish_commit(writes, None)
 

@@ -8,7 +8,13 @@ from hypothesis import strategies as st
 
 from spectrum_watch.protocol.framing import HEARTBEAT, MessageReader, encode_message
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
-from spectrum_watch.protocol.ingest import Acknowledgement, Measurement, RadioToReceiver, Refusal, Skip
+from spectrum_watch.protocol.ingest import (
+    Acknowledgement,
+    Measurement,
+    RadioToReceiver,
+    Refusal,
+    Skip,
+)
 from spectrum_watch.receiver.express_kernel import IDLE, INTERRUPTED, respond
 from tests.peers import AGGREGATOR, RADIO
 from tests.receiver.driver import (

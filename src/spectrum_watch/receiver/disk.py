@@ -3,7 +3,7 @@
 import logging
 import os
 import threading
-from itertools import chain
+from itertools import chain, groupby
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -42,11 +42,15 @@ class _DiskFile:
             size = os.pwrite(self._open(), data, offset)
             offset, data = offset + size, data[size:]
 
+    def sync(self) -> None:
+        if self._descriptor is not None:
+            os.fdatasync(self._descriptor)
+
     def _open(self) -> int:
         if self._descriptor is None:
             self._path.open("ab").close()
             sync_path(self._path.parent)
-            self._descriptor = os.open(self._path, os.O_RDWR | os.O_DSYNC)
+            self._descriptor = os.open(self._path, os.O_RDWR)
         return self._descriptor
 
 
@@ -61,13 +65,18 @@ class Disk:
         self._directory = directory
         threading.Thread(target=self._serve, daemon=True).start()
 
+    def perform_writes(self, writes: list[Write]) -> None:
+        for name, group in groupby(writes, key=lambda write: write.file_name):
+            for _, offset, data in group:
+                self.files[name].write(offset, data)
+            self.files[name].sync()
+
     def _serve(self) -> None:
         previous_error = None
         while True:
             writes, error = self.requests.get(), None
             try:
-                for name, offset, data in writes:
-                    self.files[name].write(offset, data)
+                self.perform_writes(writes)
             except OSError as failure:
                 error = failure.strerror or str(failure)
             self.results.append((writes, error))

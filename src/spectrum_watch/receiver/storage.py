@@ -57,7 +57,7 @@ Files = Mapping[str, File]
 
 
 class Write(NamedTuple):
-    """Bytes to put in a file of the data directory. They must be durable before the next write."""
+    """Bytes for a file of the data directory. They are durable before another file is written."""
 
     file_name: str
     offset: int
