@@ -92,13 +92,26 @@ def test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing(offs
     assert driver.has_frames(driver.ingest.newest_frame)
 
 
-def test_backlog_of_a_radio_that_is_ahead_is_invalid_too():
+@pytest.mark.parametrize("is_time_known", [False, True])
+def test_backlog_of_a_radio_that_is_ahead_is_invalid_too(is_time_known):
     driver = IngestDriver()
+    if is_time_known:
+        driver.complete_probe()
     frame = BAND.get_frame(driver.get_time())
     driver.send_frames(*range(frame - 600, frame + 400))
     driver.commit()
     driver.complete_probe()
-    assert driver.ingest.classify_span(frame - 600, frame + 400) is Outcome.INVALID
+    assert driver.ingest.classify_span(frame - 600, frame) is Outcome.INVALID
+
+
+def test_clock_that_steps_ahead_after_a_backlog_leaves_it_valid():
+    driver = IngestDriver()
+    driver.complete_probe()
+    frame = BAND.get_frame(driver.get_time())
+    driver.send_frames(*range(frame - 600, frame))
+    assert run_radio(driver, 3) == 0
+    assert driver.send_frames(*range(frame + 300, frame + 700))
+    assert driver.ingest.classify_span(frame - 600, frame + 300) is Outcome.STORED
 
 
 def test_only_the_frames_of_the_wrong_clock_are_invalid():

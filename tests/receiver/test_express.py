@@ -119,7 +119,8 @@ def test_resent_measurement_that_recovery_uses_before_its_commit_is_acknowledged
 def test_measurement_that_ingest_refuses_is_never_answered():
     driver, future_frame = ExpressDriver(), CLOCK_FRAME + 6
     driver.now += 0.001
-    replies = driver.send_frames(*range(FIRST_FRAME, future_frame + 1))
+    driver.send_frames(CLOCK_FRAME)
+    replies = driver.send_frames(*range(CLOCK_FRAME + 1, future_frame + 1))
     assert [item.frame for item in replies if type(item) is Refusal] == [future_frame]
     assert driver.get_outcome(future_frame - 1) is Outcome.STORED
     answers = driver.deliver(AGGREGATOR, create_request([future_frame]))

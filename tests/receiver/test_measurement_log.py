@@ -156,15 +156,17 @@ def test_repeated_buffer_is_invalid_across_commits_and_restarts():
 
 
 @pytest.mark.parametrize("capacity", [16, 400_000])
-def test_repeated_buffer_is_invalid_after_a_restart_and_a_gap(capacity):
+@pytest.mark.parametrize("damage", [b"", b"x"])
+def test_repeated_buffer_is_invalid_after_a_restart_and_a_gap(capacity, damage):
     driver = IngestDriver(measurement_log_frames=capacity)
     driver.send_messages(*(create_measurement(frame, seed=5) for frame in range(3000)))
     driver.commit()
     driver.observe_cluster(5000)
     for _ in range(3):
         driver.commit()
+    driver.files["matrix"] += damage
     driver.restart()
-    driver.send_messages(create_measurement(6000, seed=5))
+    driver.send_messages(Matrix(generate_matrix().tobytes()), create_measurement(6000, seed=5))
     assert driver.get_outcome(6000) is Outcome.INVALID
 
 

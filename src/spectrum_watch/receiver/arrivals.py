@@ -38,7 +38,27 @@ class Arrivals:
         self.is_checked = not runs
         """Whether every run has been compared with an upper bound of the cluster's time."""
         self._frame_period_s = frame_period_s
+        self._is_link_new = True
+        self._resend: Run | None = None
+        """The backlog with which the radio's link began, until it has caught up."""
         self._index_early_frames()
+
+    def start_link(self) -> None:
+        self._is_link_new = True
+
+    def track_resend(self, first_frame: int, end_frame: int, offset_s: float) -> int:
+        """Return the first frame of the link's backlog if these continue it, else `first_frame`."""
+        run, time = self._resend, (end_frame - 1) * self._frame_period_s - offset_s
+        if self._is_link_new:
+            run = Run(first_frame, end_frame, offset_s, time)
+        elif run is None or not self._is_backlog(run, first_frame, time):
+            run = None
+        elif run.offset_s is None or offset_s > run.offset_s + RESOLUTION_S:
+            run = Run(run.first_frame, end_frame, offset_s, time)
+        else:
+            run = run._replace(end_frame=end_frame)
+        self._is_link_new, self._resend = False, run
+        return run.first_frame if run else first_frame
 
     def add_frames(self, first_frame: int, end_frame: int, now: float) -> None:
         """Record unconfirmed frames, of which the last had arrived by `now`."""
@@ -99,7 +119,7 @@ class Arrivals:
         The same clock labelled both, so the later frame's offset also holds for the delayed ones.
         """
         gap_s = (next_frame - run.end_frame) * self._frame_period_s
-        return gap_s <= MAX_BURST_GAP_S and now - run.measured_at <= MAX_BURST_PAUSE_S
+        return 0 <= gap_s <= MAX_BURST_GAP_S and now - run.measured_at <= MAX_BURST_PAUSE_S
 
     def _index_early_frames(self) -> None:
         self.early = FrameSet()

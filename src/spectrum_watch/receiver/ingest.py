@@ -17,7 +17,6 @@ from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import ClockReply, FingerprintRanges, OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import (
-    Acknowledgement,
     Matrix,
     Measurement,
     Refusal,
@@ -29,19 +28,14 @@ from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver.arrivals import Arrivals
 from spectrum_watch.receiver.clock import ReceiverClock
+from spectrum_watch.receiver.commit import GroupCommit
 from spectrum_watch.receiver.diagnostics import RadioDiagnostics
 from spectrum_watch.receiver.state_file import StateFile
-from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Files, Write
-from spectrum_watch.receiver.store import OVERFLOW_FRAME_COUNT, Generation, MeasurementStore
+from spectrum_watch.receiver.storage import Files, Write
+from spectrum_watch.receiver.store import Generation, MeasurementStore
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
-MAX_COMMIT_FRAME_COUNT = 16_384
-SPARE_BLOCK_COUNT = 256
-"""A block takes its whole size on disk, even if only one of its frames is open."""
-MAX_LEFTOVER_SHARE = 1 / 16
 MAX_CLOCK_JUMP_S = 60.0
-MAP_NOTICE_S = 0.8
-"""How long it normally takes at most from a map's last answer until receivers know it is saved."""
 
 _PROBLEMS = {
     RefusalReason.FUTURE_FRAME: "the radio's clock is ahead of the cluster's",
@@ -84,10 +78,6 @@ class Ingest:
         self._band = band = configuration.band
         self._frame_period_s = band.frame_period_ms / 1000
         self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
-        self._capacity = configuration.measurement_log_frames
-        commit_frame_count = math.ceil(configuration.timing.group_commit_ms / band.frame_period_ms)
-        self._buffer_capacity = OVERFLOW_FRAME_COUNT + 3 * commit_frame_count
-        """How many measurements are accepted beyond the log's capacity, for live maps."""
         self._measurement_bytes = 4 * band.projection_count
         self._reply = reply
         self._counters = counters
@@ -95,14 +85,8 @@ class Ingest:
         self._state_file = StateFile(files, owner, boot_id)
         self._store = MeasurementStore(band, files, owner, self._state_file.exists)
         self._arrivals = Arrivals(self._frame_period_s, self._state_file.read_runs())
-        self._committing: list[Generation] = []
-        self._deferred_frames: set[int] = set()
-        """Those that the last commit left unanswered. The next one answers them."""
-        self._previous_link_frames: set[int] = set()
-        """Unwritten frames that the radio's current link has not sent. They get no answer."""
+        self._commit = GroupCommit(configuration, self._store, reply, self._refuse_frame, counters)
         self._absent_end_frame = 0
-        self._late_arrivals: dict[int, float] = {}
-        """The arrival times of unwritten frames whose maps may already list `no_measurement`."""
         self._previous = self._store.find_preceding(FRAME_LIMIT)
         """The frame and values of the radio's last measurement, whether stored or refused."""
         self._skipped_end_frame = 0
@@ -111,7 +95,6 @@ class Ingest:
         self._radio_offset_s = -math.inf
         """The recent maximum of a frame's start minus its arrival time `now`."""
         self._disk_error: str | None = None
-        self._is_log_full = False
         self._last_refusal: RefusalReason | None = None
 
     @property
@@ -125,7 +108,9 @@ class Ingest:
 
     @property
     def problem(self) -> str | None:
-        reason = self._last_refusal or (RefusalReason.LOG_FULL if self._is_log_full else None)
+        reason = self._last_refusal or (
+            RefusalReason.LOG_FULL if self._commit.is_log_full else None
+        )
         return self._disk_error or (reason and _PROBLEMS.get(reason))
 
     @property
@@ -188,8 +173,8 @@ class Ingest:
         self._check_arrivals(now)
 
     def start_link(self) -> None:
-        generations = self._store.generations
-        self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
+        self._commit.start_link()
+        self._arrivals.start_link()
 
     def handle_message(self, message: Message, now: float) -> None:
         """Process a message from the radio. The caller answers a `Matrix` with `Setup`."""
@@ -208,14 +193,19 @@ class Ingest:
         offset_s = frame * self._frame_period_s - now
         self._radio_offset_s = max(self._radio_offset_s, offset_s)
         is_confirmed = offset_s <= self._get_max_offset(now)
+        backlog_frame = self._arrivals.track_resend(frame, frame + 1, offset_s)
         if self._admit_measurement(frame, values, is_confirmed, now):
             if is_confirmed:
                 self._arrivals.remove_frames(frame, frame + 1)
             else:
                 self._arrivals.add_frames(frame, frame + 1, now)
             if frame < max(self.saved_end_frame, self._absent_end_frame):
-                self._late_arrivals[frame] = now
+                self._commit.late_arrivals[frame] = now
             self._store_measurements(frame, [values])
+        elif not is_confirmed and self.clock.has_upper_bound and backlog_frame < frame:
+            # The backlog of a clock that is ahead seems punctual, until it reaches the future.
+            self._arrivals.add_frames(backlog_frame, frame + 1, now)
+            self._check_arrivals(now)
         self._previous = frame, values
 
     def note_absence(self, end_frame: int) -> None:
@@ -224,7 +214,7 @@ class Ingest:
 
     def note_query(self, frame: int) -> None:
         """Record that the cluster asked for `frame` after its measurement had arrived."""
-        self._late_arrivals.pop(frame, None)
+        self._commit.late_arrivals.pop(frame, None)
 
     def get_window(self, now: float) -> Window | None:
         first_frame, current = self.newest_frame + 1, self._store.current
@@ -234,10 +224,10 @@ class Ingest:
             or first_frame < max(self.saved_end_frame, self._absent_end_frame)
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
             or not self.is_clock_checked
-            or self._late_arrivals
+            or self._commit.late_arrivals
         ):
             return None
-        end_frame = first_frame + self._get_free_count(current)
+        end_frame = first_frame + self._commit.get_free_count(current)
         for run in self._arrivals.runs:
             if run.end_frame > self.newest_frame:
                 end_frame = min(end_frame, run.first_frame)
@@ -249,7 +239,9 @@ class Ingest:
     def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
         """Store the first frames of the last `get_window`. No other call came in between."""
         self._radio_offset_s = max(self._radio_offset_s, radio_offset_s)
-        self._store_measurements(self.newest_frame + 1, measurements)
+        first_frame = self.newest_frame + 1
+        self._arrivals.track_resend(first_frame, first_frame + len(measurements), radio_offset_s)
+        self._store_measurements(first_frame, measurements)
 
     def join_measurements(self, start: int, end: int) -> bytes:
         """Return the frames from `start` up to `end`, with zeros if not valid or not in memory."""
@@ -293,17 +285,11 @@ class Ingest:
         if (current := self._store.current) is None:
             return []
         self._arrivals.remove_frames(0, self.closed_end_frame)
-        # The arrival times must be on disk before their measurements.
         writes = self._store.discard_frames(self._closed)
+        # The arrival times must be on disk before their measurements.
         writes += self._state_file.prepare_writes(self._arrivals.runs)
-        self._committing = list(self._store.generations)
-        self._select_batches(now)
+        writes += self._commit.prepare_writes(self._closed, self._arrivals.early, now)
         self._diagnostics.inspect_batch(current.pursuit.matrix, current.writing, current.valid, now)
-        for generation in self._committing:
-            if damaged_count := generation.log.damaged_count:
-                self._counters["damaged_measurements"] += damaged_count
-                generation.log.damaged_count = 0
-            writes += generation.prepare_writes(int(MAX_LEFTOVER_SHARE * self._capacity))
         return writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -313,53 +299,7 @@ class Ingest:
             self._store.confirm_deletions(writes)
         else:
             self._counters["disk_errors"] += 1
-        for generation in self._committing:
-            frames = [item for item in generation.writing if item not in generation.migrated_frames]
-            if error is None:
-                generation.confirm_writes()
-                if frames := list(filter(self._take_awaited_frame, frames)):
-                    self._reply(Acknowledgement(frames))
-                continue
-            for frame in frames:
-                if frame < self.saved_end_frame:
-                    self._drop_unwritten(generation, frame, RefusalReason.DISK_ERROR)
-
-    def _select_batches(self, now: float) -> None:
-        """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
-
-        A closed frame needs no capacity, because the next commit discards it.
-        """
-        early, closed = self._arrivals.early, self._closed
-        early_count = sum(self._store.count_frames(*item)[0] for item in early.list_ranges())
-        # The frames of a radio that was a year ahead do not close for a year.
-        capacity = self._capacity + min(early_count, self._capacity)
-        max_block_count = capacity // BLOCK_FRAME_COUNT + SPARE_BLOCK_COUNT
-        free_count = capacity - self._store.written_count
-        self._is_log_full = free_count <= 0
-        overdue, self._deferred_frames = self._deferred_frames, set()
-        for generation in self._committing:
-            batch, migrated = {}, generation.migrated_frames
-            batch_size = MAX_COMMIT_FRAME_COUNT + len(migrated)
-            for frame, values in list(itertools.islice(generation.unwritten.items(), batch_size)):
-                arrived_at = self._late_arrivals.pop(frame, -math.inf)
-                if frame in closed and arrived_at > -math.inf:
-                    self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
-                elif now < arrived_at + MAP_NOTICE_S and frame not in overdue:
-                    self._late_arrivals[frame] = arrived_at
-                    self._deferred_frames.add(frame)
-                elif frame in closed or frame in migrated:
-                    batch[frame] = values
-                elif frame in early:
-                    self._drop_unwritten(generation, frame, RefusalReason.FUTURE_FRAME)
-                elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
-                    batch[frame] = values
-                    free_count -= 1
-                elif frame in overdue:
-                    self._drop_unwritten(generation, frame, RefusalReason.LOG_FULL)
-                else:
-                    self._deferred_frames.add(frame)
-                    self._is_log_full = True
-            generation.writing = batch
+        self._commit.finish_writes(self.saved_end_frame, is_written=error is None)
 
     def _admit_measurement(self, frame: int, values: bytes, is_confirmed: bool, now: float) -> bool:
         """Return whether the measurement is new and is to be stored. Otherwise answer it."""
@@ -369,7 +309,7 @@ class Ingest:
             reason = RefusalReason.FRAME_CLOSED
         elif found := self._store.find_measurement(frame, valid_only=False):
             if found[1] == values:
-                self._accept_resend(found[0], frame)
+                self._commit.accept_resend(found[0], frame)
                 return False
             reason = RefusalReason.CONFLICT
         elif frame < self._reported_skip_end_frame:
@@ -377,7 +317,7 @@ class Ingest:
         elif not is_confirmed and (self.clock.has_upper_bound or self._is_clock_jump(frame, now)):
             reason = RefusalReason.FUTURE_FRAME
             self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
-        elif self._get_free_count(current) <= 0:
+        elif self._commit.get_free_count(current) <= 0:
             reason = RefusalReason.LOG_FULL
         else:
             for generation in self._store.generations:
@@ -387,24 +327,6 @@ class Ingest:
             self._skipped_end_frame = max(self._skipped_end_frame, frame)
         self._refuse_frame(frame, reason)
         return False
-
-    def _accept_resend(self, generation: Generation, frame: int) -> None:
-        self._previous_link_frames.discard(frame)
-        if values := generation.overflow.pop(frame, None):
-            generation.unwritten[frame] = generation.valid[frame] = values
-        elif frame not in generation.unwritten or frame in generation.migrated_frames:
-            self._reply(Acknowledgement([frame]))
-
-    def _take_awaited_frame(self, frame: int) -> bool:
-        """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""
-        is_awaited = frame not in self._previous_link_frames
-        self._previous_link_frames.discard(frame)
-        return is_awaited
-
-    def _drop_unwritten(self, generation: Generation, frame: int, reason: RefusalReason) -> None:
-        generation.drop_unwritten(frame, is_usable=reason is RefusalReason.LOG_FULL)
-        if self._take_awaited_frame(frame):
-            self._refuse_frame(frame, reason)
 
     def _refuse_frame(self, frame: int, reason: RefusalReason) -> None:
         self._counters[f"refused_{reason}"] += 1
@@ -438,10 +360,6 @@ class Ingest:
         for frames in self._arrivals.early.intersect_range(start, end).list_ranges():
             valid_count -= self._store.count_frames(*frames)[1]
         return stored_count, valid_count
-
-    def _get_free_count(self, current: Generation) -> int:
-        free_count = max(self._capacity - self._store.written_count, 0)
-        return free_count + self._buffer_capacity - len(current.unwritten)
 
     def _get_max_offset(self, now: float) -> float:
         return self.clock.get_max_offset(now) + self._tolerance_s
@@ -497,3 +415,5 @@ class Ingest:
             self._store.select_matrix(values)
         except InputError as error:
             raise ProtocolError(str(error)) from None
+        if current is None:  # The log could not be read while the matrix's file was damaged.
+            self._previous = self._store.find_preceding(FRAME_LIMIT)

@@ -1,0 +1,128 @@
+"""Which measurements a group commit writes, and what the radio is told about them. No I/O."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable
+
+from spectrum_watch.configuration import Configuration
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
+from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Write
+from spectrum_watch.receiver.store import OVERFLOW_FRAME_COUNT, Generation, MeasurementStore
+
+MAX_COMMIT_FRAME_COUNT = 16_384
+SPARE_BLOCK_COUNT = 256
+"""A block takes its whole size on disk, even if only one of its frames is open."""
+MAX_LEFTOVER_SHARE = 1 / 16
+MAP_NOTICE_S = 0.8
+"""How long it normally takes at most from a map's last answer until receivers know it is saved."""
+
+
+class GroupCommit:
+    def __init__(
+        self,
+        configuration: Configuration,
+        store: MeasurementStore,
+        reply: Callable[[Acknowledgement], None],
+        refuse_frame: Callable[[int, RefusalReason], None],
+        counters: Counter[str],
+    ) -> None:
+        self.is_log_full = False
+        self._store, self._counters = store, counters
+        self._reply, self._refuse_frame = reply, refuse_frame
+        band = configuration.band
+        self._capacity = configuration.measurement_log_frames
+        commit_frame_count = math.ceil(configuration.timing.group_commit_ms / band.frame_period_ms)
+        self._buffer_capacity = OVERFLOW_FRAME_COUNT + 3 * commit_frame_count
+        """How many measurements are accepted beyond the log's capacity, for live maps."""
+        self._committing: list[Generation] = []
+        self._deferred_frames: set[int] = set()
+        """Those that the last commit left unanswered. The next one answers them."""
+        self._previous_link_frames: set[int] = set()
+        """Unwritten frames that the radio's current link has not sent. They get no answer."""
+        self.late_arrivals: dict[int, float] = {}
+        """The arrival times of unwritten frames whose maps may already list `no_measurement`."""
+
+    def start_link(self) -> None:
+        generations = self._store.generations
+        self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
+
+    def get_free_count(self, current: Generation) -> int:
+        free_count = max(self._capacity - self._store.written_count, 0)
+        return free_count + self._buffer_capacity - len(current.unwritten)
+
+    def accept_resend(self, generation: Generation, frame: int) -> None:
+        self._previous_link_frames.discard(frame)
+        if values := generation.overflow.pop(frame, None):
+            generation.unwritten[frame] = generation.valid[frame] = values
+        elif frame not in generation.unwritten or frame in generation.migrated_frames:
+            self._reply(Acknowledgement([frame]))
+
+    def prepare_writes(self, closed: FrameSet, early: FrameSet, now: float) -> list[Write]:
+        self._committing = list(self._store.generations)
+        self._select_batches(closed, early, now)
+        writes = []
+        for generation in self._committing:
+            if damaged_count := generation.log.damaged_count:
+                self._counters["damaged_measurements"] += damaged_count
+                generation.log.damaged_count = 0
+            writes += generation.prepare_writes(int(MAX_LEFTOVER_SHARE * self._capacity))
+        return writes
+
+    def finish_writes(self, saved_end_frame: int, *, is_written: bool) -> None:
+        for generation in self._committing:
+            frames = [item for item in generation.writing if item not in generation.migrated_frames]
+            if is_written:
+                generation.confirm_writes()
+                if frames := list(filter(self._take_awaited_frame, frames)):
+                    self._reply(Acknowledgement(frames))
+                continue
+            for frame in frames:
+                if frame < saved_end_frame:
+                    self._drop_unwritten(generation, frame, RefusalReason.DISK_ERROR)
+
+    def _select_batches(self, closed: FrameSet, early: FrameSet, now: float) -> None:
+        """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
+
+        A closed frame needs no capacity, because the next commit discards it.
+        """
+        early_count = sum(self._store.count_frames(*item)[0] for item in early.list_ranges())
+        # The frames of a radio that was a year ahead do not close for a year.
+        capacity = self._capacity + min(early_count, self._capacity)
+        max_block_count = capacity // BLOCK_FRAME_COUNT + SPARE_BLOCK_COUNT
+        free_count = capacity - self._store.written_count
+        self.is_log_full = free_count <= 0
+        overdue, self._deferred_frames = self._deferred_frames, set()
+        for generation in self._committing:
+            batch, migrated = {}, generation.migrated_frames
+            batch_size = MAX_COMMIT_FRAME_COUNT + len(migrated)
+            for frame, values in list(itertools.islice(generation.unwritten.items(), batch_size)):
+                arrived_at = self.late_arrivals.pop(frame, -math.inf)
+                if frame in closed and arrived_at > -math.inf:
+                    self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
+                elif now < arrived_at + MAP_NOTICE_S and frame not in overdue:
+                    self.late_arrivals[frame] = arrived_at
+                    self._deferred_frames.add(frame)
+                elif frame in closed or frame in migrated:
+                    batch[frame] = values
+                elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
+                    batch[frame] = values
+                    free_count -= 1
+                elif frame in overdue:
+                    self._drop_unwritten(generation, frame, RefusalReason.LOG_FULL)
+                else:
+                    self._deferred_frames.add(frame)
+                    self.is_log_full = True
+            generation.writing = batch
+
+    def _take_awaited_frame(self, frame: int) -> bool:
+        """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""
+        is_awaited = frame not in self._previous_link_frames
+        self._previous_link_frames.discard(frame)
+        return is_awaited
+
+    def _drop_unwritten(self, generation: Generation, frame: int, reason: RefusalReason) -> None:
+        generation.drop_unwritten(frame, is_usable=reason is RefusalReason.LOG_FULL)
+        if self._take_awaited_frame(frame):
+            self._refuse_frame(frame, reason)
