@@ -204,6 +204,16 @@ def test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery
     assert driver.commit() + driver.commit() == expected
 
 
+@pytest.mark.xfail(strict=True, reason="an acknowledgement waits for at most one more commit")
+def test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused():
+    driver = Driver()
+    driver.now += 5
+    assert driver.get_outcome(5) is Outcome.WAITING
+    replies = driver.send_frames(5) + driver.commit() + driver.commit() + driver.commit()
+    driver.report_saved(6)
+    assert replies + driver.commit() == [Refusal(5, "frame_closed")]
+
+
 def test_radio_is_read_without_delay_while_no_requests_arrive():
     driver = Driver()
     driver.report_saved(0)

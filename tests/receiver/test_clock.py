@@ -133,6 +133,16 @@ def test_unconfirmed_frames_of_another_boot_are_judged_by_the_restart(offset_s, 
     assert driver.ingest.classify_span(*frames) is expected
 
 
+@pytest.mark.xfail(strict=True, reason="arrival times do not survive a reboot")
+def test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset():
+    driver = IngestDriver()
+    frames = store_unconfirmed_frames(driver, 1, 4)
+    driver.now += 30
+    driver.restart("second")
+    driver.complete_probe()
+    assert driver.ingest.classify_span(*frames) is Outcome.INVALID
+
+
 def test_skip_of_a_clock_that_is_ahead_ends_at_the_first_request():
     driver = IngestDriver()
     driver.wall_clock_error_s = 4

@@ -36,6 +36,8 @@ def test_maps_resume_and_no_acknowledged_frame_is_lost_in_a_small_log(outage_s):
     world.run_for(1)
     recovery.wait_for_recovered_maps()
     assert any(entry.record.recovered for entry in saved_maps.saved[1:])
+    connected_radio = cluster.list_processes(Role.RADIO)[count].machine
+    assert bool(connected_radio.counters["log_full"]) == (outage_s > 5)
 
 
 def test_machine_that_boots_with_its_clock_ahead_enters_no_map():
