@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
+from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
@@ -48,8 +49,8 @@ RUN_LENGTH = 100
 RUN_STRIDE = 10007
 """Runs of consecutive frames start this far apart, so that long-lived emitters differ."""
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Unverified | Mean iterations | Over 2 | p99 "
-    "| Max | Bytes | Receiver µs | Coordinator ms |\n" + "|---" * 11 + "|"
+    "| Scenario | Match | Saturated (reference) | Mean iterations | Over 2 | p99 "
+    "| Max | Bytes | Receiver µs | Coordinator ms |\n" + "|---" * 10 + "|"
 )
 
 
@@ -57,9 +58,9 @@ class Schedule(StrEnum):
     COMPLETE = "complete"
     """Every receiver answers every query in time."""
     SHRINKING = "shrinking"
-    """5% of the contributors leave before each iteration after the first."""
+    """5% of the contributors leave before each iteration after the first, down to a quorum."""
     EARLY = "early"
-    """The next query is planned from 78% of the answers, and 1% miss the last deadline."""
+    """Until contributors are pinned, plans use 78% of the answers, and 1% miss the deadline."""
 
 
 @dataclass
@@ -117,7 +118,8 @@ class Fleet:
             if self.schedule is not Schedule.COMPLETE:
                 receivers = generator.permutation(receivers).tolist()
             if iterations and self.schedule is Schedule.SHRINKING:
-                receivers = receivers[len(receivers) // 20 :]
+                surplus = len(receivers) - -(-3 * len(measurements) // 5)
+                receivers = receivers[min(len(receivers) // 20, surplus) :]
             arrivals = [(receiver, measurements[receiver]) for receiver in receivers]
             outcome = self._run_iteration(outcome, arrivals, iterations)
         contributors = iterations[-1].total.contributors
@@ -158,7 +160,8 @@ class Fleet:
     ) -> Query | Occupancy:
         """Append `query`'s iteration to `iterations`. Return the result or the next query."""
         shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
-        is_early = self.schedule is Schedule.EARLY
+        is_pinned = len(iterations) >= MAX_UNPINNED_ITERATION_COUNT
+        is_early = self.schedule is Schedule.EARLY and not is_pinned
         early_count = round(0.78 * len(arrivals)) if is_early else len(arrivals)
         timely_count = round(0.99 * len(arrivals)) if is_early else len(arrivals)
 
@@ -243,7 +246,6 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
     return (
         f"| {name} | {match_rate:.2%} | {np.mean([s.occupancy.saturated for s in solutions]):.1%} "
         f"({np.mean([e.saturated for e in expected]):.1%}) | "
-        f"{np.mean([not s.occupancy.is_verified for s in solutions]):.1%} | "
         f"{np.mean(iteration_counts):.3f} | {np.mean(np.greater(iteration_counts, 2)):.1%} | "
         f"{np.percentile(iteration_counts, 99, method='higher')} | {max(iteration_counts)} | "
         f"{np.mean([s.byte_count for s in solutions]):,.0f} | "

@@ -3,10 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from benchmarks.worlds import World, create_matrix
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import (
+    MAX_SCAN_COUNT,
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
@@ -82,6 +84,17 @@ def test_proposals_are_the_large_terms(sizes, rice_bits):
     assert np.abs(votes[votes > 0] - 2 * terms[votes > 0] / 5).mean() < 0.6
 
 
+@pytest.mark.parametrize("family", ["count-sketch", "sparse", "heavy-tailed"])
+def test_proposals_are_the_large_terms_of_sparse_matrices(family):
+    matrix = create_matrix(World(0, matrix_family=family), 0)
+    measurement = np.random.default_rng(2).standard_normal(64) + 0.5
+    query = Query((), (), (SCAN,), 2 * 256, 2)
+    votes = get_total(LocalPursuit(matrix, step_count=1), query, measurement).votes
+    terms = compute_terms(matrix, measurement, ())
+    assert votes[terms > 4.5].all()
+    assert not votes[terms < 0.5].any()
+
+
 def test_local_steps_uncover_a_masked_channel():
     matrix = create_matrices(1, 64, 4096)[0]
     measurement = 1000 * matrix[:, 10] + 30 * matrix[:, 20] + matrix[:, 30]
@@ -122,10 +135,12 @@ def test_answer_does_not_depend_on_the_measurement_sign(band):
         (Query((256,)).encoded, [1] * 32),
         (Query((), (256,)).encoded, [1] * 32),
         (Query(tuple(range(32))).encoded, [1] * 32),
-        (Query(states=(SCAN,) * 4).encoded, [1] * 32),
+        (Query(states=(SCAN,) * (MAX_SCAN_COUNT + 1)).encoded, [1] * 32),
         (Query((), (0,) * 512, (State(0, REPORT_UNORDERED),) * 33).encoded, [1] * 32),
         (replace(QUERY, proposal_threshold=0).encoded, [1] * 32),
         (replace(QUERY, rice_bits=15).encoded, [1] * 32),
+        (replace(QUERY, sketch_count=0).encoded, [1] * 32),
+        (replace(QUERY, sketch_count=9).encoded, [1] * 32),
     ],
     ids=len,
 )

@@ -118,7 +118,7 @@ def test_receiver_matrix_and_measurement_log(cluster, expected):
     )
     receiver.advance(0)
     (answer,) = (message for _, message in receiver.outbox if type(message) is Answer)
-    active_code, idle_code = answer.payloads[frame]
+    active_code, idle_code = answer.payloads[frame][:2]
     assert active_code > 150 > idle_code
 
 

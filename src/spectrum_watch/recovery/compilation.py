@@ -6,34 +6,40 @@ functions once before forking; they start no thread.
 
 import numpy as np
 
+from spectrum_watch.recovery.progress import Progress
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_SCAN, Query, State
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import ScoreSum, decode_sum, sum_payloads
 
 _SHAPE = Shape(8, 16)
-_QUERY = Query(states=(State(0, REPORT_MEMBERS | REPORT_SCAN),), is_last=True)
+_QUERY = Query(states=(State(0, REPORT_MEMBERS | REPORT_SCAN),))
 
 
 def compile_kernels() -> None:
     """Load the kernels of a receiver and an aggregator."""
-    _sum_one_answer()
+    _sum_one_answer(_QUERY)
 
 
 def compile_fusion_kernels() -> None:
     """Also load those of the planner and the verifier, which only a coordinator imports."""
+    from spectrum_watch.recovery.elimination import create_elimination_query
     from spectrum_watch.recovery.iteration import Iteration
     from spectrum_watch.recovery.planner import Policy, plan_query
-    from spectrum_watch.recovery.verifier import MAX_ITERATION_COUNT, verify_frame
+    from spectrum_watch.recovery.verifier import verify_frame
 
-    iterations = [Iteration(_QUERY, _sum_one_answer())]
+    iterations = [Iteration(_QUERY, _sum_one_answer(_QUERY))]
     plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
-    verify_frame(_SHAPE, iterations * MAX_ITERATION_COUNT)
+    verify_frame(_SHAPE, iterations)
+    iterations[0].decode_evidence(_SHAPE).remove_correlated_peaks()
+    # This query measures every channel, so it ends the frame.
+    query = create_elimination_query(_SHAPE, Progress(1), list(range(_SHAPE.channel_count)))
+    verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))])
 
 
-def _sum_one_answer() -> ScoreSum:
+def _sum_one_answer(query: Query) -> ScoreSum:
     pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
-    answer = pursuit.answer_query(_QUERY.encoded, np.ones(8, "<f4").tobytes())
-    total, _ = sum_payloads(_SHAPE, _QUERY.encoded, {0: answer})
+    answer = pursuit.answer_query(query.encoded, np.ones(8, "<f4").tobytes())
+    total, _ = sum_payloads(_SHAPE, query.encoded, {0: answer})
     assert total is not None
-    return decode_sum(_SHAPE, _QUERY, total.contributors, total.encode())
+    return decode_sum(_SHAPE, query, total.contributors, total.encode())

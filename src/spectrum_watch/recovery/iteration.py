@@ -4,16 +4,16 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
+import numpy as np
+
 from spectrum_watch.recovery.kernels.bounds import Criterion
-from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
-from spectrum_watch.recovery.kernels.votes import summarize_scans
+from spectrum_watch.recovery.kernels.coherence import detect_coherence
+from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms, list_decisive_terms
+from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, summarize_scans
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.votes import build_width
-
-REORDERING_RISKS = (0.01, 0.01, 0.02, 0.05, 0.1)
-"""The highest accepted risk of a reordering, by iteration. The last holds for all later ones."""
 
 
 class Evidence(NamedTuple):
@@ -23,6 +23,16 @@ class Evidence(NamedTuple):
     table: TermTable
     scans: bytes
     """Records of `kernels.votes.SCAN_TYPE`."""
+    is_coherent: bool
+    """The ordered candidates' sketches show coherent matrices."""
+
+    def remove_correlated_peaks(self) -> "Evidence":
+        """Return this without the terms and votes that other, unfitted channels may explain."""
+        scans = np.frombuffer(self.scans, SCAN_TYPE)
+        return self._replace(
+            table=self.table._replace(peak_terms=list_decisive_terms(self.table)),
+            scans=scans[scans["fitted_count"].argmax()].tobytes() if len(scans) else b"",
+        )
 
 
 @dataclass(slots=True, eq=False)
@@ -39,16 +49,19 @@ class Iteration:
             if len(total.votes):
                 law = build_width(shape.projection_count, query.proposal_threshold).law
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
-            self._evidence = Evidence(count, table, scans)
+            end = query.layout.coarse_count
+            start = end - len(query.ordered_candidates) * query.sketch_count
+            is_coherent = start < end and detect_coherence(
+                total.moments[start:end], total.moments[end + start : 2 * end], query.sketch_count,
+                count, shape.projection_count, shape.channel_count,
+            )  # fmt: skip
+            self._evidence = Evidence(count, table, scans, is_coherent)
         return self._evidence
 
 
 @lru_cache(maxsize=8192)
-def create_criterion(
-    shape: Shape, contributor_count: int, iteration_number: int = 1, risk_fraction: float = 1.0
-) -> Criterion:
+def create_criterion(shape: Shape, contributor_count: int, is_coherent: bool = False) -> Criterion:
     threshold = compute_threshold(shape, contributor_count) / contributor_count
-    risk = risk_fraction * REORDERING_RISKS[min(iteration_number, len(REORDERING_RISKS)) - 1]
     return Criterion(
-        shape.projection_count, shape.max_support_size, contributor_count, threshold, risk
+        shape.projection_count, shape.max_support_size, contributor_count, threshold, is_coherent
     )

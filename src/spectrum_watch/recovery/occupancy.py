@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import dataclass
-from itertools import compress
 from typing import NamedTuple
 
 from spectrum_watch.recovery.crowding import Crowding
@@ -39,8 +38,6 @@ class Occupancy:
     """The contributors' mean residual power per projection, in dB of the measurement's unit."""
     crowding_evidence: float = 0.0
     """This frame's input to `crowding.CrowdingMonitor`."""
-    is_verified: bool = True
-    """False if the frame ended at an iteration limit, so that SOMP may list other channels."""
     base_channels: tuple[int, ...] = ()
     """Those that SOMP selects before its order matters. A hint for later frames."""
     margins: tuple[Margin, ...] = ()
@@ -60,14 +57,12 @@ def build_occupancy(
     table: TermTable,
     rows: Integers,
     crowding: Crowding,
-    is_verified: bool,
+    base_channels: tuple[int, ...],
 ) -> Occupancy:
     """Return the frame whose path visits `rows` of `table`."""
-    details, scores, level_db, has_more = describe_members(
-        criterion, table, rows, shape.term_variance
-    )
-    channels, supporter_counts, is_base = details.tolist()
-    is_full = len(channels) == shape.max_support_size or (has_more and not is_verified)
+    details, scores, level_db = describe_members(criterion, table, rows, shape.term_variance)
+    channels, supporter_counts = details.tolist()
+    is_full = len(channels) == shape.max_support_size
     return Occupancy(
         saturated=is_full or crowding.is_saturated,
         channels=tuple(channels),
@@ -75,7 +70,6 @@ def build_occupancy(
         supporter_counts=tuple(supporter_counts),
         residual_level_db=level_db,
         crowding_evidence=crowding.evidence,
-        is_verified=is_verified,
-        base_channels=tuple(compress(channels, is_base)),
+        base_channels=base_channels,
         margins=tuple(map(Margin._make, list_margins(criterion, table, rows).tolist())),
     )

@@ -1,30 +1,33 @@
 """Chooses each query of a frame. A poor choice costs bytes or iterations, not a channel.
 
 The planner puts a price, in answer bytes, on one more iteration. It requests a state, a term or a
-wider scan if the probability of needing it, times that price, exceeds its size. Its one decision
-that can affect a map is to mark a query as the last; the map may then be flagged unverified.
+wider scan if the probability of needing it, times that price, exceeds its size. Where its plans
+make no progress, `elimination.py` takes the next step.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 
+from spectrum_watch.recovery.coherence import choose_sketch_count
+from spectrum_watch.recovery.elimination import create_elimination_query
 from spectrum_watch.recovery.hints import NO_PRIORS, Hints, create_prediction, derive_hints
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
-from spectrum_watch.recovery.kernels.forecast import Effort, forecast_paths, predict_members
+from spectrum_watch.recovery.kernels.forecast import Effort, Paths, forecast_paths, predict_members
 from spectrum_watch.recovery.kernels.model import Model
 from spectrum_watch.recovery.kernels.observations import HISTORY_LENGTH, build_model
-from spectrum_watch.recovery.kernels.path import REPORT_ORDERED, verify_path
+from spectrum_watch.recovery.kernels.path import REPORT_ORDERED
 from spectrum_watch.recovery.kernels.queries import assemble_query
 from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.progress import Progress
 from spectrum_watch.recovery.query import (
-    REPORT_MEMBERS,
+    MAX_STATE_COUNT,
+    MAX_TERM_BYTE_COUNT,
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
     Query,
@@ -33,7 +36,8 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import choose_width, find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
-    MAX_ITERATION_COUNT,
+    follow_path,
+    is_coherent,
     is_overfull,
     join_usable_scans,
     list_confirmed_channels,
@@ -42,16 +46,17 @@ from spectrum_watch.recovery.votes import ProposalWidth
 
 _STATE_BYTE_COUNT = 25
 """About the least that one more state adds to an answer."""
-_FALLBACK_STATE = State(0, REPORT_MEMBERS)
-"""Lets a last iteration end the frame even if late answers undo a channel's confirmation."""
 _MIN_FIRST_PROPOSALS_PER_CHANNEL = 6
 _MAX_EARLY_PLAN_COUNT = 2
 """Later plans must predict close contests, which a partial sum cannot."""
-_PLANNED_RISK_FRACTION = 0.6
-"""Of the verifier's limit. A reordering that is planned at the limit would fail half the time."""
+_MIN_DEPTH = 3
+"""With coherent matrices, a query covers this many steps more than twice the last one verified."""
+_MAX_STALLED_COUNT = 2
+"""After this many iterations without progress, the next step is found by elimination."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 # Common random numbers make a plan a pure function of the iterations.
 _NORMALS = np.random.default_rng(0).standard_normal(2039)
+_NOISE_OFFSET_COUNT = 16
 
 
 class Stage(NamedTuple):
@@ -136,55 +141,76 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
     if hints.base_size:
         states.append(State((1 << hints.base_size) - 1, REPORT_NON_MEMBERS))
     return _AnnotatedQuery(
-        tuple(hints.channels), (), tuple(states), width.threshold_code, width.rice_bits, hints=hints
-    )
+        tuple(hints.channels), (), tuple(states), width.threshold_code, width.rice_bits,
+        choose_sketch_count(len(hints.channels), count), hints=hints,
+    )  # fmt: skip
 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
     """Return the query that follows `iterations`, which did not verify."""
+    timely_counts = _list_timely_counts(iterations[-1])
+    count = _predict_contributor_count(timely_counts, policy)
+    start = _choose_start(shape, iterations, count)
     if is_overfull(shape, iterations):
         support = list_confirmed_channels(shape, iterations)[: shape.max_support_size]
         state = State((1 << len(support)) - 1, REPORT_ORDERED)
-        return Query(tuple(support), (), (state, _FALLBACK_STATE), is_last=True)
+        return Query(tuple(support), (), (state,), is_last=True)
+    if start and start.stalled_count >= _MAX_STALLED_COUNT and len(iterations) > HISTORY_LENGTH:
+        table = iterations[-1].decode_evidence(shape).table
+        guesses = table.channels[np.argsort(-table.peak_terms, kind="stable")]
+        return create_elimination_query(shape, start, guesses[: shape.projection_count].tolist())
     number, budget = len(iterations) + 1, policy.budget
-    timely_counts = _list_timely_counts(iterations[-1])
-    count = _predict_contributor_count(timely_counts, policy)
-    criterion = create_criterion(shape, count, number, _PLANNED_RISK_FRACTION)
+    count = start.contributors.bit_count() if start else count
+    criterion = create_criterion(shape, count, is_coherent(shape, iterations))
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
     effort, max_byte_count, min_presence = budget.get_stage(number)
-    model = _build_model(shape, criterion, iterations, budget)
+    model = _build_model(shape, criterion, iterations, budget, 0.0 if start else budget.turnover)
     candidates, paths = forecast_paths(
-        criterion, model, _NORMALS[number:], effort, _STATE_BYTE_COUNT / price
-    )
+        criterion, model, np.array(start.channels if start else (), np.int64),
+        _NORMALS[number % _NOISE_OFFSET_COUNT :], effort, _STATE_BYTE_COUNT / price,
+    )  # fmt: skip
+    if criterion.is_coherent and start and (previous := iterations[-1].query.start):
+        _limit_depth(paths, 3 * len(start.channels) - 2 * len(previous.channels) + _MIN_DEPTH)
     widths, width_table = get_widths(shape, count)
     channels, states, reports, width_index = assemble_query(
         criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
-        shape.channel_count, price, max_byte_count, 2 < number < MAX_ITERATION_COUNT, min_presence,
+        shape.channel_count, price, max_byte_count, number > 2, min_presence,
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)
-    query = replace(query, timely_counts=timely_counts)
-    if number < MAX_ITERATION_COUNT:
-        return query
-    # The predicted result may hold a channel that no term confirms, which makes it ineligible.
-    predicted = compress(query.ordered_candidates, states[0].tolist())
-    safe = set(predicted).intersection(list_confirmed_channels(shape, iterations))
-    bits = sum((channel in safe) << i for i, channel in enumerate(query.ordered_candidates))
-    last_states = (*query.states, State(bits, REPORT_ORDERED), _FALLBACK_STATE)
-    return replace(query, states=last_states, is_last=True)
+    sketch_count = choose_sketch_count(len(query.ordered_candidates), count)
+    query = replace(query, sketch_count=sketch_count, start=start, timely_counts=timely_counts)
+    while len(query.states) > MAX_STATE_COUNT or query.layout.term_byte_count > MAX_TERM_BYTE_COUNT:
+        query = replace(query, states=query.states[1:])
+    return query
+
+
+def _limit_depth(paths: Paths, max_size: int) -> None:
+    """Drop the states over `max_size` from `paths`. Each would need its own scan."""
+    is_deep = paths.members.sum(axis=1) > max_size
+    paths.visit_probabilities[is_deep] = paths.is_trunk[is_deep] = 0
+
+
+def _choose_start(shape: Shape, iterations: Sequence[Iteration], count: int) -> Progress | None:
+    """Return the verified progress if the next `count` contributors are probably the last ones.
+
+    Otherwise the query must cover the whole path.
+    """
+    contributors = iterations[-1].total.contributors
+    if len(iterations) < 2 or iterations[-2].total.contributors != contributors:
+        return None
+    if len(iterations) <= _MAX_EARLY_PLAN_COUNT and count != contributors.bit_count():
+        return None
+    return follow_path(shape, iterations, contributors.bit_count())[0]
 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
     """Return whether the last iteration should be complete before another query is planned."""
     if len(iterations) > _MAX_EARLY_PLAN_COUNT:
         return True
-    evidence = iterations[-1].decode_evidence(shape)
-    criterion = create_criterion(
-        shape, max(policy.expected_count, evidence.contributor_count), len(iterations)
-    )
-    scans = join_usable_scans(shape, iterations)
-    return len(verify_path(criterion, evidence.table, scans, shape.channel_count)) > 0
+    count = max(policy.expected_count, iterations[-1].total.contributors.bit_count())
+    return len(follow_path(shape, iterations, count)[1]) > 0
 
 
 def _list_timely_counts(iteration: Iteration) -> tuple[int, ...]:
@@ -208,16 +234,23 @@ def _predict_contributor_count(timely_counts: Sequence[int], policy: Policy) -> 
 
 
 def _build_model(
-    shape: Shape, criterion: Criterion, iterations: Sequence[Iteration], budget: Budget
+    shape: Shape,
+    criterion: Criterion,
+    iterations: Sequence[Iteration],
+    budget: Budget,
+    turnover: float,
 ) -> Model:
     history = [iteration.decode_evidence(shape) for iteration in iterations[-HISTORY_LENGTH:]]
+    if criterion.is_coherent:
+        history = [evidence.remove_correlated_peaks() for evidence in history]
     query, priors, length = iterations[-1].query, NO_PRIORS, len(history)
     if isinstance(query, _AnnotatedQuery) and query.hints:  # Later iterations measure all that.
         priors = query.hints.derive_priors(history[-1].table.levels_db.item(0))
     history += history[-1:] * (HISTORY_LENGTH - length)  # A kernel has one signature.
+    counts, tables, scans, _ = zip(*history, strict=True)
     model: Model = build_model(
-        criterion, *zip(*history, strict=True), length, shape.channel_count, budget.turnover,
-        priors, budget.min_vote_sigma,
+        criterion, counts, tables, scans, length, shape.channel_count, turnover, priors,
+        budget.min_vote_sigma,
     )  # fmt: skip
     return model
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.coherence import compute_sketch_codes
 from spectrum_watch.recovery.kernels.answers import (
     answer_encoded_query,
     compute_max_answer_size,
@@ -20,7 +21,9 @@ from spectrum_watch.recovery.matrix import prepare_matrix
 LOCAL_STEP_COUNT = 3
 OUTPUT_HEADROOM_BYTES = 1 << 16
 
-KernelArguments = tuple[NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], int]
+KernelArguments = tuple[
+    NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], NDArray[np.uint8], int
+]
 """The arguments of `write_answer` that describe the receiver."""
 
 _HUGE_PAGE_SIZE = 2 << 20
@@ -45,7 +48,7 @@ class LocalPursuit:
         prepared = prepare_matrix(matrix)
         self.shape = prepared.shape
         channel_count, projection_count = prepared.columns.shape
-        packed_shape = (-(-projection_count // 8) * 2, channel_count)
+        packed_shape = (-(-projection_count // 8) * 2 + 1, channel_count)
         output_size = compute_max_answer_size(channel_count) + OUTPUT_HEADROOM_BYTES
         columns, packed, output = _allocate_huge_pages(
             [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
@@ -60,6 +63,7 @@ class LocalPursuit:
             nibbles,
             pack_columns(exact, nibbles),
             whitening,
+            compute_sketch_codes(exact),
             step_count,
         )
         self.output = output

@@ -2,13 +2,14 @@
 
 A query is self-contained: a receiver needs only its measurement to answer. It lists candidate
 channels and *states*. A state is a subset of the ordered candidates to fit, with the reports to
-return from that fit. On the wire a query is a sequence of little-endian uint16: the five header
+return from that fit. On the wire a query is a sequence of little-endian uint16: the six header
 fields, the ordered and the unordered candidates, then each state's reports and member bitmap.
 
 An answer holds all 8-bit codes, then all 16-bit codes, then the scans, each in the order of states:
 
     uint8     per ordered candidate: its term with only its predecessors fitted
     uint8     MEMBERS: each member's leave-one-out term. UNORDERED: each unordered candidate's term
+    uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     uint16    after all levels, NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -25,19 +26,23 @@ from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.progress import Progress
 
 MAX_ORDERED_COUNT = 255
 MAX_UNORDERED_COUNT = 512
 MAX_STATE_COUNT = 255
-MAX_SCAN_COUNT = 3
+MAX_SCAN_COUNT = 24
+MAX_SKETCH_COUNT = 8
 MAX_TERM_BYTE_COUNT = 16384
 MAX_RICE_BITS = 14
-HEADER_FIELD_COUNT = 5
+HEADER_FIELD_COUNT = 6
 
 REPORT_MEMBERS = 1
 REPORT_NON_MEMBERS = 2
 REPORT_UNORDERED = 4
 REPORT_SCAN = 8
+SCAN_WITHOUT_STEPS = 16
+"""With REPORT_SCAN: propose from the state's own residual, without local pursuit steps."""
 
 MAX_COARSE_CODE = 255
 MAX_PRECISE_CODE = 65535
@@ -84,12 +89,18 @@ class Query:
     """The smallest term that a scan proposes, times THRESHOLD_CODES_PER_TERM. A proposal's weight
     is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
     rice_bits: int = 0
+    sketch_count: int = 1
     is_last: bool = field(default=False, compare=False)
-    """The frame may end with this query even if it does not verify. Not encoded."""
+    """This query fits the channels to list for an over-full band. Not encoded, like those below."""
+    start: Progress | None = field(default=None, compare=False)
+    """The verifier's result for the earlier iterations. Its channels are the first candidates."""
+    is_elimination: bool = field(default=False, compare=False)
+    """See `elimination.py`."""
 
     @cached_property
     def layout(self) -> Layout:
-        coarse_count = ordered_count = len(self.ordered_candidates)
+        ordered_count = len(self.ordered_candidates)
+        coarse_count = ordered_count * (1 + self.sketch_count)
         level_count = precise_count = scan_count = 0
         for members, reports in self.states:
             if reports & REPORT_MEMBERS:
@@ -107,7 +118,8 @@ class Query:
     def encoded(self) -> bytes:
         ordered, unordered = self.ordered_candidates, self.unordered_candidates
         counts = len(ordered), len(unordered), len(self.states)
-        fields = (*counts, self.proposal_threshold, self.rice_bits, *ordered, *unordered)
+        options = self.proposal_threshold, self.rice_bits, self.sketch_count
+        fields = (*counts, *options, *ordered, *unordered)
         size = _get_state_size(len(ordered))
         states = [(bits << 16 | reports).to_bytes(size, "little") for bits, reports in self.states]
         return struct.pack(f"<{len(fields)}H", *fields) + b"".join(states)
@@ -118,7 +130,7 @@ def decode_query(data: bytes) -> Query:
     """Invert `Query.encoded`. Checks the sizes; a receiver checks the indices that it uses."""
     if len(data) < _HEADER.size:
         raise ProtocolError(f"a query of {len(data)} bytes has no header")
-    ordered_count, unordered_count, state_count, *scan = _HEADER.unpack_from(data)
+    ordered_count, unordered_count, state_count, *options = _HEADER.unpack_from(data)
     offset = _HEADER.size + 2 * (ordered_count + unordered_count)
     size = _get_state_size(ordered_count)
     if len(data) != offset + size * state_count:
@@ -128,7 +140,7 @@ def decode_query(data: bytes) -> Query:
         State(int.from_bytes(bitmap, "little"), reports)
         for reports, bitmap in struct.iter_unpack(f"<H{size - 2}s", data[offset:])
     ]
-    query = Query(channels[:ordered_count], channels[ordered_count:], tuple(states), *scan)
+    query = Query(channels[:ordered_count], channels[ordered_count:], tuple(states), *options)
     if not _is_within_limits(query):
         raise ProtocolError(f"a query exceeds a size limit: {query.layout}")
     return query
@@ -146,6 +158,7 @@ def _is_within_limits(query: Query) -> bool:
         and len(query.states) <= MAX_STATE_COUNT
         and query.proposal_threshold > 0
         and query.rice_bits <= MAX_RICE_BITS
+        and 0 < query.sketch_count <= MAX_SKETCH_COUNT
         and not any(state.members >> ordered_count for state in query.states)
         and query.layout.scan_count <= MAX_SCAN_COUNT
         and query.layout.term_byte_count <= MAX_TERM_BYTE_COUNT

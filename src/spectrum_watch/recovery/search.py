@@ -29,7 +29,7 @@ def choose_width(shape: Shape, count: int, price: float) -> ProposalWidth:
         np.array([criterion.threshold]),
         np.full(1, SCAN_PRICE_FACTOR * price),
     )
-    _, index = choose_scans(criterion, *requirement, np.zeros(0), table, shape.channel_count)
+    _, index = choose_scans(criterion, *requirement, table, shape.channel_count)
     return widths[int(index)]
 
 

@@ -5,9 +5,11 @@ A frame is verified when both hold:
 1. SOMP, restricted to the ordered candidates, can be followed to its end.
 2. In each state on that path, every other channel is ruled out by its exact term or by its vote.
 
-Nothing here depends on how the queries were chosen. See docs/algorithm.md.
+What one iteration verifies carries over to the next, if their contributors are the same. Nothing
+here depends on the planner's predictions. See docs/algorithm.md.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,18 +18,23 @@ from spectrum_watch.recovery.crowding import (
     OVERFULL,
     Crowding,
     assess_crowding,
+    compute_max_variance_ratio,
     estimate_unexplained_share,
 )
+from spectrum_watch.recovery.elimination import eliminate_rivals
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
-from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.path import verify_path
 from spectrum_watch.recovery.kernels.results import describe_others
+from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA
+from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, Votes
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
-from spectrum_watch.recovery.query import REPORT_MEMBERS
+from spectrum_watch.recovery.progress import Progress
+from spectrum_watch.recovery.query import REPORT_SCAN
 from spectrum_watch.recovery.statistics import Shape
 
-MAX_ITERATION_COUNT = 16
+USED_ITERATION_COUNT = 8
+"""The latest iterations whose terms and votes count. It bounds the cost of each evaluation."""
 _OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
@@ -35,23 +42,50 @@ _VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' di
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
     """Return SOMP's result over the last iteration's contributors, or None if it is not known.
 
-    If its query `is_last`, the result may be unverified: in an over-full band, or at
-    MAX_ITERATION_COUNT, where there is always one.
+    For a band that `is_overfull`, the result is `saturated` and lists confirmed channels instead.
     """
     evidence = iterations[-1].decode_evidence(shape)
-    criterion = create_criterion(shape, evidence.contributor_count, len(iterations))
-    scans = join_usable_scans(shape, iterations)
-    rows = verify_path(criterion, evidence.table, scans, shape.channel_count)
-    is_verified = len(rows) > 0
-    may_end_unverified = not is_verified and iterations[-1].query.is_last
-    # The planner may have judged that from partial sums, which late answers have since changed.
-    ends_overfull = may_end_unverified and is_overfull(shape, iterations[:-1])
-    if ends_overfull or (may_end_unverified and len(iterations) >= MAX_ITERATION_COUNT):
-        rows = _choose_unverified_state(shape, criterion, iterations)
-    if not len(rows):
+    progress, rows = follow_path(shape, iterations, evidence.contributor_count)
+    if len(rows):
+        crowding = _assess_state(shape, iterations, int(rows[-1]))
+    elif _ends_overfull(shape, iterations):
+        rows, crowding = np.zeros(1, np.int64), OVERFULL
+    else:
         return None
-    crowding = OVERFULL if ends_overfull else _assess_state(shape, iterations, int(rows[-1]))
-    return build_occupancy(shape, criterion, evidence.table, rows, crowding, is_verified)
+    criterion = create_criterion(shape, evidence.contributor_count)
+    base_channels = progress.base_channels or ()
+    return build_occupancy(shape, criterion, evidence.table, rows, crowding, base_channels)
+
+
+def follow_path(
+    shape: Shape, iterations: Sequence[Iteration], contributor_count: int
+) -> tuple[Progress, Integers]:
+    """Return how far SOMP's path is verified with the threshold for `contributor_count`, and, if
+    that is its end, the rows of the last iteration's table that it visits."""
+    last = iterations[-1]
+    start, table = last.query.start, last.decode_evidence(shape).table
+    if start is None or start.contributors != last.total.contributors:
+        start = Progress(last.total.contributors)
+    elif last.query.is_elimination:
+        progress = eliminate_rivals(shape, start, last)
+        return progress or start, np.zeros(0 if progress else 1, np.int64)
+    criterion = create_criterion(shape, contributor_count, is_coherent(shape, iterations))
+    rows, state, has_stopped = verify_path(
+        criterion, table, join_usable_scans(shape, iterations), shape.channel_count,
+        len(start.channels),
+    )  # fmt: skip
+    channels, base_channels = tuple(table.channels[state].tolist()), start.base_channels
+    if base_channels is None and len(rows):
+        base_channels = tuple(table.channels[table.members[rows[0]]].tolist())
+    stalled_count = start.stalled_count + 1 if channels == start.channels else 0
+    progress = Progress(start.contributors, channels, base_channels, stalled_count)
+    return progress, rows if has_stopped else rows[:0]
+
+
+def is_coherent(shape: Shape, iterations: Sequence[Iteration]) -> bool:
+    """Return whether the matrices forbid inferring terms at one state from those at another."""
+    recent = iterations[-USED_ITERATION_COUNT:]
+    return any(item.decode_evidence(shape).is_coherent for item in recent)
 
 
 def join_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> bytes:
@@ -59,17 +93,18 @@ def join_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> bytes:
 
     A receiver that did not vote may hear what no voter does. An extra voter only adds votes.
     """
-    contributors = iterations[-1].total.contributors
-    usable = [item for item in iterations if not contributors & ~item.total.contributors]
+    contributors, recent = iterations[-1].total.contributors, iterations[-USED_ITERATION_COUNT:]
+    usable = [item for item in recent if not contributors & ~item.total.contributors]
     return b"".join([item.decode_evidence(shape).scans for item in usable])
 
 
 def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
     """Return whether exact terms show more occupied channels than SOMP can list.
 
-    Noise decides SOMP's order in such a band, and following it would build a backlog.
+    Noise decides SOMP's order in such a band, and following it would build a backlog. With coherent
+    matrices, an idle channel also stands out while a correlated one is unfitted.
     """
-    if len(iterations) < 2:
+    if len(iterations) < 2 or is_coherent(shape, iterations):
         return False
     peaks = _find_peak_fractions(shape, iterations, _OCCUPIED_FRACTION)
     return len(peaks) > shape.max_support_size
@@ -86,8 +121,8 @@ def _find_peak_fractions(
 ) -> dict[int, float]:
     """Return by channel the best excess over an idle term, as a fraction of the threshold's."""
     peaks: dict[int, float] = {}
-    for iteration in iterations:
-        count, table, _ = iteration.decode_evidence(shape)
+    for iteration in iterations[-USED_ITERATION_COUNT:]:
+        count, table, *_ = iteration.decode_evidence(shape)
         unit = create_criterion(shape, count).threshold - 1
         for channel, term in zip(table.channels.tolist(), table.peak_terms.tolist(), strict=True):
             if term - 1 >= unit * peaks.get(channel, min_fraction):
@@ -95,29 +130,40 @@ def _find_peak_fractions(
     return peaks
 
 
-def _choose_unverified_state(
-    shape: Shape, criterion: Criterion, iterations: Sequence[Iteration]
-) -> Integers:
-    """Return the row of the state of confirmed channels that is nearest to a stop of SOMP.
-
-    The result is empty if no such state reports its members. The planner includes the empty state
-    in a query that it knows to be the last.
-    """
-    table = iterations[-1].decode_evidence(shape).table
-    is_unconfirmed = ~np.isin(table.channels, list_confirmed_channels(shape, iterations))
-    is_eligible = (table.reports & REPORT_MEMBERS > 0) & ~(table.members & is_unconfirmed).any(1)
-    rows = (is_eligible & (table.members.sum(axis=1) <= shape.max_support_size)).nonzero()[0]
-    excesses = np.nan_to_num(table.terms[rows] - criterion.threshold)
-    violations = np.maximum(np.where(table.members[rows], -excesses, excesses), 0).sum(axis=1)
-    violations[table.reports[rows] == REPORT_MEMBERS] = np.inf  # Its non-members are not known.
-    return np.array(rows[violations.argsort(kind="stable")[:1]], np.int64)
+def _ends_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
+    """Repeat the planner's tests, since it may have used partial sums that late answers changed."""
+    query = iterations[-1].query
+    return (
+        query.is_last
+        and is_overfull(shape, iterations[:-1])
+        and not is_coherent(shape, iterations)
+        and set(query.ordered_candidates) <= set(list_confirmed_channels(shape, iterations[:-1]))
+    )
 
 
 def _assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Crowding:
-    """Test the channels outside a state of the last iteration, with the latest votes."""
-    count, table, _ = iterations[-1].decode_evidence(shape)
-    voted = next(item for item in reversed(iterations) if len(item.total.votes))
-    scans = voted.decode_evidence(shape).scans
-    terms, deviations = describe_others(table, row, scans, voted.total.votes)
-    share = estimate_unexplained_share(shape, count, table.members[row].tobytes().count(1), terms)
+    """Test the channels outside a state of the last iteration, with the nearest scan's votes."""
+    count, table, *_ = iterations[-1].decode_evidence(shape)
+    size = table.members[row].tobytes().count(1)
+    terms, deviations = describe_others(table, row, *_find_nearest_scan(shape, iterations, size))
+    variance = 1.0
+    if is_coherent(shape, iterations):
+        variance = compute_max_variance_ratio(shape, size)
+        deviations = deviations.clip(deviations.mean() - CLIP_SIGMA) / math.sqrt(variance)
+    share = estimate_unexplained_share(shape, math.ceil(count / variance), size, terms)
     return assess_crowding(shape, count, deviations, share, _VOTE_SENSITIVITY)
+
+
+def _find_nearest_scan(
+    shape: Shape, iterations: Sequence[Iteration], size: int
+) -> tuple[bytes, Votes]:
+    """Return the record and the votes of the latest scan that fitted at least `size` channels, and
+    of those in its iteration the one that fitted fewest. A verified state of `size` has one."""
+    for iteration in reversed(iterations):
+        states = iteration.query.states
+        sizes = [members.bit_count() for members, reports in states if reports & REPORT_SCAN]
+        if max(sizes, default=-1) >= size:
+            break
+    index = sizes.index(min(item for item in sizes if item >= size))
+    record = iteration.decode_evidence(shape).scans[index * SCAN_TYPE.itemsize :]
+    return record[: SCAN_TYPE.itemsize], iteration.total.votes.reshape(len(sizes), -1)[index]

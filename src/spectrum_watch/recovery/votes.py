@@ -61,12 +61,15 @@ def build_width(projection_count: int, threshold_code: int) -> ProposalWidth:
     fraction = float(probabilities[0] @ proposed)
     rice_bits = max(round(math.log2(math.log(2) / fraction)), 0)
     gap_bits = rice_bits + 1 / (1 - (1 - fraction) ** 2**rice_bits)
+    # If a few receivers hold all of a score's excess, their weights are linear in it.
+    local_slope = min(slope, MAX_WEIGHT / projection_count)
+    fading_means = np.minimum(means, means[0] + local_slope * (mean_terms - mean_terms[0]))
     law = (
         variances[0],
         third_moment / variances[0] ** 1.5,
         mean_terms,
-        # If a few receivers hold all of a score's excess, their weights are linear in it.
-        np.minimum(means, means[0] + slope * (mean_terms - mean_terms[0])),
+        fading_means,
+        np.minimum(fading_means, _shift_null_law(projection_count) @ weights),
         variances - covariances**2 / term_variances,
     )
     return ProposalWidth(
@@ -88,3 +91,13 @@ def _tilt_null_law(projection_count: int) -> tuple[Floats, Floats]:
     logs = (projection_count - 3) / 2 * np.log1p(-terms / projection_count) + tilts[:, None] * terms
     probabilities = np.exp(logs - logs.max(axis=1, keepdims=True))
     return correlations, probabilities / probabilities.sum(axis=1, keepdims=True)
+
+
+@lru_cache(maxsize=8)
+def _shift_null_law(projection_count: int) -> Floats:
+    """Return the probabilities, at the mean terms of `_tilt_null_law`, if no amplitude fades."""
+    correlations, tilted = _tilt_null_law(projection_count)
+    shares = np.maximum(tilted @ correlations**2 - 1, 0)[:, None] / (projection_count - 1)
+    noise = (correlations - np.sqrt(shares * projection_count)) / np.sqrt(1 - shares)
+    probabilities = np.interp(noise, correlations, tilted[0], 0, 0)
+    return np.asarray(probabilities / probabilities.sum(axis=1, keepdims=True))

@@ -37,6 +37,7 @@ from spectrum_watch.recovery.query import (
     MAX_PRECISE_CODE,
     MAX_RICE_BITS,
     MAX_SCAN_COUNT,
+    MAX_SKETCH_COUNT,
     MAX_STATE_COUNT,
     MAX_TERM_BYTE_COUNT,
     MAX_UNORDERED_COUNT,
@@ -45,6 +46,7 @@ from spectrum_watch.recovery.query import (
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
     REPORT_UNORDERED,
+    SCAN_WITHOUT_STEPS,
     THRESHOLD_CODES_PER_TERM,
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
@@ -64,6 +66,7 @@ def answer_encoded_query(
     packed: Words,
     packed_norm: float,
     whitening: Floats,
+    sketches: Bytes,
     step_count: int,
     output: Bytes,
 ) -> int:
@@ -73,7 +76,9 @@ def answer_encoded_query(
     words = np.frombuffer(query, np.uint16)
     values = np.frombuffer(measurement, np.float32)
     return int(
-        write_answer(words, values, columns, packed, packed_norm, whitening, step_count, output)
+        write_answer(
+            words, values, columns, packed, packed_norm, whitening, sketches, step_count, output
+        )
     )
 
 
@@ -85,6 +90,7 @@ def write_answer(
     packed: Words,
     packed_norm: float,
     whitening: Floats,
+    sketches: Bytes,
     step_count: int,
     output: Bytes,
 ) -> int:
@@ -125,8 +131,12 @@ def write_answer(
             _write_unordered_terms(residual, columns, unordered, floor, output[coarse_offset:])
             coarse_offset += len(unordered)
         if state[0] & REPORT_SCAN:
-            correlations = pursue_residual(fit, depth, residual, floor, columns, packed, step_count)
+            count = 1 if state[0] & SCAN_WITHOUT_STEPS else step_count
+            correlations = pursue_residual(fit, depth, residual, floor, columns, packed, count)
             size += write_proposals(correlations, threshold, words[4] + 0, output[size:])
+    for channel in ordered:
+        for index in range(words[5]):
+            output[coarse_offset], coarse_offset = sketches[channel, index], coarse_offset + 1
     return int(size)
 
 
@@ -156,6 +166,7 @@ def _measure_answer(
         and words[2] <= MAX_STATE_COUNT
         and words[3] > 0
         and words[4] <= MAX_RICE_BITS
+        and 0 < words[5] <= MAX_SKETCH_COUNT
         and len(words) - HEADER_FIELD_COUNT - words[0] - words[1]
         == words[2] * ((words[0] + 31) // 16)
     ):
@@ -164,7 +175,7 @@ def _measure_answer(
     is_valid = True
     for index in range(len(ordered) + len(unordered)):
         is_valid &= words[HEADER_FIELD_COUNT + index] < channel_count
-    coarse_count, level_count, precise_count, scan_count = len(ordered), 0, 0, 0
+    coarse_count, level_count, precise_count, scan_count = len(ordered) * (1 + words[5]), 0, 0, 0
     for state in states:
         member_count = 0
         for index in range(16 * len(state) - 16):

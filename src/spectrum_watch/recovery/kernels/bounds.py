@@ -1,16 +1,16 @@
 """The verifier's two bounds on terms at states that no query measured. See docs/algorithm.md.
 
 With k channels fitted, a channel's *share* of the residual is (mean term - 1) / (M - k - 1). In
-expectation, fitting another channel never lowers a share, and raises it by at most the factor
-1 / (1 - that channel's masking). Around the expectation, each fitted channel adds one *drift* of
-noise.
+expectation, fitting another channel never lowers a share, whatever the amplitudes and the coverage.
+Around the expectation, each fitted channel adds one *drift* of noise. Both need incoherent matrices
+(`recovery/coherence.py`); with others, nothing is inferred from one state about another.
 """
 
 import math
 from typing import NamedTuple
 
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, compile_leaf
-from spectrum_watch.recovery.kernels.arrays import count_flags
+from spectrum_watch.recovery.kernels.arrays import count_extra, count_flags
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
 VOTE_SIGMA = 3.0
@@ -36,8 +36,8 @@ class Criterion(NamedTuple):
     contributor_count: int
     threshold: float
     """As a mean term."""
-    max_risk: float
-    """The highest probability of failure at which a reordering is accepted."""
+    is_coherent: bool
+    """The matrices do not permit the bounds of this module."""
 
 
 @compile_leaf
@@ -65,15 +65,17 @@ def compute_skip_ceiling(
     target: Flags,
     target_terms: Floats,
     prefix_terms: Floats,
-    maskings: Floats,
 ) -> float:
     """Return a ceiling such that SOMP goes from state `start` to its superset `target`, in some
     order, if no other channel's term at `target` reaches it. Return 0 if there is none.
 
     In each state between the two, the first missing channel has all its predecessors fitted. It
     must beat the threshold and every channel outside `target`, however many others are missing.
-    A NaN term is ignored.
+    Alternatively, m missing channels together have at least its leave-one-out share at `target`,
+    so the best of them has 1 / m of that. A NaN term is ignored.
     """
+    if criterion.is_coherent:
+        return 0.0
     start_dimension = target_dimension = criterion.projection_count - 1
     rival = 1 + MIN_CEILING_FRACTION * (criterion.threshold - 1)
     for column in range(len(target)):
@@ -109,7 +111,7 @@ def compute_skip_ceiling(
             continue
         for missing_count in range(1, remaining_count + 1):
             dimension = target_dimension + missing_count
-            share = max(subset_share, target_share / (1 + (missing_count - 1) * maskings[column]))
+            share = max(subset_share, target_share / missing_count)
             margin = compute_margin(criterion, level, dimension, missing_count)
             excess = min(share, target_share) * dimension - margin
             ceiling = min(ceiling, 1 + excess * target_dimension / dimension)
@@ -120,28 +122,20 @@ def compute_skip_ceiling(
 
 @compile_leaf
 def measure_offset(
-    criterion: Criterion,
-    state: Flags,
-    ceiling: float,
-    maskings: Floats,
-    fitted: Flags,
-    fitted_count: int,
+    criterion: Criterion, state: Flags, ceiling: float, fitted: Flags, fitted_count: int
 ) -> tuple[float, float]:
     """Return the least expected term, where `fitted` is fitted instead of `state`, of a channel
     that reaches `ceiling` at `state`, and that term's variance.
 
-    `fitted_count` includes the fitted channels that are not columns of `state`.
+    `fitted_count` includes the fitted channels that are not columns of `state`. The term is 0
+    unless `fitted` is a superset, since an unfitted channel can mask another completely.
     """
-    dimension, distance, gain = criterion.projection_count - 1, fitted_count, 1.0
-    for column in range(len(state)):
-        if state[column]:
-            dimension -= 1
-            distance += -1 if fitted[column] else 1
-            gain *= 1 if fitted[column] else 1 - maskings[column]
-    term = 1 + (ceiling - 1) * gain * (criterion.projection_count - fitted_count - 1) / dimension
-    variance = distance * compute_drift_variance(criterion, term, dimension)
-    # Masking scales only the signal. The other receivers' noise stays in the term.
-    return term, variance + 2 * (1 - gain) ** 2 / criterion.contributor_count
+    size = count_flags(state)
+    if count_extra(state, fitted) or (criterion.is_coherent and fitted_count > size):
+        return 0.0, 0.0
+    dimension = criterion.projection_count - size - 1
+    term = 1 + (ceiling - 1) * (criterion.projection_count - fitted_count - 1) / dimension
+    return term, (fitted_count - size) * compute_drift_variance(criterion, term, dimension)
 
 
 @compile_leaf
@@ -151,11 +145,9 @@ def compute_floor(offset: tuple[float, float], noise_variance: float, sigma: flo
 
 
 @compile_leaf
-def compute_term_floor(
-    criterion: Criterion, state: Flags, ceiling: float, maskings: Floats, fitted: Flags
-) -> float:
+def compute_term_floor(criterion: Criterion, state: Flags, ceiling: float, fitted: Flags) -> float:
     """Return the least 8-bit term at `fitted` of a channel that reaches `ceiling` at `state`."""
-    offset = measure_offset(criterion, state, ceiling, maskings, fitted, count_flags(fitted))
+    offset = measure_offset(criterion, state, ceiling, fitted, count_flags(fitted))
     return float(compute_floor(offset, compute_rounding_variance(criterion), TERM_SIGMA))
 
 

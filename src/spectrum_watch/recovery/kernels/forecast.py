@@ -31,13 +31,12 @@ from spectrum_watch.recovery.kernels.model import (
     predict_terms,
     reorder_model,
 )
-from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
 from spectrum_watch.recovery.kernels.trunk import Trunk, plan_trunk, predict_order
 
 _MAX_HYPOTHESIS_COUNT = 48
 _MAX_PREDICTED_ENTRY_COUNT = 400_000  # The model entries that sampling may read.
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
-_TAIL_LENGTH = 4  # The steps that decide the result if the earlier ones can be reordered.
+_TAIL_LENGTH = 4  # The steps that decide the result if the earlier ones can be skipped.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
 _NOISE_SCALES = (1.0, 1.0, 1.8)  # A mixture, so that few samples reach rare states.
 _NOISE_WEIGHTS = (1.25, 1.25, 0.5)
@@ -91,7 +90,7 @@ class _Sampler(NamedTuple):
     """The number of states, and of steps."""
     rows: Integers
     path_members: Flags
-    """The last row stays empty."""
+    """The last row holds the verified state."""
     path_terms: Floats
     """With noise, and 0 for an absent channel."""
     noise: Floats
@@ -101,26 +100,29 @@ class _Sampler(NamedTuple):
 
 @compile_entry_point
 def forecast_paths(
-    criterion: Criterion, model: Model, normals: Floats, effort: Effort, min_probability: float
+    criterion: Criterion,
+    model: Model,
+    start: Integers,
+    normals: Floats,
+    effort: Effort,
+    min_probability: float,
 ) -> tuple[NDArray[np.void], Paths]:
     """Return the model's candidates in the predicted order of selection, and the sampled paths,
-    which have them as columns. Noise is taken from `normals`. A hypothesis under `min_probability`
-    is ignored."""
-    order, terms, deviations = predict_order(criterion, model)
+    which have them as columns and continue from the verified channels `start`. Noise is taken from
+    `normals`. A hypothesis under `min_probability` is ignored."""
+    order, terms, deviations = predict_order(criterion, model, start)
     model, column_count = reorder_model(model, order), len(order)
-    presences, maskings = np.empty(column_count), np.empty(column_count)
+    presences = np.empty(column_count)
     for column, candidate in enumerate(model.candidates):
-        presences[column], maskings[column] = candidate["presence"], candidate["masking"]
-    trunk = plan_trunk(criterion, terms, deviations, presences, maskings, effort.base_sigma)
+        presences[column] = candidate["presence"]
+    trunk = plan_trunk(criterion, terms, deviations, presences, len(start), effort.base_sigma)
     hypotheses, weights = _list_hypotheses(criterion, trunk, presences, min_probability)
     affordable_count = _MAX_PREDICTED_ENTRY_COUNT // (model.members.size + 1) + 1
     max_row_count = len(terms) - trunk.base_size + min(affordable_count, effort.state_count)
     sampler = _create_sampler(criterion, trunk, max_row_count, normals)
-    workspace, scratch = create_workspace(model), np.empty((2, column_count + 1))
+    workspace = create_workspace(model)
     # By kind of path, and by state: visits, stops, summed ceilings, contests and results.
-    counts, chain = np.zeros((3, 5, len(sampler.keys))), np.empty(len(sampler.rows), np.int64)
-    for step in range(len(chain)):
-        chain[step] = step
+    counts = np.zeros((3, 5, len(sampler.keys)))
 
     # Each hypothesis is first followed without noise. Samples then share the weight that is left.
     sampled_weight = left_weight = 0.0
@@ -141,32 +143,22 @@ def forecast_paths(
         )
         if not is_sample:
             sigma = effort.base_sigma
-            if _find_first_skip(criterion, trunk, sampler, length, maskings, sigma)[0] < length - 1:
+            if _find_first_skip(criterion, trunk, sampler, length, sigma)[0] < length - 1:
                 weight = min(weight, 2 / effort.sample_count)
             weights[index] -= weight
             left_weight += weights[index]
         sampled_weight += weight * is_sample
         tally = counts[2 if is_sample else min(index, 1)]
-        step, ceiling = _find_first_skip(criterion, trunk, sampler, length, maskings, 0.0)
+        step, ceiling = _find_first_skip(criterion, trunk, sampler, length, 0.0)
         if step >= 0:
-            _count_visits(criterion, trunk, sampler, step, ceiling, length, maskings, weight, tally)
-        elif forced_size > trunk.base_size and criterion.max_risk >= estimate_reordering_risk(
-            criterion, sampler.path_members, sampler.path_terms, maskings, chain[:length], 0.0,
-            scratch[0], scratch[1],
-        ):  # fmt: skip
-            scratch[0, length - 1] = criterion.threshold
-            for step in range(length):
-                is_stop = step == length - 1 or (step == 0 and trunk.base_size > 0)
-                _add_visit(tally, sampler.rows[step], weight, is_stop, True, scratch[0, step])
+            _count_visits(criterion, trunk, sampler, step, ceiling, length, weight, tally)
         else:
             is_affordable = sampler.totals[0] < max_row_count - effort.state_count // 3
             if forced_size > trunk.base_size and is_sample and is_affordable:
                 length = _follow_path(
                     criterion, model, workspace, trunk, sampler, is_present, scale, 0
                 )
-            _count_visits(
-                criterion, trunk, sampler, 0, trunk.base_ceiling, length, maskings, weight, tally
-            )
+            _count_visits(criterion, trunk, sampler, 0, trunk.base_ceiling, length, weight, tally)
         tally[4, sampler.rows[length - 1]] += weight
 
     row_count, totals = sampler.totals[0], counts[1]
@@ -255,6 +247,8 @@ def _create_sampler(
         np.zeros((max_length + 1, column_count), np.bool_), np.empty((max_length, column_count)),
         np.empty(column_count), normals, np.zeros((3, column_count)),
     )  # fmt: skip
+    for column in range(trunk.start_size):
+        sampler.path_members[-1, column] = True
     key, sampler.totals[0] = 0, len(trunk.terms) - trunk.base_size
     for row in range(sampler.totals[0]):
         for column in range(column_count):
@@ -284,7 +278,7 @@ def _follow_path(
     forced_size: int,
 ) -> int:
     """Run SOMP from the base with `scale` times the predictions' noise, but keep to the trunk up
-    to `forced_size` and within its reorderings. Return the number of states."""
+    to `forced_size`. Return the number of states."""
     noise, totals, column_count = sampler.noise, sampler.totals, len(is_present)
     key = length = best = 0
     while best >= 0 and length < len(sampler.rows):
@@ -309,8 +303,6 @@ def _follow_path(
             for column in range(column_count):
                 kept = persistence * noise[column] if length else 0.0
                 noise[column] = kept + innovation * sampler.normals[offset + column]
-        if row == length and size < len(trunk.reordering_ends):
-            forced_size = max(forced_size, trunk.reordering_ends[size])
         best, best_term = -1, criterion.threshold
         for column in range(column_count):
             term = sampler.terms[row, column] + noise[column] * sampler.deviations[row, column]
@@ -330,12 +322,11 @@ def _find_first_skip(
     trunk: Trunk,
     sampler: _Sampler,
     length: int,
-    maskings: Floats,
     sigma: float,
 ) -> tuple[int, float]:
-    """Return the last of the path's final steps that one skip from the empty state reaches, or -1,
-    and the skip's ceiling. With a positive `sigma`, every term is that much less favourable, and
-    the skip must end where SOMP stops."""
+    """Return the last of the path's final steps that one skip from the verified state reaches, or
+    -1, and the skip's ceiling. With a positive `sigma`, every term is that much less favourable,
+    and the skip must end where SOMP stops."""
     no_terms, terms, prefix_terms = sampler.scratch[0], sampler.scratch[1], sampler.scratch[2]
     for column in range(len(trunk.terms) - 1):
         error = (sampler.noise[column] - max(sigma, 1.0)) * trunk.deviations[column, column]
@@ -349,7 +340,7 @@ def _find_first_skip(
             if sigma and terms[column] > criterion.threshold and not is_member:
                 return -1, 0.0
         ceiling = compute_skip_ceiling(
-            criterion, sampler.path_members[-1], no_terms, target, terms, prefix_terms, maskings
+            criterion, sampler.path_members[-1], no_terms, target, terms, prefix_terms
         )
         if ceiling:
             return step, ceiling
@@ -374,35 +365,29 @@ def _count_visits(
     step: int,
     ceiling: float,
     length: int,
-    maskings: Floats,
     weight: float,
     counts: Floats,
 ) -> None:
     """Add the states that the verifier's steps and skips need on the latest path to `counts`,
     after a first skip to `step` with `ceiling`."""
     members, terms = sampler.path_members, sampler.path_terms
-    is_target, reordering_end = trunk.base_size + step > 0, -1
+    is_target = trunk.base_size + step > trunk.start_size
     while step < length:
         row, best_term = sampler.rows[step], 0.0
         for column in range(members.shape[1]):
             best_term = max(best_term, 0.0 if members[step, column] else terms[step, column])
-        size, is_inside = trunk.base_size + step, step < reordering_end
-        is_stop = is_target or step in (reordering_end, length - 1)
-        if row == step and size < len(trunk.reordering_ends) and trunk.reordering_ends[size] > size:
-            reordering_end = trunk.reordering_ends[size] - trunk.base_size
+        size, is_stop = trunk.base_size + step, is_target or step == length - 1
         target, skip_ceiling = length, 0.0
         first_target = max(step + 2, length - _MAX_TARGET_COUNT)
-        while target > first_target and not (skip_ceiling or is_inside):
+        while target > first_target and not skip_ceiling:
             target -= 1
             skip_ceiling = compute_skip_ceiling(
                 criterion, members[step], terms[step], members[target], terms[target],
-                trunk.prefix_terms, maskings,
+                trunk.prefix_terms,
             )  # fmt: skip
-        if size or not skip_ceiling:  # A skip from the empty state needs no terms there.
+        if size > trunk.start_size or not skip_ceiling:  # A first skip needs no start terms.
             is_contested = best_term - 1 > (criterion.threshold - 1) / 2
             ceiling = min(ceiling, max(best_term, criterion.threshold))
-            _add_visit(
-                counts, row, weight, is_stop, is_contested or step == reordering_end, ceiling
-            )
+            _add_visit(counts, row, weight, is_stop, is_contested, ceiling)
         is_target = skip_ceiling > 0
         step, ceiling = (target, skip_ceiling) if is_target else (step + 1, math.inf)

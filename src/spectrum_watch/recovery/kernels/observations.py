@@ -211,7 +211,8 @@ def _add_table(
             candidate = model.candidates[column]
             sigma = _convert_to_sigma(table.peak_terms[index], contributor_count)
             # Local steps can show a channel in the votes that is masked in every measured state.
-            candidate["sigma"] = max(sigma, candidate["sigma"] - 1)
+            earlier_sigma = -math.inf if criterion.is_coherent else candidate["sigma"] - 1
+            candidate["sigma"] = max(sigma, earlier_sigma)
             candidate["masking"] = max(table.maskings[index], 1e-9)
     prefix_count = len(table.prefix_terms)
     for index, term in enumerate(table.prefix_terms):

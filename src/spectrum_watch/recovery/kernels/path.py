@@ -1,8 +1,10 @@
 """Follows SOMP through the states that one iteration measured."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
     Flags,
@@ -10,218 +12,152 @@ from spectrum_watch.recovery.kernels.algebra import (
     Integers,
     compile_entry_point,
     compile_leaf,
-    compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.arrays import (
-    count_extra,
-    count_flags,
-    count_members,
-    is_equal,
-    take_rows,
-)
+from spectrum_watch.recovery.kernels.arrays import count_extra, count_flags, count_members, is_equal
 from spectrum_watch.recovery.kernels.bounds import (
     VOTE_SIGMA,
     Criterion,
     compute_skip_ceiling,
     compute_term_floor,
 )
-from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.kernels.votes import (
     SCAN_TYPE,
     Scans,
-    compute_vote_floors,
-    flag_suspects,
+    compute_vote,
+    compute_vote_floor,
+    flag_fitted_columns,
 )
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_NON_MEMBERS
 
 REPORT_ORDERED = REPORT_MEMBERS | REPORT_NON_MEMBERS
-"""What the target of a reordering must report."""
-_MAX_EXCHANGE_COUNT = 3
-"""The members of a reordering's first state that one of its later states may lack."""
+
+
+class _Votes(NamedTuple):
+    """The usable scans, and their channels' columns in the table."""
+
+    scans: Scans
+    fitted: Flags
+    """[scan, column]."""
+    columns: NDArray[np.int16]
+    """By channel; -1 if it is not a candidate."""
 
 
 @compile_entry_point
 def verify_path(
-    criterion: Criterion, table: TermTable, scan_records: bytes, channel_count: int
-) -> Integers:
-    """Return the rows of `table` that SOMP visits, or none if its path is not certain.
+    criterion: Criterion, table: TermTable, scan_records: bytes, channel_count: int, start_size: int
+) -> tuple[Integers, Flags, bool]:
+    """Follow SOMP from the state of the first `start_size` candidates, as far as it is certain.
 
-    The path holds if no channel that was left out of it reaches the ceiling of a visited state.
+    Return the rows of `table` that it visits, the last state, and whether it stops there.
     """
-    rows: Integers
     scans = np.frombuffer(scan_records, SCAN_TYPE)
-    # A skip needs fewer states than steps do, but its ceiling may be too low to rule out the rest.
-    for prefers_skips in (True, False):
-        rows, ceilings, has_stopped = _follow_states(criterion, table, prefers_skips)
-        if not (has_stopped and len(scans)):
-            break
-        if _rule_out_others(criterion, table, scans, channel_count, rows, ceilings):
-            return rows
-    return rows[:0]
-
-
-@compile_subroutine
-def _rule_out_others(
-    criterion: Criterion,
-    table: TermTable,
-    scans: Scans,
-    channel_count: int,
-    rows: Integers,
-    ceilings: Floats,
-) -> bool:
-    """Return whether, in each state of `rows`, only the ordered candidates that it reports can
-    reach its ceiling."""
-    states = take_rows(table.members, rows)
-    floors = compute_vote_floors(
-        criterion, scans, table.channels, states, ceilings, table.maskings, VOTE_SIGMA
-    )
-    is_suspect = np.zeros(channel_count, np.bool_)
-    if not flag_suspects(scans, floors, criterion.contributor_count, is_suspect):
-        return False
-    floors = np.empty(len(table.reports))
-    is_open = np.zeros(len(table.channels), np.bool_)
-    for index, visited in enumerate(rows):
-        for row in range(len(floors)):
-            floors[row] = math.nan
-        for column, channel in enumerate(table.channels):
-            is_exact = column < len(table.prefix_terms) and not math.isnan(
-                table.terms[visited, column]
-            )
-            is_cleared = is_exact or states[index, column] or not is_suspect[channel]
-            for row in range(len(floors)):
-                if is_cleared or is_open[column]:
-                    break
-                if math.isnan(table.terms[row, column]):
-                    continue
-                if math.isnan(floors[row]):
-                    floors[row] = compute_term_floor(
-                        criterion,
-                        states[index],
-                        ceilings[index],
-                        table.maskings,
-                        table.members[row],
-                    )
-                is_cleared = table.terms[row, column] < floors[row]
-            is_open[column] |= not is_cleared
+    columns, state = np.full(channel_count, -1, np.int16), np.empty(len(table.channels), np.bool_)
     for column, channel in enumerate(table.channels):
-        is_suspect[channel] &= is_open[column]
-    return not count_flags(is_suspect)
-
-
-@compile_subroutine
-def _follow_states(
-    criterion: Criterion, table: TermTable, prefers_skips: bool
-) -> tuple[Integers, Floats, bool]:
-    """Return the rows that SOMP visits, a ceiling for each, and whether it stops at the last."""
-    sizes = count_members(table.members)
-    rows = np.empty(criterion.max_support_size + 1, np.int64)
-    ceilings = np.empty(len(rows))
-    state = np.zeros(len(table.channels), np.bool_)
-    no_terms = np.full(len(state), np.nan)
-    count, ceiling = 0, math.inf
+        columns[channel], state[column] = column, column < start_size
+    votes = _Votes(scans, flag_fitted_columns(scans, table.channels), columns)
+    sizes, no_terms = count_members(table.members), np.full(len(state), np.nan)
+    rows, count = np.empty(criterion.max_support_size + 1, np.int64), 0
     while True:
         row = _find_row(table, state)
         terms = table.terms[row] if row >= 0 else no_terms
+        rows[count], count = row, count + (row >= 0)
+        has_scores = row >= 0 and bool(table.reports[row] & REPORT_MEMBERS)
+        if count_flags(state) == criterion.max_support_size:
+            return rows[:count], state, has_scores
         best, best_term = _find_best(table, state, terms, criterion.threshold)
-        if row >= 0:
-            is_full = sizes[row] == criterion.max_support_size
-            rows[count], ceilings[count] = (
-                row,
-                min(ceiling, criterion.projection_count if is_full else best_term),
-            )
-            count += 1
-            if is_full or best < 0:
-                return rows[:count], ceilings[:count], bool(table.reports[row] & REPORT_MEMBERS)
-
-        if row >= 0 and not prefers_skips:
-            state[best], ceiling = True, math.inf
-            if _find_row(table, state) >= 0:
-                continue
-            state[best] = False
-        target, ceiling = _find_skip(criterion, table, sizes, state, terms, best)
+        target = _find_skip(criterion, table, votes, sizes, state, terms)
         if target >= 0:
             state = table.members[target].copy()
+        elif row < 0 or not _rule_out_others(criterion, table, votes, row, best_term):
+            return rows[:count], state, False
+        elif best < 0:
+            return rows[:count], state, has_scores
+        else:
+            state[best] = True
+
+
+@compile_leaf
+def _rule_out_others(
+    criterion: Criterion, table: TermTable, votes: _Votes, row: int, ceiling: float
+) -> bool:
+    """Return whether only the ordered candidates that state `row` reports can reach `ceiling`."""
+    for index in range(len(votes.scans) - 1, -1, -1):
+        scan = votes.scans[index]
+        floor = compute_vote_floor(
+            criterion, scan, votes.fitted[index], table.members[row], ceiling, VOTE_SIGMA
+        )
+        if floor == -math.inf:
             continue
-        if row < 0:
-            return rows[:count], ceilings[:count], False
-        state[best] = True
-        if _find_row(table, state) < 0:
-            chain, step_ceilings = _find_reordering(criterion, table, sizes, row, best)
-            for step in range(1, len(chain) - 1):
-                rows[count], ceilings[count] = chain[step], step_ceilings[step]
-                count += 1
-            if len(chain):
-                state = table.members[chain[-1]].copy()
+        min_vote = compute_vote(scan, floor, criterion.contributor_count)
+        is_complete = min_vote >= scan.min_listed_vote
+        for listed in range(scan.listed_count):
+            if is_complete and scan.votes[listed] >= min_vote:
+                column = votes.columns[scan.channels[listed]]
+                is_complete = _is_accounted_for(criterion, table, row, ceiling, column)
+        for channel in scan.fitted[: scan.fitted_count]:  # A scan says nothing about these.
+            column = votes.columns[channel]
+            is_complete = is_complete and _is_accounted_for(criterion, table, row, ceiling, column)
+        if is_complete:
+            return True
+    return False
+
+
+@compile_leaf
+def _is_accounted_for(
+    criterion: Criterion, table: TermTable, row: int, ceiling: float, column: int
+) -> bool:
+    """Return whether `column` is in state `row`, has a 16-bit term there, or is under `ceiling`."""
+    if column < 0:
+        return False
+    state, is_measured = table.members[row], not math.isnan(table.terms[row, column])
+    if state[column] or (is_measured and column < len(table.prefix_terms)):
+        return True
+    for other in range(len(table.reports)):
+        term, fitted = table.terms[other, column], table.members[other]
+        is_usable = other == row if is_measured else term < ceiling
+        if is_usable and term < compute_term_floor(criterion, state, ceiling, fitted):
+            return True
+    return False
 
 
 @compile_leaf
 def _find_skip(
-    criterion: Criterion, table: TermTable, sizes: Integers, state: Flags, terms: Floats, best: int
-) -> tuple[int, float]:
-    """Return the row of the largest state that a skip from `state` reaches, and its ceiling."""
-    target, target_size, ceiling = -1, count_flags(state) + (best >= 0), math.inf
+    criterion: Criterion,
+    table: TermTable,
+    votes: _Votes,
+    sizes: Integers,
+    state: Flags,
+    terms: Floats,
+) -> int:
+    """Return the row of the largest state that a skip from `state` reaches, or -1."""
+    target, target_size = -1, count_flags(state)
     for row, size in enumerate(sizes):
-        is_eligible = bool(table.reports[row] & REPORT_MEMBERS)
-        is_eligible &= best < 0 or table.members[row, best]
-        if is_eligible and target_size < size <= criterion.max_support_size:
-            skip_ceiling = compute_skip_ceiling(
-                criterion, state, terms, table.members[row], table.terms[row],
-                table.prefix_terms, table.maskings,
-            )  # fmt: skip
-            if skip_ceiling:
-                target, target_size, ceiling = row, size, skip_ceiling
-    return target, ceiling
-
-
-@compile_subroutine
-def _find_reordering(
-    criterion: Criterion, table: TermTable, sizes: Integers, row: int, best: int
-) -> tuple[Integers, Floats]:
-    """Return the rows of a reordering from `row` to the largest state that holds `best` and is
-    within the risk limit, one per size, and their ceilings. There may be no such rows."""
-    chain = np.empty(criterion.max_support_size + 1 - sizes[row], np.int64)
-    ceilings, scratch = np.empty(len(chain)), np.empty(len(table.channels))
-    for length in range(len(chain), 2, -1):
-        for target, size in enumerate(sizes):
-            is_eligible = size == sizes[row] + length - 1 and table.members[target, best]
-            if not (is_eligible and table.reports[target] & REPORT_ORDERED == REPORT_ORDERED):
-                continue
-            chain[0], chain[length - 1] = row, target
-            if _fill_chain(table, sizes, chain[:length], ceilings) and (
-                criterion.max_risk >= estimate_reordering_risk(
-                    criterion, table.members, table.terms, table.maskings, chain[:length], 0.0,
-                    ceilings, scratch,
-                )
-            ):  # fmt: skip
-                return chain[:length], ceilings
-    return chain[:0], ceilings
+        if table.reports[row] & REPORT_MEMBERS and target_size < size <= criterion.max_support_size:
+            members = table.members[row]
+            ceiling = compute_skip_ceiling(
+                criterion, state, terms, members, table.terms[row], table.prefix_terms
+            )
+            if (
+                ceiling
+                and not _is_skip_refuted(criterion, table, state, members)
+                and _rule_out_others(criterion, table, votes, row, ceiling)
+            ):
+                target, target_size = row, size
+    return target
 
 
 @compile_leaf
-def _fill_chain(table: TermTable, sizes: Integers, chain: Integers, totals: Floats) -> bool:
-    """Choose a subset of `chain[-1]` for each size after `chain[0]`'s: the one whose missing
-    channels are weakest. Return whether all exist."""
-    start, target = table.members[chain[0]], table.members[chain[-1]]
-    if count_extra(start, target):
-        return False
-    for step in range(1, len(chain) - 1):
-        totals[step] = math.inf
-    for row, size in enumerate(sizes):
-        step, state = size - sizes[chain[0]], table.members[row]
-        if not (0 < step < len(chain) - 1 and table.reports[row] & REPORT_NON_MEMBERS):
-            continue
-        if count_extra(state, target) or count_extra(start, state) > _MAX_EXCHANGE_COUNT:
-            continue
-        total = 0.0
-        for column in range(len(table.prefix_terms)):
-            total += table.terms[row, column] if target[column] and not state[column] else 0.0
-        if total < totals[step]:
-            chain[step], totals[step] = row, total
-    is_complete = True
-    for step in range(1, len(chain) - 1):
-        is_complete &= totals[step] < math.inf
-    return is_complete
+def _is_skip_refuted(criterion: Criterion, table: TermTable, start: Flags, target: Flags) -> bool:
+    """Return whether SOMP stops or leaves `target` in a measured state from `start` up to it."""
+    for row, reports in enumerate(table.reports):
+        state = table.members[row]
+        is_between = not (count_extra(start, state) or count_extra(state, target))
+        if reports & REPORT_NON_MEMBERS and is_between and count_extra(target, state):
+            best, _ = _find_best(table, state, table.terms[row], criterion.threshold)
+            if best < 0 or not target[best]:
+                return True
+    return False
 
 
 @compile_leaf
@@ -237,9 +173,9 @@ def _find_row(table: TermTable, state: Flags) -> int:
 def _find_best(
     table: TermTable, state: Flags, terms: Floats, threshold: float
 ) -> tuple[int, float]:
-    """Return the candidate that SOMP selects and its term, or -1 and `threshold`."""
+    """Return the best ordered candidate and its term, or -1 and `threshold` if none passes it."""
     best, best_term = -1, threshold
-    for column in range(len(state)):
+    for column in range(len(table.prefix_terms)):
         wins_tie = best < 0 or table.channels[column] < table.channels[best]
         term = terms[column]
         if not state[column] and (term > best_term or (term == best_term and wins_tie)):

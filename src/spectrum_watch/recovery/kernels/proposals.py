@@ -27,35 +27,40 @@ from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 
 Correlations = NDArray[np.int16]
 
-_NIBBLE_MIDPOINT = 7.5
-_GAUSSIAN_NIBBLE_STEP = 0.335  # Minimises the squared error of 16 uniform levels, in sigma.
+_NIBBLE_MIDPOINT = 8
+_MAX_LEVEL = 7  # Levels are symmetric and include 0, which a sparse column needs.
+_GAIN_BITS = 14
 _GATHER_BITS = 0x0102040810204080  # Multiplies the low bits of 8 bytes into the highest byte.
 _MAX_CORRELATION = 30000  # Leaves room in int16 for the rounding of the residual.
 
 
 @compile_entry_point
 def pack_columns(columns: Columns, packed: Words) -> float:
-    """Quantise `columns` into zeroed `packed`, 4 rows per word. Return their RMS quantised norm."""
+    """Quantise `columns` into zeroed `packed`, 4 rows per word, each column at its own scale.
+
+    The last row of `packed` gets the gains that give them all one norm. Return that norm.
+    """
     channel_count, projection_count = columns.shape
-    fourth_moment = 0.0
+    norms, min_norm = np.empty(channel_count), math.inf
     for channel in range(channel_count):
+        peak = energy = 0.0
         for row in range(projection_count):
-            fourth_moment += (columns[channel, row] * columns[channel, row]) ** 2
-    # Heavier tails than a Gaussian's need a larger step to avoid clipping.
-    scale = 1 / (_GAUSSIAN_NIBBLE_STEP * math.sqrt(fourth_moment / (3 * channel_count)))
-    energy = 0.0
+            peak = max(peak, abs(columns[channel, row]))
+        for row in range(projection_count):
+            level = math.floor(columns[channel, row] / peak * (_MAX_LEVEL + 0.49) + 0.5)
+            packed[row >> 2, channel] |= level + _NIBBLE_MIDPOINT << 4 * (row & 3)
+            energy += level * level
+        norms[channel] = math.sqrt(energy)
+        min_norm = min(min_norm, norms[channel])
     for channel in range(channel_count):
-        for row in range(projection_count):
-            nibble = int(min(max(columns[channel, row] * scale + 8, 0.0), 15.0))
-            packed[row >> 2, channel] |= nibble << 4 * (row & 3)
-            energy += (nibble - _NIBBLE_MIDPOINT) ** 2
-    return math.sqrt(energy / channel_count)
+        packed[-1, channel] = int(min_norm / norms[channel] * (1 << _GAIN_BITS) + 0.5)
+    return min_norm
 
 
 @compile_subroutine
 def get_residual_norm(projection_count: int) -> float:
     """Return the residual norm at which Cauchy-Schwarz keeps every correlation within int16."""
-    return _MAX_CORRELATION / (_NIBBLE_MIDPOINT * math.sqrt(projection_count))
+    return _MAX_CORRELATION / (_MAX_LEVEL * math.sqrt(projection_count))
 
 
 @compile_subroutine
@@ -108,17 +113,17 @@ def _correlate(residual: Floats, energy: float, packed: Words, correlations: Cor
     multiplier leaves one shift and one multiply-add per nibble, and no mask.
     """
     scale = get_residual_norm(len(residual)) / math.sqrt(energy)
-    multipliers = np.empty(4 * len(packed), np.int16)
+    multipliers = np.empty(4 * (len(packed) - 1), np.int16)
     total = previous = 0
     for row in range(len(multipliers)):
         value = math.floor(residual[row] * scale + 0.5) if row < len(residual) else 0
         multipliers[row] = value - 16 * previous if row & 3 else value
         total += value
         previous = value
-    offset = int(-_NIBBLE_MIDPOINT * total)
+    offset = -_NIBBLE_MIDPOINT * total
     for channel in range(len(correlations)):
         correlations[channel] = offset
-    for pair in range(0, len(packed), 2):
+    for pair in range(0, len(packed) - 1, 2):
         low, high = packed[pair], packed[pair + 1]
         m0, m1, m2, m3, m4, m5, m6, m7 = multipliers[4 * pair : 4 * pair + 8]
         for channel in range(len(correlations)):
@@ -127,6 +132,10 @@ def _correlate(residual: Floats, energy: float, packed: Words, correlations: Cor
                 (a * m0 + (a >> 4) * m1 + (a >> 8) * m2 + (a >> 12) * m3)
                 + (b * m4 + (b >> 4) * m5 + (b >> 8) * m6 + (b >> 12) * m7)
             )  # fmt: skip
+    gains = packed[-1]
+    for channel in range(len(correlations)):
+        product = np.int32(correlations[channel] * np.int16(gains[channel]) + (1 << _GAIN_BITS - 1))
+        correlations[channel] = product >> _GAIN_BITS
 
 
 @compile_subroutine

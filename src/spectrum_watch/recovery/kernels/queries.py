@@ -21,22 +21,24 @@ from spectrum_watch.recovery.kernels.arrays import (
 )
 from spectrum_watch.recovery.kernels.bounds import VOTE_SIGMA, Criterion
 from spectrum_watch.recovery.kernels.forecast import Paths
-from spectrum_watch.recovery.kernels.scans import SCAN_PRICE_FACTOR, choose_scans
+from spectrum_watch.recovery.kernels.scans import SCAN_PRICE_FACTOR, choose_own_scans, choose_scans
 from spectrum_watch.recovery.kernels.selection import Selection, select_states
 from spectrum_watch.recovery.kernels.votes import (
     SCAN_TYPE,
     Scans,
-    compute_vote_floors,
+    compute_vote,
+    compute_vote_floor,
+    flag_fitted_columns,
     flag_suspects,
 )
-from spectrum_watch.recovery.query import REPORT_SCAN
+from spectrum_watch.recovery.query import REPORT_SCAN, SCAN_WITHOUT_STEPS
 
 _PLANNING_VOTE_SIGMA = VOTE_SIGMA + 0.4
 _MIN_FLOOR_DEVIATION = 2.5
 """About 1% of idle channels exceed it. A new scan costs less than measuring more."""
-_MASKING_GROWTH = 1.3
-"""A channel's masking is larger once the others are fitted than votes or early terms show."""
 _MIN_RESULT_PROBABILITY = 0.3
+_OWN_SCAN_PRICE = 2500.0
+"""The stake, in bytes, of a certain state that needs its own scan."""
 _MAX_UNORDERED_COUNT = 320
 
 
@@ -58,37 +60,40 @@ def assemble_query(
 
     Old scans rule out the other channels where few exceed their floor, and new scans elsewhere.
     """
-    channels, maskings = np.empty(len(candidates), np.int64), np.empty(len(candidates))
+    channels = np.empty(len(candidates), np.int64)
     occupied_count = 0.0
     for column, candidate in enumerate(candidates):
-        channels[column], maskings[column] = candidate["channel"], candidate["masking"]
+        channels[column] = candidate["channel"]
         occupied_count += candidate["presence"]
     # A query cannot verify without its whole trunk. It rarely can anyway if the band is crowded.
     is_crowded = occupied_count > criterion.max_support_size + 1
     trunk_weight = 0.25 if is_trunk_likely and not is_crowded else 1.0
     selection = select_states(
-        criterion, paths, candidates, maskings, price, max_state_byte_count, trunk_weight,
-        min_presence,
-    )  # fmt: skip
+        criterion, paths, candidates, price, max_state_byte_count, trunk_weight, min_presence
+    )
     is_suspect = np.zeros(channel_count, np.bool_)
     scans = np.frombuffer(scan_records, SCAN_TYPE)
-    open_rows = _apply_old_scans(criterion, scans, channels, maskings, selection, is_suspect)
+    open_rows = _apply_old_scans(criterion, scans, channels, selection, is_suspect)
     stakes = take_items(selection.probabilities, open_rows)
     for row in range(len(stakes)):
         if open_rows[row] == 0:  # However unlikely the predicted result is, a scan there informs.
             stakes[row] = max(stakes[row], _MIN_RESULT_PROBABILITY)
-        stakes[row] *= SCAN_PRICE_FACTOR * price
-    scan_states, width_index = choose_scans(
+        stakes[row] *= _OWN_SCAN_PRICE if criterion.is_coherent else SCAN_PRICE_FACTOR * price
+    requirements = (
         criterion, take_rows(selection.states, open_rows),
-        take_items(selection.ceilings, open_rows), stakes, maskings, widths, channel_count,
+        take_items(selection.ceilings, open_rows), stakes, widths, channel_count,
     )  # fmt: skip
+    scan_states, width_index = (
+        choose_own_scans(*requirements) if criterion.is_coherent else choose_scans(*requirements)
+    )
+    scan_reports = REPORT_SCAN | criterion.is_coherent * SCAN_WITHOUT_STEPS
 
     columns, state_count = list_flagged(selection.is_ordered), len(selection.states)
     members = np.empty((state_count + len(scan_states), len(columns)), np.bool_)
     reports = np.empty(len(members), np.int64)
     for row in range(len(members)):
         state = selection.states[row] if row < state_count else scan_states[row - state_count]
-        reports[row] = selection.reports[row] if row < state_count else REPORT_SCAN
+        reports[row] = selection.reports[row] if row < state_count else scan_reports
         for index, column in enumerate(columns):
             members[row, index] = state[column]
     listed, count = np.empty(len(columns) + _MAX_UNORDERED_COUNT, np.int64), len(columns)
@@ -108,24 +113,24 @@ def _apply_old_scans(
     criterion: Criterion,
     scans: Scans,
     channels: Integers,
-    maskings: Floats,
     selection: Selection,
     is_suspect: Flags,
 ) -> Integers:
     """Flag the channels that `scans` do not rule out. Return the states that need a new scan."""
     count, is_open = criterion.contributor_count, np.ones(len(selection.states), np.bool_)
-    highest_maskings = np.empty(len(maskings))
-    for column, masking in enumerate(maskings):
-        highest_maskings[column] = min(_MASKING_GROWTH * masking, 1.0)
-    floors = compute_vote_floors(
-        criterion, scans, channels, selection.states, selection.ceilings, highest_maskings,
-        _PLANNING_VOTE_SIGMA,
-    )  # fmt: skip
+    fitted, floors = flag_fitted_columns(scans, channels), np.empty((len(is_open), len(scans)))
+    for row, ceiling in enumerate(selection.ceilings):
+        for index, scan in enumerate(scans):
+            floors[row, index] = compute_vote_floor(
+                criterion, scan, fitted[index], selection.states[row], ceiling, _PLANNING_VOTE_SIGMA
+            )
     for row in range(len(floors) if len(scans) else 0):
         # Missing voters may lift a channel over the floor. Listing it costs less than a scan, so
         # the list allows for three of their standard deviations, and the choice of a scan for two.
         for index, scan in enumerate(scans):
             floors[row, index] -= 2 * _compute_missing_deviation(scan.voter_count, count)
+            if compute_vote(scan, floors[row, index], count) < scan.min_listed_vote:
+                floors[row, index] = -math.inf
         is_open[row] = floors[row, find_maximum(floors[row])] < _MIN_FLOOR_DEVIATION
         for index, scan in enumerate(scans):
             floors[row, index] -= _compute_missing_deviation(scan.voter_count, count)

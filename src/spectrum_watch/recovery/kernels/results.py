@@ -20,20 +20,17 @@ from spectrum_watch.recovery.kernels.votes import (
 @compile_entry_point
 def describe_members(
     criterion: Criterion, table: TermTable, rows: Integers, term_variance: float
-) -> tuple[Integers, Floats, float, bool]:
+) -> tuple[Integers, Floats, float]:
     """Describe the last state of the path `rows`.
 
-    Return its ascending channels, their supporter counts and whether each is in the first state;
-    their scores; its residual level; and whether another candidate passes the threshold.
+    Return its ascending channels and their supporter counts, their scores, and its residual level.
     """
     count, last = criterion.contributor_count, rows[-1]
     members = table.members[last]
-    details, scores = np.empty((3, count_flags(members)), np.int64), np.empty(count_flags(members))
-    has_more = False
+    details, scores = np.empty((2, count_flags(members)), np.int64), np.empty(count_flags(members))
     for column, channel in enumerate(table.channels):
         excess = table.terms[last, column] - 1
         if not members[column]:
-            has_more |= 1 + excess >= criterion.threshold
             continue
         index = 0
         for other in range(len(table.prefix_terms)):
@@ -43,9 +40,8 @@ def describe_members(
         spread = table.mean_squares[last, column] - 2 * excess - (1 + term_variance)
         details[0, index] = channel
         details[1, index] = max(count * square / max(spread, square) + 0.5, 1.0)
-        details[2, index] = table.members[rows[0], column]
         scores[index] = excess * math.sqrt(count / term_variance)
-    return details, scores, table.levels_db[last], has_more
+    return details, scores, table.levels_db[last]
 
 
 @compile_entry_point
@@ -71,17 +67,13 @@ def list_margins(criterion: Criterion, table: TermTable, rows: Integers) -> Floa
 
 @compile_entry_point
 def describe_others(
-    table: TermTable, row: int, scan_records: bytes, all_votes: Votes
+    table: TermTable, row: int, scan_record: bytes, votes: Votes
 ) -> tuple[Floats, Floats]:
-    """Describe the channels outside state `row`, with the scan of one iteration that fitted most.
+    """Describe the channels outside state `row`, with one scan and its `votes`.
 
     Return the terms of those that stand out, and all votes in standard deviations of an idle one.
     """
-    scans, best = np.frombuffer(scan_records, SCAN_TYPE), 0
-    for index in range(len(scans)):
-        best = index if scans[index].fitted_count > scans[best].fitted_count else best
-    channel_count, scan = len(all_votes) // len(scans), scans[best]
-    votes = all_votes[best * channel_count : (best + 1) * channel_count]
+    channel_count, scan = len(votes), np.frombuffer(scan_record, SCAN_TYPE)[0]
     is_listed, is_fitted = np.zeros(channel_count, np.bool_), np.zeros(channel_count, np.bool_)
     terms, count = np.empty(len(table.channels) + scan.listed_count), 0
     for column, channel in enumerate(table.channels):

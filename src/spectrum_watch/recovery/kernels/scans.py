@@ -27,11 +27,18 @@ from spectrum_watch.recovery.kernels.bounds import (
     compute_floor,
     measure_offset,
 )
-from spectrum_watch.recovery.kernels.votes import LAW_TYPE, compute_noise_variance, remove_skew
+from spectrum_watch.recovery.kernels.votes import (
+    LAW_TYPE,
+    compute_noise_factor,
+    compute_noise_variance,
+    remove_skew,
+)
+from spectrum_watch.recovery.query import MAX_SCAN_COUNT
 
 SCAN_PRICE_FACTOR = 5.0
 """A scan also serves later iterations, and its stakes leave out the states that were not chosen."""
 _CANDIDATE_COUNT = 5
+_RESCAN_ODDS = 100  # A scan is repeated if one idle channel in this many passes its floor.
 _SCAN_OVERHEAD = 40.0  # A scan's CPU time, as bytes.
 
 
@@ -44,7 +51,7 @@ def describe_width(criterion: Criterion, law_record: bytes) -> tuple[float, floa
     law, count = np.frombuffer(law_record, LAW_TYPE)[0], criterion.contributor_count
     step, low, high = 0.2 * (criterion.threshold - 1), 0.0, 0.0
     for term in (1 + 2.5 * step, 1 + 3.5 * step):
-        excess = interpolate(term, law.terms, law.means) - law.means[0]
+        excess = interpolate(term, law.terms, law.min_means) - law.means[0]
         low, high = high, remove_skew(excess * math.sqrt(count / law.idle_variance), law, count)
     slope = (high - low) / step
     return compute_noise_variance(law, criterion, count), low - slope * (1 + 2.5 * step), slope
@@ -56,7 +63,6 @@ def choose_scans(
     states: Flags,
     ceilings: Floats,
     stakes: Floats,
-    maskings: Floats,
     widths: Floats,
     channel_count: int,
 ) -> tuple[Flags, int]:
@@ -83,12 +89,12 @@ def choose_scans(
             if index < len(candidates):
                 fitted = candidates[index]
                 offset = measure_offset(
-                    criterion, states[row], ceilings[row], maskings, fitted, count_flags(fitted)
+                    criterion, states[row], ceilings[row], fitted, count_flags(fitted)
                 )
                 for width in range(len(widths)):
-                    floor = compute_floor(offset, widths[width, 1], VOTE_SIGMA)
-                    sigma = widths[width, 2] + widths[width, 3] * floor
-                    losses[index, row, width] *= _estimate_failure(sigma, channel_count)
+                    losses[index, row, width] *= _estimate_failure(
+                        criterion, offset, widths[width], channel_count
+                    )
 
     best_cost, best = math.inf, (0, 0, 0)
     totals = np.empty((max_size - min_size + 2, losses.shape[2]), np.float32)
@@ -114,9 +120,43 @@ def choose_scans(
     return take_rows(candidates, list_flagged(chosen[:-1])), best[2]
 
 
+@compile_subroutine
+def choose_own_scans(
+    criterion: Criterion,
+    states: Flags,
+    ceilings: Floats,
+    stakes: Floats,
+    widths: Floats,
+    channel_count: int,
+) -> tuple[Flags, int]:
+    """Like `choose_scans`, for coherent matrices: a scan serves only the state that it fitted."""
+    gains, best_gain, best_width = np.empty((len(widths), len(states))), 0.0, 0
+    for width in range(len(widths)):
+        total = 0.0
+        for row, stake in enumerate(stakes):
+            offset = ceilings[row], 0.0
+            # A scan that leaves suspects still serves the next iteration, which measures them.
+            failure = _estimate_failure(criterion, offset, widths[width], channel_count) / 2
+            failure += _estimate_failure(criterion, offset, widths[width], _RESCAN_ODDS) / 2
+            gains[width, row] = max(stake * (1 - failure) - widths[width, 0] - _SCAN_OVERHEAD, 0)
+            total += gains[width, row]
+        if total > best_gain:
+            best_gain, best_width = total, width
+    chosen = np.zeros(len(states), np.bool_)
+    for _ in range(min(len(states), MAX_SCAN_COUNT)):
+        row = find_maximum(gains[best_width])
+        chosen[row] |= gains[best_width, row] > 0
+        gains[best_width, row] = 0
+    return take_rows(states, list_flagged(chosen)), best_width
+
+
 @compile_leaf
-def _estimate_failure(sigma: float, channel_count: int) -> float:
-    """Return about the probability that one of the channels' normal variables exceeds `sigma`."""
+def _estimate_failure(
+    criterion: Criterion, offset: tuple[float, float], width: Floats, channel_count: int
+) -> float:
+    """Return about the probability that one of `channel_count` idle votes passes the floor."""
+    margin = VOTE_SIGMA * compute_noise_factor(criterion, offset[0])
+    sigma: float = width[2] + width[3] * compute_floor(offset, width[1], margin)
     if not 2 < sigma < 7:
         return 1.0 * (sigma < 7)
     return min(channel_count * 0.38 * math.exp(-sigma * sigma / 2) / sigma, 1.0)

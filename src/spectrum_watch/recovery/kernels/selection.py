@@ -47,7 +47,6 @@ def select_states(
     criterion: Criterion,
     paths: Paths,
     candidates: NDArray[np.void],
-    maskings: Floats,
     price: float,
     max_byte_count: int,
     trunk_weight: float,
@@ -111,7 +110,7 @@ def select_states(
         is_rival = is_close and candidate["presence"] > min_presence
         if is_rival and rival_count > 0 and not is_ordered[column]:
             is_ordered[column], rival_count = True, rival_count - 1
-    _request_unordered_terms(criterion, paths, candidates, maskings, rows, selection)
+    _request_unordered_terms(criterion, paths, candidates, rows, selection)
     return selection
 
 
@@ -120,7 +119,6 @@ def _request_unordered_terms(
     criterion: Criterion,
     paths: Paths,
     candidates: NDArray[np.void],
-    maskings: Floats,
     rows: Integers,
     selection: Selection,
 ) -> None:
@@ -137,5 +135,5 @@ def _request_unordered_terms(
                 peak = max(peak, paths.terms[row, column] + paths.deviations[row, column])
         for other, ceiling in enumerate(selection.ceilings):
             is_bounded[other] = is_bounded[other] or peak < compute_term_floor(
-                criterion, states[other], ceiling, maskings, states[index]
+                criterion, states[other], ceiling, states[index]
             )

@@ -6,7 +6,7 @@ import numpy as np
 
 from spectrum_watch.recovery.kernels.algebra import Floats, compile_entry_point
 
-_CLIP_SIGMA = 4.0
+CLIP_SIGMA = 4.0
 _WINDOW_STEP = 64
 _WINDOW_WIDTHS = (256, 384, 512, 768, 1024, 1536, 2048)
 
@@ -23,7 +23,7 @@ def compute_spread(deviations: Floats) -> tuple[float, float]:
     for block in range(block_count):
         total, values = 0.0, deviations[block * _WINDOW_STEP : (block + 1) * _WINDOW_STEP]
         for index in range(len(values)):
-            centered = min(values[index] - mean, _CLIP_SIGMA)
+            centered = min(values[index] - mean, CLIP_SIGMA)
             total, energy = total + centered, energy + centered * centered
         sums[block + 1] = sums[block] + total
     peak = 0.0

@@ -12,6 +12,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
 )
 from spectrum_watch.recovery.kernels.answers import is_member, split_query
+from spectrum_watch.recovery.kernels.arrays import count_flags
 from spectrum_watch.recovery.kernels.sums import Moments
 from spectrum_watch.recovery.query import (
     LEVEL_CODES_PER_DB,
@@ -41,18 +42,19 @@ class TermTable(NamedTuple):
     """Each candidate's largest term."""
     maskings: Floats
     """Each ordered candidate's share of the residual at the receivers that hear it. While it is
-    unfitted, it lowers the share of a co-sited channel by that fraction."""
+    unfitted, it lowers the share of a co-sited channel by that fraction. Only plans use it."""
 
 
 @compile_entry_point
 def decode_terms(query: bytes, moments: Moments, count: int, projection_count: int) -> TermTable:
     """Decode the `moments` of `count` answers to a valid `query`."""
-    ordered, unordered, states = split_query(np.frombuffer(query, np.uint16))
+    words = np.frombuffer(query, np.uint16)
+    ordered, unordered, states = split_query(words)
     channels = np.concatenate((ordered, unordered)).astype(np.int64)
     reports = states[:, 0].astype(np.int64)
     members = np.zeros((len(states), len(channels)), np.bool_)
     kinds = np.empty(members.shape, np.int64)
-    coarse_count, level_count = len(ordered), 0
+    coarse_count, level_count = len(ordered) * (1 + int(words[5])), 0
     for row, state in enumerate(states):
         level_count += bool(reports[row] & REPORT_MEMBERS)
         for column in range(len(channels)):
@@ -98,6 +100,28 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
     return TermTable(
         channels, reports, members, terms, mean_squares, levels_db, prefix_terms, peaks, maskings
     )
+
+
+@compile_entry_point
+def list_decisive_terms(table: TermTable) -> Floats:
+    """Return each candidate's term in the largest state that reports it, or where it is the best.
+
+    With coherent matrices, `peak_terms` is also large for many channels that SOMP never selects.
+    """
+    terms, winning_terms = np.zeros(len(table.channels)), np.zeros(len(table.channels))
+    sizes = np.full(len(terms), -1)
+    for row, state in enumerate(table.members):
+        size, best, best_term = count_flags(state), -1, 0.0
+        for column, term in enumerate(table.terms[row]):
+            if term >= 0 and size > sizes[column]:
+                terms[column], sizes[column] = term, size
+            if term > best_term and not state[column]:
+                best, best_term = column, term
+        if best >= 0:
+            winning_terms[best] = max(winning_terms[best], best_term)
+    for column, term in enumerate(winning_terms):
+        terms[column] = max(terms[column], term)
+    return terms
 
 
 @compile_leaf

@@ -1,4 +1,4 @@
-"""Predicts SOMP's likeliest path, the trunk, and the verifier's shortcuts along it."""
+"""Predicts SOMP's likeliest path, the trunk, and the verifier's first skip along it."""
 
 import math
 from typing import NamedTuple
@@ -6,21 +6,19 @@ from typing import NamedTuple
 import numpy as np
 
 from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_subroutine
+from spectrum_watch.recovery.kernels.arrays import find_value
 from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
 from spectrum_watch.recovery.kernels.model import Model, create_workspace, predict_terms
-from spectrum_watch.recovery.kernels.reordering import estimate_reordering_risk
-
-_REORDERING_SIGMA = 0.7
 
 
 class Trunk(NamedTuple):
     """Columns are in the predicted order, and a row is a prefix of that order."""
 
+    start_size: int
+    """The prefix that is already verified."""
     base_size: int
     """The end of the first skip."""
     base_ceiling: float
-    reordering_ends: Integers
-    """By prefix length, the length at which a reordering from there ends, or the same length."""
     prefix_terms: Floats
     """Lower bounds."""
     terms: Floats
@@ -28,14 +26,20 @@ class Trunk(NamedTuple):
 
 
 @compile_subroutine
-def predict_order(criterion: Criterion, model: Model) -> tuple[Integers, Floats, Floats]:
-    """Return the columns in the order of their selection, and the terms and deviations
-    [prefix length, index in that order] until SOMP stops."""
+def predict_order(
+    criterion: Criterion, model: Model, start: Integers
+) -> tuple[Integers, Floats, Floats]:
+    """Return the columns in the order of their selection after the channels `start`, and the terms
+    and deviations [prefix length, index in that order] until SOMP stops."""
     column_count = len(model.candidates)
-    terms = np.empty((2, min(column_count, criterion.max_support_size) + 1, column_count))
+    terms = np.zeros((2, min(column_count, criterion.max_support_size) + 1, column_count))
     state, workspace = np.zeros(column_count, np.bool_), create_workspace(model)
-    order, length, has_stopped = np.empty(column_count, np.int64), 0, False
-    for size in range(column_count + 1):
+    order, length, has_stopped = np.empty(column_count, np.int64), len(start), False
+    for column, candidate in enumerate(model.candidates):
+        index = find_value(start, candidate["channel"])
+        if index >= 0:
+            order[index], state[column], candidate["presence"] = column, True, 1.0
+    for size in range(len(start), column_count + 1):
         if not has_stopped:
             predict_terms(criterion, model, workspace, state, terms[0, size], terms[1, size])
             length += 1
@@ -62,18 +66,17 @@ def plan_trunk(
     terms: Floats,
     deviations: Floats,
     presences: Floats,
-    maskings: Floats,
+    start_size: int,
     sigma: float,
 ) -> Trunk:
-    """Return the shortcuts along the predicted order that hold if predictions err by `sigma`."""
+    """Return the first skip along the predicted order that holds if predictions err by `sigma`."""
     risk = math.erfc(sigma / math.sqrt(2)) / 2
     length, column_count = terms.shape
     members, likely_terms = np.zeros(terms.shape, np.bool_), np.zeros(terms.shape)
     no_terms, prefix_terms = np.zeros(column_count), np.zeros(column_count)
-    target_terms, ends = np.zeros(column_count), np.empty(length, np.int64)
-    base_size, base_ceiling, certain_count = 0, math.inf, 0
+    target_terms = np.zeros(column_count)
+    base_size, base_ceiling, certain_count = start_size, math.inf, 0
     for size in range(length):
-        ends[size] = size
         for column, presence in enumerate(presences):
             members[size, column] = column < size
             likely_terms[size, column] = terms[size, column] * (presence > 0.5)
@@ -81,25 +84,14 @@ def plan_trunk(
             last = size - 1
             certain_count += certain_count == last and presences[last] > 1 - risk
             prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
-    for size in range(certain_count, 0, -1):
+    for size in range(certain_count, start_size, -1):
         for column in range(column_count):
             error = deviations[size, column] * (-sigma if column < size else 1.0)
             target_terms[column] = likely_terms[size, column] + error
         ceiling = compute_skip_ceiling(
-            criterion, members[0], no_terms, members[size], target_terms, prefix_terms, maskings
+            criterion, members[start_size], no_terms, members[size], target_terms, prefix_terms
         )
         if ceiling:
             base_size, base_ceiling = size, ceiling
             break
-    size, chain, ceilings = base_size, ends.copy(), np.empty(length)
-    while size < length:
-        for end in range(certain_count, size + 1, -1):
-            variance = (_REORDERING_SIGMA * deviations[end - 1, end - 1]) ** 2
-            if criterion.max_risk >= estimate_reordering_risk(
-                criterion, members, likely_terms, maskings, chain[size : end + 1], variance,
-                ceilings, target_terms,
-            ):  # fmt: skip
-                ends[size] = end
-                break
-        size = max(ends[size], size + 1)
-    return Trunk(base_size, base_ceiling, ends, prefix_terms, terms, deviations)
+    return Trunk(start_size, base_size, base_ceiling, prefix_terms, terms, deviations)

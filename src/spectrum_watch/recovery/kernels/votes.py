@@ -19,8 +19,13 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_subroutine,
 )
 from spectrum_watch.recovery.kernels.arrays import interpolate
-from spectrum_watch.recovery.kernels.bounds import Criterion, compute_floor, measure_offset
-from spectrum_watch.recovery.query import REPORT_SCAN
+from spectrum_watch.recovery.kernels.bounds import (
+    Criterion,
+    compute_floor,
+    compute_term_floor,
+    measure_offset,
+)
+from spectrum_watch.recovery.query import REPORT_SCAN, SCAN_WITHOUT_STEPS
 from spectrum_watch.recovery.statistics import MAX_PROJECTION_COUNT
 
 LAW_POINT_COUNT = 48
@@ -33,6 +38,7 @@ LAW_TYPE = np.dtype(
         ("idle_skewness", np.float64),
         ("terms", np.float64, LAW_POINT_COUNT),  # Ascending from 1.
         ("means", np.float64, LAW_POINT_COUNT),
+        ("min_means", np.float64, LAW_POINT_COUNT),  # With or without fading.
         ("variances", np.float64, LAW_POINT_COUNT),  # Conditional on the exact score.
     ]
 )
@@ -42,6 +48,7 @@ SCAN_TYPE = np.dtype(
     [
         ("law", LAW_TYPE),
         ("voter_count", np.int64),
+        ("has_local_steps", np.int64),
         ("fitted_count", np.int64),
         ("listed_count", np.int64),
         ("min_listed_vote", np.int64),  # Every channel with at least this vote is listed.
@@ -72,6 +79,7 @@ def summarize_scans(
             scan = scans[index]
             scan.law = np.frombuffer(law, LAW_TYPE)[0]
             scan.voter_count, scan.fitted_count = count, 0
+            scan.has_local_steps = not flags & SCAN_WITHOUT_STEPS
             for column, channel in enumerate(channels):
                 if members[row, column]:
                     scan.fitted[scan.fitted_count] = channel
@@ -147,48 +155,67 @@ def remove_skew(deviation: float, law: Law, voter_count: int) -> float:
 
 
 @compile_subroutine
-def compute_vote_floors(
-    criterion: Criterion,
-    scans: Scans,
-    channels: Integers,
-    states: Flags,
-    ceilings: Floats,
-    maskings: Floats,
-    sigma: float,
-) -> Floats:
-    """Return floors[state, scan]: the least vote, in standard deviations above an idle one, of a
-    channel that reaches the state's ceiling. The columns of `states` are `channels`.
-
-    Voters that are not contributors are taken not to hear the channel.
-    """
-    count = criterion.contributor_count
-    floors, is_fitted = np.empty((len(states), len(scans))), np.empty(len(channels), np.bool_)
+def flag_fitted_columns(scans: Scans, channels: Integers) -> Flags:
+    """Return [scan, column]: whether the scan fitted `channels[column]`."""
+    is_fitted = np.zeros((len(scans), len(channels)), np.bool_)
     for index, scan in enumerate(scans):
         for column, channel in enumerate(channels):
-            is_fitted[column] = False
+            is_found = False
             for member in range(scan.fitted_count):
-                is_fitted[column] |= scan.fitted[member] == channel
-        law = scan.law
-        noise_variance = compute_noise_variance(law, criterion, scan.voter_count)
-        for row, ceiling in enumerate(ceilings):
-            offset = measure_offset(
-                criterion, states[row], ceiling, maskings, is_fitted, scan.fitted_count
-            )
-            term = compute_floor(offset, noise_variance, sigma)
-            excess = interpolate(term, law.terms, law.means) - law.means[0]
-            deviation = excess * count / compute_idle_deviation(scan, count)
-            floors[row, index] = deviation if term >= law.terms[0] else -math.inf
-    return floors
+                is_found |= scan.fitted[member] == channel
+            is_fitted[index, column] = is_found
+    return is_fitted
 
 
 @compile_leaf
-def flag_suspects(scans: Scans, floors: Floats, contributor_count: int, flags: Flags) -> bool:
+def compute_vote_floor(
+    criterion: Criterion, scan: Scan, fitted: Flags, state: Flags, ceiling: float, sigma: float
+) -> float:
+    """Return the least vote, in standard deviations above an idle one, of a channel that reaches
+    `ceiling` at `state`. It is -inf if `scan`, which fitted `fitted`, says nothing about `state`.
+
+    Voters that are not contributors are taken not to hear the channel.
+    """
+    count, law = criterion.contributor_count, scan.law
+    offset = measure_offset(criterion, state, ceiling, fitted, scan.fitted_count)
+    if not offset[0] or (criterion.is_coherent and scan.has_local_steps):
+        return -math.inf
+    term = compute_floor(offset, compute_noise_variance(law, criterion, scan.voter_count), sigma)
+    term -= (offset[0] - term) * (compute_noise_factor(criterion, offset[0]) - 1)
+    if term < law.terms[0]:
+        return -math.inf
+    excess = (interpolate(term, law.terms, law.min_means) - law.means[0]) * count
+    if criterion.is_coherent:  # The other voters' terms may be under an idle channel's.
+        excess -= max(scan.voter_count - count, 0) * law.means[0]
+    return float(excess / compute_idle_deviation(scan, count))
+
+
+@compile_leaf
+def compute_noise_factor(criterion: Criterion, term: float) -> float:
+    """Return a vote's deviation at mean term `term`, at most, over that at the threshold."""
+    return math.sqrt(max(term / criterion.threshold, 1.0))
+
+
+@compile_entry_point
+def compute_own_floors(
+    criterion: Criterion, scan_records: bytes, state: Flags, ceiling: float, sigma: float
+) -> tuple[float, int]:
+    """Return the least 8-bit term and the least vote at `state` of a channel that reaches `ceiling`
+    there. `scan_records` holds the scan at `state`, if there is one."""
+    min_vote = 0
+    for scan in np.frombuffer(scan_records, SCAN_TYPE):
+        floor = compute_vote_floor(criterion, scan, state, state, ceiling, sigma)
+        min_vote = compute_vote(scan, floor, criterion.contributor_count)
+    return compute_term_floor(criterion, state, ceiling, state), min_vote
+
+
+@compile_leaf
+def flag_suspects(scans: Scans, floors: Floats, contributor_count: int, flags: Flags) -> None:
     """Set `flags` for the channels that are not ruled out, in some state, by the scan with its
-    highest floor. Return False if there are more of them than the scans list.
+    highest floor.
 
     A scan says nothing about the channels that it fitted.
     """
-    is_complete = True
     for index, scan in enumerate(scans):
         lowest = math.inf
         for row in range(len(floors)):
@@ -198,9 +225,7 @@ def flag_suspects(scans: Scans, floors: Floats, contributor_count: int, flags: F
             lowest = min(lowest, floors[row, index]) if best == index else lowest
         if lowest < math.inf:
             min_vote = compute_vote(scan, lowest, contributor_count)
-            is_complete &= min_vote >= scan.min_listed_vote
             for listed in range(scan.listed_count):
                 flags[scan.channels[listed]] |= scan.votes[listed] >= min_vote
             for member in range(scan.fitted_count):
                 flags[scan.fitted[member]] = True
-    return is_complete

@@ -1,0 +1,39 @@
+"""Sketches of the correlations between a matrix's columns, which test the verifier's premise.
+
+The verifier's shortcuts need *incoherent* matrices: no two columns are correlated at many
+receivers, and none strongly at a few. A column's sketch is the sum of its squared correlations
+with the other columns, each with a pseudo-random sign that the whole fleet shares. If the premise
+holds, its mean over the receivers is 0 and its variance is about 2 N / M^2.
+`kernels/coherence.py` tests both.
+"""
+
+import hashlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.recovery.kernels.coherence import compute_sketch_limit
+from spectrum_watch.recovery.query import MAX_COARSE_CODE, MAX_SKETCH_COUNT
+
+_FLEET_SKETCH_COUNT = 12_000
+"""Over all candidates and receivers. Fewer receivers average less noise, so each returns more."""
+
+
+def compute_sketch_codes(columns: NDArray[np.float32]) -> NDArray[np.uint8]:
+    """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch."""
+    channel_count, projection_count = columns.shape
+    random_bytes = np.frombuffer(hashlib.shake_128(b"column sketch").digest(channel_count), "u1")
+    sketches = np.empty((channel_count, MAX_SKETCH_COUNT), np.float32)
+    for index in range(MAX_SKETCH_COUNT):
+        signs = 2 * (random_bytes >> index & 1).astype(np.float32)
+        signs -= signs.mean()
+        totals = np.vecdot(columns @ ((columns.T * signs) @ columns), columns)
+        sketches[:, index] = totals - signs * (1 - 1 / projection_count)
+    fractions = (sketches / compute_sketch_limit(projection_count, channel_count) + 1) / 2
+    return np.asarray(np.rint(np.sqrt(fractions.clip(0, 1)) * MAX_COARSE_CODE), np.uint8)
+
+
+def choose_sketch_count(candidate_count: int, contributor_count: int) -> int:
+    """Return a query's `sketch_count`."""
+    count = -(-_FLEET_SKETCH_COUNT // max(candidate_count * contributor_count, 1))
+    return min(count, MAX_SKETCH_COUNT)

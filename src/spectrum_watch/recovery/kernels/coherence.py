@@ -1,0 +1,60 @@
+"""Tests the summed column sketches of `recovery/coherence.py`."""
+
+import math
+
+from spectrum_watch.recovery.kernels.algebra import compile_entry_point, compile_leaf
+from spectrum_watch.recovery.kernels.sums import Moments
+from spectrum_watch.recovery.query import MAX_COARSE_CODE
+
+_MAX_VARIANCE_RATIO = 2.5
+"""To the variance for Gaussian matrices. Columns with d non-zero entries have about M / (2 d)."""
+_MAX_MEAN_COHERENCE = 0.025
+_MAX_COHERENCE = 0.15
+"""A column's coherence is the sum, over the others, of the square of the fleet's mean squared
+correlation. These limit its mean over the candidates, and its value for any one."""
+_MEAN_SIGMA, _CANDIDATE_SIGMA = 4.0, 5.0
+"""The significance that each excess needs. A false alarm only costs iterations."""
+
+
+@compile_entry_point
+def compute_sketch_limit(projection_count: int, channel_count: int) -> float:
+    """Return the largest magnitude of a code's sketch: 4 sigma for the sparsest matrices."""
+    return 4 * math.sqrt(channel_count / projection_count)
+
+
+@compile_entry_point
+def detect_coherence(
+    squares: Moments,
+    fourth_powers: Moments,
+    sketch_count: int,
+    contributor_count: int,
+    projection_count: int,
+    channel_count: int,
+) -> bool:
+    """Return whether the sums of `sketch_count` codes per candidate show coherent matrices."""
+    limit = compute_sketch_limit(projection_count, channel_count)
+    unit = 2 * limit / MAX_COARSE_CODE**2
+    variance = mean_energy = max_energy = 0.0
+    for start in range(0, len(squares), sketch_count):
+        energy = 0.0
+        for index in range(start, start + sketch_count):
+            mean = squares[index] * unit / contributor_count
+            variance += fourth_powers[index] * unit * unit / contributor_count - mean * mean
+            energy += (mean - limit) ** 2
+        mean_energy += energy / len(squares)
+        max_energy = max(max_energy, energy / sketch_count)
+    noise = max(variance / len(squares) / max(contributor_count - 1, 1), 1e-12)
+    gaussian_variance = 2 * channel_count / projection_count**2
+    return bool(
+        noise * contributor_count > _MAX_VARIANCE_RATIO * gaussian_variance
+        or _exceeds_limit(mean_energy, noise, len(squares), _MAX_MEAN_COHERENCE, _MEAN_SIGMA)
+        or _exceeds_limit(max_energy, noise, sketch_count, _MAX_COHERENCE, _CANDIDATE_SIGMA)
+    )
+
+
+@compile_leaf
+def _exceeds_limit(energy: float, noise: float, count: int, limit: float, sigma: float) -> bool:
+    """Return whether `energy`, a mean of `count` squares, exceeds `noise` by `limit` and by the
+    chi-squared quantile at `sigma` (Wilson-Hilferty)."""
+    variance = 2 / (9 * count)
+    return energy > max(noise + limit, noise * (1 - variance + sigma * math.sqrt(variance)) ** 3)
