@@ -1,0 +1,14 @@
+# A majority signed records from one edited backup
+
+**Found** by an independent tester (a model). Twenty maps were appended to a backup, which was
+restored to one holder. They verified as authentic.
+
+**Cause.** The candidate adopted the longest log, also a recovering holder's. The running holders
+kept the first frame of their signatures from an earlier term.
+
+**Fix.** With a non-recovering majority, other logs are ignored. The first frame that may be signed
+is now a property of the log: `Promise` reports it, and every `Synchronize` sets it. After a cold
+start such records are still adopted, because they look like records that two other disks have lost,
+but they stay unsigned.
+
+**Test.** `test_records_appended_to_one_disk_are_never_signed`.
