@@ -4,6 +4,7 @@ import pytest
 
 from spectrum_watch.gateway.problems import (
     describe_certificate_expiry,
+    describe_first_frame,
     describe_receiver_problems,
 )
 from spectrum_watch.gateway.status import estimate_growth
@@ -38,3 +39,9 @@ def test_certificate_expiry_is_reported_in_advance(tmp_path):
     path = tmp_path / "tls" / "gateway-0.pem"
     assert describe_certificate_expiry(path, time.time() + 750 * 86_400) is None
     assert "certify" in describe_certificate_expiry(path, time.time() + 770 * 86_400)
+
+
+def test_first_frame_in_the_future_is_reported(tmp_path):
+    configuration = create_tiny_cluster(tmp_path).configuration
+    assert describe_first_frame(configuration, time.time()) is None
+    assert "wrong clock" in describe_first_frame(configuration, time.time() - 3600)

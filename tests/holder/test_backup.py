@@ -128,6 +128,21 @@ def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path,
         back_up_log(tmp_path, tmp_path / "maps.backup")
 
 
+def test_damaged_free_list_is_not_restored(directory):
+    path = directory / "maps.backup"
+    back_up_log(directory, path, 0)
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("CREATE TABLE t AS SELECT zeroblob(50000); DROP TABLE t")
+    data = bytearray(path.read_bytes())
+    offset = (int.from_bytes(data[32:36]) - 1) * 4096  # The free list's first page.
+    data[offset : offset + 512] = bytes(512)
+    path.write_bytes(data)
+    restore_log(directory, path, 1)
+    records = generate_records(2000, GENESIS.frame + 1600)
+    end = write_history(CONFIGURATION, directory / "data/holder-1", records)
+    assert end.frame == GENESIS.frame + 3600
+
+
 def test_wrong_source_is_named(directory):
     with pytest.raises(InputError, match=f"{DATABASE_NAME} does not exist"):
         back_up_log(directory, directory / "maps.backup", 1)

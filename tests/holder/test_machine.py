@@ -13,7 +13,7 @@ import pytest
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.machine import Holder
-from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore
+from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, StoreError
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.reads import (
     EndQuery,
@@ -244,3 +244,22 @@ def test_log_end_is_confirmed_only_under_a_leader_and_without_lag(tmp_path):
     assert driver.exchange(GATEWAY, query) == [EndReport(1.0, GENESIS.frame, True)]
     driver.exchange(LEADER, Commit(LOG.end))
     assert EndReport(1.0, GENESIS.frame, False) in driver.exchange(GATEWAY, query)
+
+
+def test_scrub_continues_after_an_unreadable_block(tmp_path, monkeypatch):
+    create_history(tmp_path, 1100)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection, connection:
+        connection.execute("UPDATE blocks SET data = zeroblob(99) WHERE frame > ?", [GENESIS.frame])
+    driver = Driver(tmp_path)
+    read_block = driver.store.read_block
+
+    def fail_first_block(frame):
+        if frame < GENESIS.frame + 512:
+            raise StoreError("disk I/O error")
+        return read_block(frame)
+
+    monkeypatch.setattr(driver.store, "read_block", fail_first_block)
+    driver.synchronize()
+    for _ in range(3):
+        driver.exchange(LEADER)
+    assert driver.holder.counters["damaged_blocks"] == 1

@@ -76,3 +76,14 @@ def test_conflict_without_a_majority_elects_nobody_and_is_reported():
     assert all(holder.machine.recovering for holder in cluster.holders)
     assert not any(holder.machine.counters["corrupt_databases"] for holder in cluster.holders)
     assert any("saved records differ from those of holder-" in str(item) for item in problems)
+
+
+def test_no_new_log_starts_after_every_database_was_corrupt():
+    cluster = RestoredCluster()
+    for holder in cluster.holders:
+        holder.store.is_corrupt = True
+    image = cluster.holders[-1].store.image
+    cluster.restart_processes(cluster.servers, [])
+    assert not any(map(cluster.read_records, cluster.holders))
+    cluster.restart_processes(cluster.holders[:1], [image], 6)
+    cluster.check_every_holder_extends_the_saved_log()

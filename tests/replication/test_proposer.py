@@ -1,5 +1,7 @@
 """Elections and the cluster's clock with production timers. All times are simulated."""
 
+from functools import partial
+
 import pytest
 
 from spectrum_watch.configuration import Role
@@ -112,6 +114,20 @@ def test_election_settles_on_a_slow_network_or_disk(settings):
     epoch = cluster.get_epoch()
     assert cluster.count_saved_frames(4) > 400
     assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize(("slow_count", "sync_s"), [(3, 1.2), (1, 5)])
+def test_very_slow_disks_delay_the_log_without_stopping_it(slow_count, sync_s):
+    def read_wall_clock(holder):  # A simulated write returns before its time has passed.
+        return UNIX_OFFSET_S + cluster.world.now + bool(holder.store.unsynced_image) * sync_s
+
+    cluster = LogCluster()
+    for holder in cluster.holders[:slow_count]:
+        holder.sync_s, holder.read_wall_clock = sync_s, partial(read_wall_clock, holder)
+    for process in cluster.holders + cluster.coordinators:
+        cluster.inject_fault(process, "power loss", 0.1)
+    cluster.world.run_for(40)
+    assert cluster.count_saved_frames(10) > 500
 
 
 def test_ineligible_leader_yields_only_to_an_eligible_standby():

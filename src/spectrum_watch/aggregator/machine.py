@@ -276,5 +276,6 @@ class Aggregator(StateMachine):
             encode_bitmap(stalled),
             sent_at,
             median_low(samples_s) if is_leader and samples_s and self._assigned else None,
+            min(self.peer_refusals.values(), default=None),
         )
         self.send(coordinator, membership)

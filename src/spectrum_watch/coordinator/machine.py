@@ -67,6 +67,7 @@ class Coordinator(StateMachine):
         self._scheduler: Scheduler | None = None
         self._tick_time = self._poll_time = self._status_time = self._idle_tick_time = 0.0
         self._gateways: list[NodeId] = []
+        self._aggregator_refusals: dict[NodeId, str | None] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
@@ -93,6 +94,7 @@ class Coordinator(StateMachine):
         elif type(message) is Membership:
             self._routing.apply_membership(peer, message, now)
             self._health.apply_membership(peer, message)
+            self._aggregator_refusals[peer] = message.refusal
         elif type(message) is ClockProbe:
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
                 self.send(peer, ClockReply(message, round(1000 * cluster_time)))
@@ -226,6 +228,10 @@ class Coordinator(StateMachine):
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
             slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
+            refusals=[
+                *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
+                *filter(None, map(self._aggregator_refusals.get, routing.assignments)),
+            ],
         )
         status = self._health.add_reports(status, routing.connected, self.peer_versions)
         self.outbox += [(gateway, status) for gateway in self._gateways]

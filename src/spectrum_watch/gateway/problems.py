@@ -30,9 +30,12 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
         *_list_node_problems(configuration, status, record, follower.get_fleet_status(now)),
         *list_log_problems(follower.holders, now, unix_time),
         *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
+        *follower.get_fleet_status(now).refusals,
     ]
     if status.last_saved_frame is not None:
         problems.append(describe_map_age(configuration, status.last_saved_frame, unix_time))
+    else:
+        problems.append(describe_first_frame(configuration, unix_time))
     if configuration.tls:
         certificate_path = gateway.cluster.get_certificate_path(node)
         problems.append(describe_certificate_expiry(certificate_path, unix_time))
@@ -42,6 +45,16 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     if gateway.index.problem or index_lag > MAX_INDEX_LAG:
         problems.append(f"{node}: {gateway.index.problem or 'the index is catching up'}")
     return list(filter(None, problems))
+
+
+def describe_first_frame(configuration: Configuration, unix_time: float) -> str | None:
+    band, frame = configuration.band, configuration.first_frame
+    if band.get_start_time(frame) <= unix_time + MAP_AGE_MARGIN_S:
+        return None
+    return (
+        f"no map is saved before first_frame, {band.format_time(frame)}; if `init` ran with a "
+        "wrong clock, repeat it"
+    )
 
 
 def describe_map_age(configuration: Configuration, frame: int, unix_time: float) -> str | None:

@@ -61,13 +61,8 @@ def _copy_database(
     with tempfile.TemporaryDirectory(prefix=".partial-", dir=target.parent) as directory:
         copy = Path(directory) / DATABASE_NAME
         try:
-            with (
-                closing(
-                    sqlite3.connect(f"{source.resolve().as_uri()}?mode=ro", uri=True)
-                ) as reader,
-                closing(sqlite3.connect(copy)) as writer,
-            ):
-                reader.backup(writer)  # One step, so one snapshot; it does not block the holder.
+            with closing(SqliteStore(copy, genesis)) as store:
+                store.import_database(source)
             saved = _verify_database(genesis, copy, report_progress)
             with closing(sqlite3.connect(copy)) as writer:
                 writer.execute("PRAGMA journal_mode = DELETE")  # One file, readable on any medium.

@@ -33,6 +33,7 @@ from spectrum_watch.protocol.reads import (
 )
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
+    MAX_WRITE_DURATION_S,
     Append,
     Commit,
     Position,
@@ -56,6 +57,7 @@ MAX_BACKGROUND_DELAY_S = 0.02
 OVERDUE_STEP_COUNT = 4
 SCRUB_BLOCK_INTERVAL_S = 0.02
 SCRUB_PASS_INTERVAL_S = 86_400
+SCRUB_RETRY_INTERVAL_S = 60
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +90,9 @@ class Holder(StateMachine):
         self._wrong_holder_counts: dict[NodeId, int] = {}
         self._status_time = self._retry_time = self._background_deadline = -math.inf
         self._has_deferred_write = False
+        self._write_duration_s = 0.0
+        self.has_quarantined_database = False
+        """The driver also sets it if an earlier process did so."""
         try:
             self._load()
         except CorruptStoreError as error:
@@ -110,6 +115,8 @@ class Holder(StateMachine):
         """The results for a candidate's `saved_positions`, which it repeats in every round."""
         self._conflicts: tuple[int, ...] = ()
         self._read_error: str | None = None
+        self._scrub_error: str | None = None
+        """The latest read error of the current or last pass."""
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
         self._published_frame = self.log.window.saved.frame
@@ -119,6 +126,10 @@ class Holder(StateMachine):
     @property
     def recovering(self) -> bool:
         return self.acceptor.recovering
+
+    @property
+    def _has_lost_log(self) -> bool:
+        return self.has_quarantined_database and self.log.window.end.frame == self._first_frame
 
     def _create_nonce(self) -> int:
         return self._random.getrandbits(63)
@@ -132,6 +143,7 @@ class Holder(StateMachine):
         logger.error("the database is corrupt (%s); recovering from the other holders", error)
         self.counters["corrupt_databases"] += 1
         self._store.quarantine_database()
+        self.has_quarantined_database = True
         self._load()
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -224,6 +236,7 @@ class Holder(StateMachine):
         seal, from_frame = b"", self.acceptor.computed_from_frame
         if self._signer and from_frame is not None:
             seal = self._signer.create_seal(from_frame, self.log.window.end)
+        started_at = self._read_wall_clock()
         try:
             self.log.flush(seal)
         except StoreError as error:
@@ -235,7 +248,8 @@ class Holder(StateMachine):
         else:
             if self._write_error is not None:
                 logger.info("writing again")
-            self._write_error = None
+            self._write_error, duration_s = None, self._read_wall_clock() - started_at
+            self._write_duration_s = min(max(duration_s, 0), MAX_WRITE_DURATION_S)
 
     def _do_overdue_steps(self, now: float) -> None:
         for _ in range(OVERDUE_STEP_COUNT if now >= self._background_deadline else 0):
@@ -258,10 +272,17 @@ class Holder(StateMachine):
         """Verify the next block. Damage that nobody reads would pile up until every copy has it."""
         self._scrub_time = now + SCRUB_BLOCK_INTERVAL_S
         if self._scrub_frame >= self.log.window.start.frame:
-            self.counters["completed_scrubs"] += 1
-            self._scrub_frame, self._scrub_time = self._first_frame, now + SCRUB_PASS_INTERVAL_S
-        elif records := self._read_saved(self._node, self._scrub_frame)[1]:
+            self.counters["completed_scrubs"] += self._scrub_error is None
+            interval_s = SCRUB_RETRY_INTERVAL_S if self._scrub_error else SCRUB_PASS_INTERVAL_S
+            self._scrub_frame, self._scrub_time = self._first_frame, now + interval_s
+            return
+        if self._scrub_frame == self._first_frame:
+            self._scrub_error = None
+        if records := self._read_saved(self._node, self._scrub_frame)[1]:
             self._scrub_frame = decode_record(records[-1]).end_frame
+        elif self._read_error:  # The block's end is unknown.
+            self._scrub_error = self._read_error
+            self._scrub_frame += BLOCK_RECORD_COUNT
 
     # Coordinators.
 
@@ -285,7 +306,7 @@ class Holder(StateMachine):
         granted = self._lease.evaluate_probe(peer, probe, now) and self._write_error is None
         unix_time = self._read_wall_clock()
         saved_frame = 0 if self.recovering else self.log.window.saved.frame
-        state = self.recovering, self.log.promise, saved_frame
+        state = self.recovering, self.log.promise, saved_frame, self._write_duration_s
         self.send(peer, PreVote(probe.sent_at, unix_time, granted, *state))
 
     def _handle_prepare(self, peer: NodeId, prepare: Prepare, now: float) -> None:
@@ -293,7 +314,7 @@ class Holder(StateMachine):
             return
         if prepare.epoch >= self.log.promise:
             self._update_conflicts(prepare.saved_positions)
-        reply = self.acceptor.handle_prepare(prepare, self._conflicts)
+        reply = self.acceptor.handle_prepare(prepare, self._conflicts, self._has_lost_log)
         if type(reply) is Refused:
             self.send(peer, reply)
         else:
@@ -403,8 +424,10 @@ class Holder(StateMachine):
             problem = f"cannot write: {self._write_error}"
         elif block := self._fetcher.damaged_block:
             problem = f"the block at frame {block.start.frame} is damaged"
-        elif self._read_error is not None:
-            problem = f"cannot read: {self._read_error}"
+        elif read_error := self._read_error or self._scrub_error:
+            problem = f"cannot read: {read_error}"
+        elif self._has_lost_log:
+            problem = "its database was corrupt, and no other holder has supplied the log yet"
         elif self._conflicts:
             names = ", ".join(f"holder-{number}" for number in self._conflicts)
             problem = (

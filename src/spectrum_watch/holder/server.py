@@ -1,6 +1,8 @@
 """Runs a holder on its data directory."""
 
+import math
 import signal
+import threading
 import time
 from contextlib import closing
 from random import SystemRandom
@@ -8,9 +10,55 @@ from random import SystemRandom
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.machine import Holder
-from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, StoreError, get_genesis
+from spectrum_watch.holder.store import (
+    DATABASE_NAME,
+    QUARANTINE_PREFIX,
+    SqliteStore,
+    StoreError,
+    get_genesis,
+)
+from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.signatures import load_signer
 from spectrum_watch.transport.server import Server
+
+
+class _HolderServer(Server):
+    """Keeps its links open while the machine blocks in a slow write."""
+
+    def __init__(self, cluster: Cluster, node: NodeId, machine: StateMachine) -> None:
+        peers = [peer for peer in cluster.configuration.list_nodes(Role.HOLDER) if peer != node]
+        super().__init__(cluster, node, machine, dial=peers, listen=True)
+        self._heartbeat_interval_s = cluster.configuration.timing.link_timeout_ms / 4000
+        self._lock = threading.Lock()
+        self._blocked_at = math.inf
+        """When the current `machine.advance` began. Only then may another thread use the links."""
+        self._has_backlog = False
+        self._is_closed = threading.Event()
+        threading.Thread(target=self._run_heartbeats, daemon=True).start()
+
+    def close(self) -> None:
+        self._is_closed.set()
+        super().close()
+
+    def advance(self, now: float) -> float:
+        if self._has_backlog:  # More may have arrived during the write than one read takes.
+            for link in list(self.peers.values()):
+                self.drain_link(link, now)
+        self._blocked_at = now
+        try:
+            deadline = self.machine.advance(now)
+        finally:
+            with self._lock:
+                self._blocked_at = math.inf
+        self._has_backlog = time.monotonic() - now > self._heartbeat_interval_s
+        self.send_outbox(now)
+        return deadline
+
+    def _run_heartbeats(self) -> None:
+        while not self._is_closed.wait(self._heartbeat_interval_s / 2):
+            with self._lock:
+                if time.monotonic() - self._blocked_at > self._heartbeat_interval_s:
+                    self.send_heartbeats()
 
 
 def run_holder(cluster: Cluster, node: NodeId) -> None:
@@ -26,7 +74,7 @@ def run_holder(cluster: Cluster, node: NodeId) -> None:
     try:
         with closing(SqliteStore(path, get_genesis(configuration), checkpoint_pages)) as store:
             machine = Holder(configuration, node, store, time.time, SystemRandom(), signer)
-            peers = configuration.list_nodes(Role.HOLDER)[: node.number]
-            Server(cluster, node, machine, dial=peers, listen=True).run()
+            machine.has_quarantined_database = any(path.parent.glob(f"{QUARANTINE_PREFIX}*"))
+            _HolderServer(cluster, node, machine).run()
     except StoreError as error:
         raise InputError(f"cannot open {path}: {error}") from None

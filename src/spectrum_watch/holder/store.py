@@ -29,6 +29,7 @@ from spectrum_watch.protocol.records import compute_genesis_hash
 from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
+QUARANTINE_PREFIX = "corrupt-"
 FORMAT_VERSION = 2
 
 _SCHEMA = """
@@ -135,6 +136,27 @@ class SqliteStore:
     def read_block(self, frame: int) -> Block:
         return self._run_operation(lambda: self._read_block(frame))
 
+    def import_database(self, source: Path) -> None:
+        """Fill this new database with one snapshot of the rows of `source`, and close it.
+
+        A copy of the pages would keep damage that only a later write reveals.
+        """
+        self.load()
+        with self._translate_errors(), self._open_connection() as connection:
+            execute = connection.execute
+            execute("PRAGMA journal_mode = MEMORY")
+            execute("ATTACH ? AS source", (f"{source.resolve().as_uri()}?mode=ro",))
+            execute("BEGIN")
+            tables = {name for (name,) in execute("SELECT name FROM source.sqlite_master")}
+            (version,) = execute("PRAGMA source.user_version").fetchone()
+            _check_version(source, version)
+            execute(f"PRAGMA main.user_version = {version}")
+            if "seal" in tables:
+                execute(_SEAL_SCHEMA)
+            for table in ("state", "records", "blocks", *tables & {"seal"}):
+                execute(f"REPLACE INTO main.{table} SELECT * FROM source.{table}")
+        self.close()
+
     def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
         """Raise `CorruptStoreError` only if it repeats while every byte of the files is readable.
 
@@ -177,11 +199,7 @@ class SqliteStore:
 
     def _configure_connection(self, connection: sqlite3.Connection) -> None:
         (version,) = connection.execute("PRAGMA user_version").fetchone()
-        if version > FORMAT_VERSION:
-            raise InputError(
-                f"{self._path} has format version {version}; "
-                f"this release reads up to {FORMAT_VERSION}"
-            )
+        _check_version(self._path, version)
         if not self._read_only:
             connection.execute("PRAGMA synchronous = FULL")
             connection.execute("PRAGMA journal_mode = WAL")
@@ -267,7 +285,7 @@ class SqliteStore:
         self.close()
         self._needs_upgrade = True
         with self._translate_errors():
-            directory = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
+            directory = Path(tempfile.mkdtemp(prefix=QUARANTINE_PREFIX, dir=self._path.parent))
             # The write-ahead log moves first: it must never meet a new database.
             for path in sorted(self._path.parent.glob(f"{self._path.name}*"), reverse=True):
                 path.rename(directory / path.name)
@@ -313,6 +331,13 @@ class SqliteStore:
             raise (CorruptStoreError if is_corrupt else StoreError)(str(error)) from None
         except OSError as error:
             raise StoreError(str(error)) from None
+
+
+def _check_version(path: Path, version: int) -> None:
+    if version > FORMAT_VERSION:
+        raise InputError(
+            f"{path} has format version {version}; this release reads up to {FORMAT_VERSION}"
+        )
 
 
 def _encode_with_checksum(value: object) -> bytes:

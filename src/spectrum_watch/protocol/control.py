@@ -87,6 +87,8 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """Each radio's clock minus the cluster's."""
     versions: VersionGroups = field(default_factory=dict)
     """Of the connected receivers and of this coordinator's peers."""
+    refusals: list[str] = field(default_factory=list)
+    """Why this coordinator or its aggregators currently have no link to some nodes."""
 
 
 GatewayToCoordinator = Change

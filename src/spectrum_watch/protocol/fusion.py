@@ -151,6 +151,8 @@ class Membership(Message, frozen=True, tag=26):
     """That of the `Poll` which this message answers, if any."""
     queueing_s: Annotated[float, Meta(ge=0)] | None = None
     """By how much the median recent answer exceeded its link's shortest round trip."""
+    refusal: Annotated[str, Meta(max_length=512)] | None = None
+    """Why the aggregator currently refuses one of its peers."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):

@@ -21,6 +21,7 @@ Epoch = tuple[Annotated[int, Meta(ge=0, lt=2**62)], Annotated[int, Meta(ge=0, le
 """(counter, random), fresh for each candidacy."""
 
 NO_EPOCH: Epoch = (0, 0)
+MAX_WRITE_DURATION_S = 10.0
 
 
 class Position(NamedTuple):
@@ -52,6 +53,8 @@ class PreVote(Message, frozen=True, tag=31):
     promise: Epoch
     saved_end_frame: Frame = 0
     """Zero while the holder is recovering."""
+    write_duration_s: Annotated[float, Meta(ge=0, le=MAX_WRITE_DURATION_S)] = 0.0
+    """How long the holder's latest write took."""
 
 
 class Prepare(Message, frozen=True, tag=32):
@@ -90,6 +93,8 @@ class Promise(Message, frozen=True, tag=33):
     """The holders in `Prepare.saved_positions` that this holder's saved records contradict."""
     computed_from_frame: Frame | None = None
     """As in `Synchronize`, or None if the holder cannot vouch for any record."""
+    has_lost_log: bool = False
+    """The log is empty because the holder has quarantined its database."""
 
 
 class Refused(Message, frozen=True, tag=34):

@@ -44,7 +44,9 @@ class Acceptor:
         self._log = log
         self._is_synchronized = False
 
-    def handle_prepare(self, prepare: Prepare, conflicts: tuple[int, ...]) -> Promise | Refused:
+    def handle_prepare(
+        self, prepare: Prepare, conflicts: tuple[int, ...], has_lost_log: bool
+    ) -> Promise | Refused:
         log, window = self._log, self._log.window
         if prepare.epoch < log.promise:
             return Refused(log.promise)
@@ -66,6 +68,7 @@ class Acceptor:
             last_saved_record=last_saved_record,
             records=records,
             conflicts=conflicts,
+            has_lost_log=has_lost_log,
             computed_from_frame=self.computed_from_frame,
         )
 

@@ -115,6 +115,7 @@ class Proposer(StateMachine):
         self._round_trip_s = 0.0
         self._pre_votes: dict[NodeId, PreVote] = {}
         self._probe_delays_s: dict[NodeId, float] = {}
+        self._write_durations_s: dict[NodeId, float] = {}
         self._highest_epoch = NO_EPOCH
         self._term: Term | None = None
         self._log: LogWindow | None = None
@@ -157,6 +158,7 @@ class Proposer(StateMachine):
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._pre_votes.pop(peer, None)
         self._probe_delays_s.pop(peer, None)
+        self._write_durations_s.pop(peer, None)
         if self._term:
             self._term.followers.pop(peer, None)
 
@@ -170,6 +172,7 @@ class Proposer(StateMachine):
                 self._highest_epoch = message.promise
                 self._pre_votes.clear()
             self._pre_votes[peer] = message
+            self._write_durations_s[peer] = message.write_duration_s
             self._probe_delays_s[peer] = min(now - message.sent_at, MAX_LATENESS_S)
         elif type(message) is SignedPosition:
             self._checkpoints.add_signature(peer, message)
@@ -215,7 +218,15 @@ class Proposer(StateMachine):
 
     def _get_min_lease_s(self) -> float:
         probe_delay_s = median_low(self._probe_delays_s.values() or [0.0])
-        return LEASE_PER_LATENESS * max(self._stalls.peak_lateness_s, probe_delay_s)
+        delays_s = self._stalls.peak_lateness_s, probe_delay_s, self._get_quorum_write_s()
+        return LEASE_PER_LATENESS * max(delays_s)
+
+    def _get_quorum_write_s(self) -> float:
+        """Return the latest write's duration at the slowest holder that a quorum needs."""
+        durations_s = sorted(self._write_durations_s.values())
+        if sum(not vote.recovering for vote in self._pre_votes.values()) >= self._majority:
+            del durations_s[self._majority :]
+        return max(durations_s, default=0.0)
 
     def _update_timers(self, now: float) -> None:
         if self.eligible:

@@ -167,6 +167,13 @@ class Server:
             if not self.serve_link(link, now):
                 break
 
+    def send_heartbeats(self) -> None:
+        """Keep every link open, without calling the machine. The next step handles any error."""
+        for link in self.peers.values():
+            with suppress(OSError):
+                link.write(HEARTBEAT)
+                self.update_interest(link)
+
     def update_interest(self, link: Link) -> None:
         mask = select.EPOLLRDHUP if link.is_deferred else select.EPOLLIN
         if link.unsent:
@@ -251,7 +258,7 @@ class Server:
     def _open(self, link: Link, hello: Hello, now: float) -> None:
         own_hello = self._create_hello(hello.role)
         peer = session.accept_hello(link.reader, hello, own_hello, link.get_required_name())
-        if link.dialed is None and peer in self.dialers:
+        if link.dialed is None and peer in self.dialers and peer.role is not own_hello.role:
             raise ProtocolError(f"{peer} must accept this link, not open it")
         if (existing := self.peers.get(peer)) and existing.peer_instance != hello.instance:
             self.drain_link(existing, now)  # A restarted peer's old link ends unread.
@@ -259,10 +266,14 @@ class Server:
             if existing.peer_instance != hello.instance:
                 self.machine.counters["duplicate_identities"] += 1
                 raise ProtocolError(f"another process is connected as {peer}")
+            if link.dialed != existing.dialed and bool(link.dialed) == (
+                own_hello.number < peer.number
+            ):
+                raise ConnectionResetError("the link that the higher id opened is kept")
             self.close_link(existing, ConnectionResetError("replaced by a new link"), now)
         if link.dialed is None:
             link.write(encode_message(own_hello))
-        else:
+        if peer in self.dialers:
             self.dialers[peer].record_success()
         link.peer, link.peer_instance = peer, hello.instance
         self.peers[peer] = link
@@ -318,6 +329,8 @@ class Server:
             if now - refused_at > REFUSAL_LIFETIME_S or peer in self.peers:
                 del self._refusal_times[peer], self.machine.peer_refusals[peer]
         for dialer in self.dialers.values():
+            if dialer.peer in self.peers:
+                continue
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
