@@ -3,6 +3,7 @@
 import ipaddress
 import math
 import os
+from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
@@ -250,13 +251,19 @@ class Cluster:
         """Return each token in this copy of the directory, with the `#` comment on its line."""
         path = self.get_token_path(access)
         try:
-            lines = path.read_text(encoding="utf-8-sig").splitlines()
+            data = path.read_bytes()
+            errors = "strict" if data.startswith((BOM_UTF16_LE, BOM_UTF16_BE)) else "replace"
+            lines = data.decode("utf-8-sig", errors).splitlines()
         except FileNotFoundError:
             return {}
         except UnicodeDecodeError as error:
             raise InputError(f"{path}: {error}") from None
         entries = (line.partition("#") for line in lines)
-        return {token.strip(): comment.strip() for token, _, comment in entries if token.strip()}
+        return {
+            token.strip(): comment.strip()
+            for token, _, comment in entries
+            if token.strip() and "\N{REPLACEMENT CHARACTER}" not in token
+        }
 
     def read_token(self, access: Literal["read", "admin"]) -> str | None:
         """Return a token for a client."""

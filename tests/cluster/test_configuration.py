@@ -92,6 +92,11 @@ def test_client_token_skips_comments(cluster):
     assert cluster.read_token("read") == "first"
 
 
+def test_latin_1_byte_in_a_token_file_affects_only_its_own_token(cluster):
+    cluster.get_token_path("read").write_text("first # Büro\né\nsecond\n", encoding="latin-1")
+    assert list(cluster.read_tokens("read")) == ["first", "second"]
+
+
 def test_token_file_in_another_encoding_is_named(cluster):
     cluster.get_token_path("read").write_text("token", encoding="utf-16")
     with pytest.raises(InputError, match="tokens/read: 'utf-8' codec"):

@@ -9,8 +9,6 @@ from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError
 from spectrum_watch.transport.resolver import Address, resolve_endpoint
 
-_MIN_ROUND_TRIP_US = struct.Struct("148xI")
-"""`tcpi_min_rtt` of Linux's `struct tcp_info`."""
 _NOT_LOCAL = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 
 
@@ -46,11 +44,6 @@ def check_connected(connection: socket.socket) -> None:
     """Raise `OSError` if the socket from `start_connection` has failed to connect."""
     if code := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
         raise OSError(code, os.strerror(code))
-
-
-def get_min_round_trip_s(connection: socket.socket) -> float:
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_ROUND_TRIP_US.size)
-    return float(_MIN_ROUND_TRIP_US.unpack(info)[0] / 1e6)
 
 
 def configure_connection(connection: socket.socket) -> None:
