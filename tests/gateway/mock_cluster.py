@@ -21,6 +21,7 @@ from spectrum_watch.configuration import (
     ReceiverSite,
     Role,
 )
+from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
@@ -140,7 +141,7 @@ class MockPeer(StateMachine):
         self.log, self.role = log, role
         self.peers, self.sent_counts, self.changes = set(), {}, []
         self.status_time = 0
-        self.is_frozen = self.is_recovering = False
+        self.is_frozen = self.is_recovering = self.saves_sites = False
         self.has_leader = True
 
     def handle_connect(self, peer, now):
@@ -159,6 +160,10 @@ class MockPeer(StateMachine):
                 self.send(peer, self.log.read_segment(message.frame, message.request_id))
             case EndQuery() if not self.is_recovering:
                 self.send(peer, EndReport(message.sent_at, self.log.end_frame, self.has_leader))
+            case Change() if (
+                not self.saves_sites and decode_attachment(message.attachment).site_list
+            ):
+                self.send(peer, ChangeResult(message.request_id, 0))
             case Change():
                 self.changes.append(message)
                 record = self.log.append(attachments=[message.attachment])

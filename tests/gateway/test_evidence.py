@@ -51,6 +51,8 @@ def test_unsigned_frames_verify_only_on_request_and_against_the_service(tmp_path
         for _ in range(MAX_CHECKPOINT_DISTANCE + 20):
             mock.log.append([9])
         mock.start_gateways(0)
+        with create_client(mock.urls[0]) as client:
+            get_when_available(client, "/v1/occupancy")
         run_command(
             "export", path, "--from", "frame:0", "--to", f"frame:{FIRST_FRAME + 10}", "-C", tmp_path
         )

@@ -27,7 +27,7 @@ from spectrum_watch.gateway.history import (
 )
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.history.database import open_writer, read_regions, write_regions
+from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.history.strips import total_minutes
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Status
@@ -376,12 +376,3 @@ def test_index_of_another_log_is_detected(tmp_path):
     build_index(logs[0], tmp_path)
     with pytest.raises(CorruptIndexError, match="differs from the log"):
         build_index(logs[1], tmp_path)
-
-
-def test_only_a_receiver_that_changes_region_invalidates_the_index(tmp_path):
-    with open_writer(tmp_path) as database:
-        for names in ("aab", "aabc", "xxbc"):
-            write_regions(database, list(names))
-        assert read_regions(database).names == ["x", "b", "c"]
-        with pytest.raises(CorruptIndexError, match="other regions"):
-            write_regions(database, list("xbbc"))

@@ -11,7 +11,6 @@ from spectrum_watch import api
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.alerts import read_alerts
-from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents import IncidentQuery, list_undelivered, read_incidents
 from spectrum_watch.gateway.webhook import read_webhook_url
@@ -59,7 +58,7 @@ def reader(request, tmp_path_factory):
 def list_incidents(reader, frames=FRAMES, **options):
     found, cursor = [], None
     while True:
-        query = IncidentQuery(frames, range(64), after_id=cursor, limit=2, **options)
+        query = IncidentQuery(frames, range(64), cursor=cursor, limit=2, **options)
         page = msgspec.json.decode(read_incidents(reader, query), type=api.IncidentPage)
         found += page.incidents
         if (cursor := page.next_cursor) is None:
@@ -167,8 +166,8 @@ def test_webhook_waits_for_a_transmission_that_may_be_a_hop(tmp_path):
     key, delivered = (0, 0), []
     for _ in range(60):
         log.append([50])
-        for item in list_undelivered(build_index(log, tmp_path), key, 100):
-            key = parse_key(item.id)
+        for position, item in list_undelivered(build_index(log, tmp_path), key, 100):
+            key = position
             delivered.append(item.first_channel)
     assert delivered == [*range(2, 20, 2), 50, 60]
 
@@ -181,9 +180,10 @@ def test_hops_in_recovered_maps_are_grouped(tmp_path):
         for index in range(100)
     ]
     for index in range(120):
-        log.append(recovered=tuple(maps[10 * index :][:10]))
+        unrecovered = ((outage.frame + 10 * index + 10, outage.end_frame),) * (index < 9)
+        log.append(recovered=tuple(maps[10 * index :][:10]), unrecovered=unrecovered)
     rows, _ = summarize_incidents(build_index(log, tmp_path), log)
-    assert rows[8:] == [(9, 8, 42, "new"), (92, 60, 0, "new"), (100, 49, 0, "new")]
+    assert rows[8:] == [(9, 8, 43, "new")]
 
 
 def test_incident_ends_once_a_licence_covers_its_carrier(tmp_path):
@@ -245,7 +245,7 @@ def test_state_and_delivery_survive_the_loss_of_a_gateway(tmp_path, webhook):
         second_id = f"{mock.log.append([20]).frame}-20"
         mock.start_gateways(1)
         with create_client(mock.urls[1]) as other:
-            page = get_when_available(other, "/v1/incidents", to_frame=FIRST_FRAME + 1)
+            page = get_when_available(other, "/v1/incidents")
         assert [item["state"] for item in page["incidents"]] == ["new", "acknowledged"]
         (action,) = page["incidents"][1]["actions"]
         assert (action["author"], action["note"]) == ("note", "Müller <b>")

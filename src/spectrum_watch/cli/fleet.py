@@ -96,7 +96,7 @@ def show_receiver(
     history = subscriber.get_object(
         f"/v1/receivers/{receiver_id}",
         ReceiverHistory,
-        parsing.parse_interval(start, end) | {"limit": limit},
+        parsing.parse_interval(start, end) | {"limit": limit, "recovered": True},
         timeout_s=QUERY_TIMEOUT_S,
     )
     if as_json:

@@ -27,13 +27,14 @@ from spectrum_watch.protocol.levels import (
     encode_report,
     get_window_size,
 )
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import MapRecord, Status
 
 TARGET_SAMPLE_COUNT = 50
 """Averages frame-to-frame fading to a standard deviation of 0.9 dB."""
 MIN_SAMPLE_COUNT = 4
 MAX_GAP_FRAME_COUNT = 4
-"""The slots of a TDMA call, and a carrier at the detection limit, form one segment."""
+MAX_SLOT_MS = 30
+"""The slots of a TDMA call form one segment. A longer emission can be another station's turn."""
 MAX_SINGLE_FRAME_COUNT = 8
 """Per window. A frequency hopper would otherwise fill every report."""
 SUMMARY_TIMEOUT_S = 1.6
@@ -44,11 +45,15 @@ _pack_run = struct.Struct(RUN_FORMAT).pack
 
 @dataclass(slots=True)
 class _Track:
-    """One channel, for as long as it is listed without a gap over MAX_GAP_FRAME_COUNT."""
+    """One channel, for as long as it is listed without a gap over MAX_GAP_FRAME_COUNT.
+
+    It is either one emission or a series of slots.
+    """
 
     channel: int
     start_frame: int
     last_frame: int
+    emission_start_frame: int
     frames: list[int] = field(default_factory=list)
     """Those of the current window."""
     sample_count: int = 0
@@ -74,11 +79,12 @@ class LevelCollector:
         self._send, self._get_assignments = send, get_assignments
         self._window_size = get_window_size(band)
         self._stride = -(-self._window_size // TARGET_SAMPLE_COUNT)
+        self._max_slot_frames = -(-MAX_SLOT_MS // band.frame_period_ms) + 1
         self.reset_state()
 
     def reset_state(self) -> None:
         """Forget the records so far: after an election, the log may hold others."""
-        self._first_frame = self._contributors = 0
+        self._first_frame = self._contributors = self._last_ok_frame = 0
         self._supports: dict[int, Sequence[int]] = {}
         self._latest_tracks: dict[int, _Track] = {}
         self._window_tracks: list[_Track] = []
@@ -92,13 +98,9 @@ class LevelCollector:
         self._supports[frame] = record.channels
         self._contributors |= convert_to_bitmap(record.contributors)
         for channel in record.channels:
-            track = self._latest_tracks.get(channel)
-            if track is None or frame > track.last_frame + MAX_GAP_FRAME_COUNT + 1:
-                track = self._latest_tracks[channel] = _Track(channel, frame, frame)
-            if not track.frames:
-                self._window_tracks.append(track)
-            track.last_frame = frame
-            track.frames.append(frame)
+            self._add_listing(channel, frame)
+        if record.status is Status.OK:
+            self._last_ok_frame = frame
         oldest = next(iter(self._reports.values()), None)
         if oldest is None or (oldest.pending_aggregators and now < oldest.deadline):
             return record
@@ -119,6 +121,30 @@ class LevelCollector:
         report.responders = encode_bitmap(responders)
         for segment, strongest in zip(report.segments, summary.strongest, strict=True):
             add_levels(segment.strongest, strongest)
+
+    def _add_listing(self, channel: int, frame: int) -> None:
+        track = self._latest_tracks.get(channel)
+        if track is None or frame > track.last_frame + MAX_GAP_FRAME_COUNT + 1:
+            track = _Track(channel, frame, frame, frame)
+        elif track.last_frame < self._last_ok_frame:
+            if track.last_frame - track.emission_start_frame >= self._max_slot_frames:
+                track = _Track(channel, frame, frame, frame)
+            track.emission_start_frame = frame
+        elif track.start_frame < track.emission_start_frame <= frame - self._max_slot_frames:
+            track = self._split_track(track)
+        if not track.frames:
+            self._window_tracks.append(track)
+        self._latest_tracks[channel], track.last_frame = track, frame
+        track.frames.append(frame)
+
+    def _split_track(self, slots: _Track) -> _Track:
+        """Move the latest emission of `slots`, which is too long for a slot, to a new track."""
+        start_frame = slots.emission_start_frame
+        index = bisect_left(slots.frames, start_frame)
+        track = _Track(slots.channel, start_frame, slots.last_frame, start_frame)
+        slots.frames, track.frames = slots.frames[:index], slots.frames[index:]
+        self._window_tracks = [item for item in (*self._window_tracks, track) if item.frames]
+        return track
 
     def _close_window(self, next_frame: int, now: float) -> None:
         if len(self._reports) < MAX_OPEN_REPORT_COUNT and (tracks := self._choose_tracks()):
@@ -143,6 +169,9 @@ class LevelCollector:
             if track.sample_count < TARGET_SAMPLE_COUNT or self._first_frame >= track.refresh_frame
         ]
         due.sort(key=lambda track: -len(track.frames))
+        # A weak carrier has many tracks, which must not displace another channel's only one.
+        longest = {track.channel: track for track in reversed(due)}
+        due.sort(key=lambda track: (len(track.frames) == 1, longest[track.channel] is not track))
         count = sum(len(track.frames) > 1 for track in due) + MAX_SINGLE_FRAME_COUNT
         return due[: min(count, MAX_SEGMENT_COUNT)]
 
@@ -157,7 +186,7 @@ class LevelCollector:
         frames = sorted(sampled)
         runs, segments = [], []
         for track in tracks:
-            start, end = track.frames[0], track.last_frame + 1
+            start, end = track.frames[0], track.frames[-1] + 1
             count = len(sampled.intersection(track.frames))
             track.sample_count += count
             track.refresh_frame = first_frame + REFRESH_WINDOW_COUNT * self._window_size

@@ -1,6 +1,7 @@
 """Regional coverage: which regions had too few contributors for a map to show them idle."""
 
-from collections.abc import Sequence
+from bisect import bisect_right
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -22,27 +23,38 @@ class Regions:
     """A region is uncovered in a map if under half of its roster contributed."""
 
     def __init__(self, receiver_regions: Sequence[str] = ()) -> None:
-        members: dict[str, int] = {}
-        for receiver_id, name in enumerate(receiver_regions):
+        self.names: list[str] = []
+        """In order of first use, so a later assignment changes no index."""
+        self._frames: list[int] = []
+        self._members: list[dict[str, int]] = [{}]
+        """Each region's bitmap: empty, and then from each of `_frames`."""
+        self._get_cached = lru_cache(maxsize=256)(self._compute_coverage)
+        self.assign_receivers(0, dict(enumerate(receiver_regions)))
+
+    def assign_receivers(self, frame: int, regions: Mapping[int, str]) -> None:
+        """Put receivers into `regions` from `frame` on. Calls are in frame order."""
+        moved = sum(1 << receiver_id for receiver_id in regions)
+        members = {name: bitmap & ~moved for name, bitmap in self._members[-1].items()}
+        for receiver_id, name in regions.items():
             members[name] = members.get(name, 0) | 1 << receiver_id
         self.names = list(members)
-        """In order of first receiver, so appending receivers changes no index."""
-        self._members = list(members.values())
-        self._get_cached = lru_cache(maxsize=256)(self._compute_coverage)
+        self._frames.append(frame)
+        self._members.append(members)
 
     def get_coverage(self, record: MapRecord) -> Coverage:
         if not record.excluded:
             return _FULL_COVERAGE
-        return self._get_cached(record.contributors, record.excluded)
+        version = bisect_right(self._frames, record.frame)
+        return self._get_cached(version, record.contributors, record.excluded)
 
     def _compute_coverage(
-        self, contributors: Ranges, excluded: tuple[tuple[Exclusion, Ranges], ...]
+        self, version: int, contributors: Ranges, excluded: tuple[tuple[Exclusion, Ranges], ...]
     ) -> Coverage:
-        present = convert_to_bitmap(contributors)
+        present, bitmaps = convert_to_bitmap(contributors), list(self._members[version].values())
         absent = convert_to_bitmap(pair for _, ranges in excluded for pair in ranges)
         uncovered = tuple(
             index
-            for index, members in enumerate(self._members)
+            for index, members in enumerate(bitmaps)
             if (members & present).bit_count() < (members & absent).bit_count()
         )
-        return Coverage(uncovered, absent & sum(self._members[index] for index in uncovered))
+        return Coverage(uncovered, absent & sum(bitmaps[index] for index in uncovered))

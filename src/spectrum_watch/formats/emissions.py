@@ -59,7 +59,7 @@ class EmissionTracker:
         self._suspended = dict(state.suspended)
         self._previous_contributors = state.previous_contributors
         self._previous_missing = convert_to_bitmap(state.previous_missing)
-        self._ok_end_frame = state.ok_end_frame
+        self.ok_end_frame = state.ok_end_frame
 
     def get_state(self) -> TrackerState:
         return TrackerState(
@@ -67,7 +67,7 @@ class EmissionTracker:
             dict(self._suspended),
             self._previous_contributors,
             convert_to_ranges(self._previous_missing),
-            self._ok_end_frame,
+            self.ok_end_frame,
         )
 
     def add_record(self, record: MapRecord) -> tuple[list[Emission], list[Emission]]:
@@ -75,7 +75,7 @@ class EmissionTracker:
         if record.status is Status.INSUFFICIENT:
             return [], []
         frame, end_frame, runs = record.frame, record.frame + 1, self.runs
-        start_uncertain = self._ok_end_frame != frame or bool(
+        start_uncertain = self.ok_end_frame != frame or bool(
             self._previous_missing
             and self._previous_missing & convert_to_bitmap(record.contributors)
         )
@@ -96,7 +96,7 @@ class EmissionTracker:
         ended = self._end_unlisted(record, missing) if len(runs) > len(record.channels) else []
         self._previous_contributors, self._previous_missing = record.contributors, missing
         if record.status is Status.OK:
-            self._ok_end_frame = end_frame
+            self.ok_end_frame = end_frame
         return started, ended
 
     def _end_unlisted(self, record: MapRecord, missing: int) -> list[Emission]:

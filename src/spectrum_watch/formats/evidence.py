@@ -19,6 +19,7 @@ import msgspec
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES
 from spectrum_watch.configuration import Band, Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.formats import sites
 from spectrum_watch.formats.checkpoints import CheckpointAudit
 from spectrum_watch.formats.log_range import Entry, iterate_entries, join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -123,7 +124,7 @@ class _RawRecord(msgspec.Struct):
 
 
 def create_manifest(
-    configuration: Configuration, receivers: Iterable[ReceiverSite], frames: range
+    configuration: Configuration, receivers: Iterable[ReceiverSite | sites.Site], frames: range
 ) -> Manifest:
     """Return a manifest that still lacks its `sections`."""
     return Manifest(

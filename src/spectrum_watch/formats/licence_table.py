@@ -5,11 +5,13 @@ A map cannot locate a signal within a channel, so a 12.5 kHz licence covers its 
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
 
 from spectrum_watch.api import Licence, compute_edges_hz
 from spectrum_watch.configuration import Band
+from spectrum_watch.location.geodesy import Area, AreaSet, Floats
 
 
 class LicenceTable:
@@ -34,9 +36,38 @@ class LicenceTable:
         indexes = np.flatnonzero((self._first_channels <= channel) & (channel < self._end_channels))
         return [self._licences[index] for index in self._select_valid(indexes, frame).tolist()]
 
-    def compute_coverage(self, frame: int) -> list[bool]:
-        """Return, for each channel, whether a licence covers it at the start of `frame`."""
+    def list_areas(self, channel: int, frame: int) -> Floats:
+        """Return a row of `Area` fields for each licence of `find_licences`."""
+        indexes = np.flatnonzero((self._first_channels <= channel) & (channel < self._end_channels))
+        return np.asarray(self._areas.rows[self._select_valid(indexes, frame)])
+
+    def covers_area(self, channel: int, frame: int, area: Area) -> bool:
+        """Return whether a licence of `find_licences` holds anywhere in `area`."""
+        indexes = np.flatnonzero(
+            (self._first_channels <= channel)
+            & (channel < self._end_channels)
+            & self._areas.compute_overlaps(area)
+        )
+        return len(self._select_valid(indexes, frame)) > 0
+
+    @cached_property
+    def _areas(self) -> AreaSet:
+        rows = [
+            (0, 0, math.inf)
+            if item.latitude is None or item.longitude is None or item.radius_km is None
+            else (item.latitude, item.longitude, item.radius_km)
+            for item in self._licences
+        ]
+        return AreaSet(np.array(rows, float).reshape(-1, 3))
+
+    def compute_coverage(self, frame: int, *, everywhere: bool = False) -> list[bool]:
+        """Return, for each channel, whether a licence covers it at the start of `frame`.
+
+        With `everywhere`, licences that have an area do not count.
+        """
         indexes = self._select_valid(np.arange(len(self._licences)), frame)
+        if everywhere:
+            indexes = indexes[np.isinf(self._areas.rows[indexes, 2])]
         start_counts, end_counts = (
             np.bincount(channels[indexes], minlength=self._band.channel_count + 1)
             for channels in (self._first_channels, self._end_channels)

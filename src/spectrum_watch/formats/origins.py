@@ -5,11 +5,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET
 
 from spectrum_watch import api
-from spectrum_watch.configuration import ReceiverSite
-from spectrum_watch.location.geodesy import Floats, LocalPlane
+from spectrum_watch.formats.sites import Site
+from spectrum_watch.location.geodesy import Area, Floats, LocalPlane, compute_gaps_km
 from spectrum_watch.location.locator import Ellipse, Failure, locate_emitter
 from spectrum_watch.protocol.levels import CODES_PER_DB, Segment
 
@@ -23,13 +22,7 @@ class Measured(NamedTuple):
     responders: bytes
 
 
-class Area(NamedTuple):
-    latitude: float
-    longitude: float
-    radius_km: float
-
-
-def describe_origin(sites: Sequence[ReceiverSite], measured: Sequence[Measured]) -> api.Origin:
+def describe_origin(sites: Sequence[Site], measured: Sequence[Measured]) -> api.Origin:
     """List the receivers of `measured[0]`, averaged over the segments that agree with it."""
     if not measured or not (listed := _get_levels_db(sites, measured[0].segment)):
         return api.Origin([], None, 0, None, "not_measured")
@@ -49,7 +42,7 @@ def describe_origin(sites: Sequence[ReceiverSite], measured: Sequence[Measured])
         api.ReceiverLevel(
             number,
             round(level_db, 1),
-            site.calibration_db is not UNSET,
+            site.is_calibrated,
             site.latitude,
             site.longitude,
             site.region,
@@ -67,53 +60,46 @@ def describe_origin(sites: Sequence[ReceiverSite], measured: Sequence[Measured])
     return api.Origin(receivers, region, sample_count, position, None)
 
 
-def is_outside_areas(
-    sites: Sequence[ReceiverSite], measured: Measured, areas: Sequence[Area]
-) -> bool:
-    """Return whether the emitter cannot be in any of `areas`. False if it has no position."""
-    if not (levels_db := _get_levels_db(sites, measured.segment)):
+def locate_segment(sites: Sequence[Site], measured: Measured) -> Area | None:
+    """Return the disc that holds the emitter of one segment, if it has a position."""
+    estimate = _locate_levels(sites, _get_levels_db(sites, measured.segment), measured.responders)
+    if not isinstance(estimate, Ellipse):
+        return None
+    return Area(estimate.latitude, estimate.longitude, EXCLUSION_SCALE * estimate.semi_major_km)
+
+
+def is_heard_near_areas(sites: Sequence[Site], measured: Measured, areas: Floats) -> bool:
+    """Return whether the strongest receivers are in or nearest to one of `areas`, a row each."""
+    if not (strongest := list(_get_levels_db(sites, measured.segment))[:_PLAUSIBLE_RANK_COUNT]):
         return False
-    centres, radii_km = np.array(areas)[:, :2], np.array(areas)[:, 2]
-
-    def compute_gaps_km(latitude: float, longitude: float) -> Floats:
-        points = LocalPlane(latitude, longitude).project_coordinates(centres)
-        return np.asarray(np.hypot(*points.T) - radii_km)
-
-    # Most emitters are where they are licensed, which the strongest receivers show without a fit.
-    strongest = list(levels_db)[:_PLAUSIBLE_RANK_COUNT]
-    gaps_km = compute_gaps_km(*_get_coordinates(sites, strongest)[0])
+    gaps_km = compute_gaps_km(areas, *_get_coordinates(sites, strongest)[0])
     if gaps_km.min() <= 0:
-        return False
+        return True
     responders = _list_responders(sites, measured.responders) or strongest
-    plane = LocalPlane(*centres[gaps_km.argmin()])
+    plane = LocalPlane(*areas[gaps_km.argmin(), :2])
     points = plane.project_coordinates(_get_coordinates(sites, responders))
-    if responders[np.hypot(*points.T).argmin()] in strongest:
-        return False
-    estimate = _locate_levels(sites, levels_db, measured.responders)
-    return isinstance(estimate, Ellipse) and bool(
-        compute_gaps_km(*estimate[:2]).min() > EXCLUSION_SCALE * estimate.semi_major_km
-    )
+    return responders[np.hypot(*points.T).argmin()] in strongest
 
 
-def _get_levels_db(sites: Sequence[ReceiverSite], segment: Segment) -> dict[int, float]:
-    """Return the levels by receiver, leaving out those that `cluster.toml` does not have yet."""
+def _get_levels_db(sites: Sequence[Site], segment: Segment) -> dict[int, float]:
+    """Return the levels by receiver, leaving out those that `sites` lacks."""
     return {
         number: code / CODES_PER_DB for code, number in segment.strongest if number < len(sites)
     }
 
 
-def _list_responders(sites: Sequence[ReceiverSite], responders: bytes) -> list[int]:
+def _list_responders(sites: Sequence[Site], responders: bytes) -> list[int]:
     bits = np.unpackbits(np.frombuffer(responders, np.uint8), bitorder="little")
     return list(np.flatnonzero(bits[: len(sites)]).tolist())
 
 
-def _get_coordinates(sites: Sequence[ReceiverSite], receiver_ids: Sequence[int]) -> Floats:
+def _get_coordinates(sites: Sequence[Site], receiver_ids: Sequence[int]) -> Floats:
     pairs = [(sites[number].latitude, sites[number].longitude) for number in receiver_ids]
     return np.reshape(pairs, (-1, 2))
 
 
 def _locate_levels(
-    sites: Sequence[ReceiverSite], levels_db: dict[int, float], responders: bytes
+    sites: Sequence[Site], levels_db: dict[int, float], responders: bytes
 ) -> Ellipse | Failure:
     weaker = [number for number in _list_responders(sites, responders) if number not in levels_db]
     return locate_emitter(

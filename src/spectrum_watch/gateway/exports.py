@@ -16,8 +16,9 @@ from spectrum_watch.formats import maps_csv, sigmf
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history import recovered
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
-from spectrum_watch.gateway.history.database import open_snapshot, read_regions
+from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.emissions import EmissionSearch
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import generate_json_lines
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.worker import LogReader

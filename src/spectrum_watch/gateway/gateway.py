@@ -14,6 +14,7 @@ from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.revocation import TokenWatcher
+from spectrum_watch.gateway.site_publisher import SitePublisher
 from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.webhook import Webhook
 
@@ -37,6 +38,7 @@ class Gateway:
         self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
+        self.site_publisher = SitePublisher(node.number, self.log, self.load_configuration)
         self.token_watcher = TokenWatcher(cluster)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
@@ -46,6 +48,7 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
+        self._site_task = asyncio.create_task(self.site_publisher.publish_forever())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         self._preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),
@@ -55,6 +58,7 @@ class Gateway:
     def stop(self) -> None:
         self._preloads.cancel()
         self._webhook_task.cancel()
+        self._site_task.cancel()
         self._token_task.cancel()
         self.index.stop()
         for pool in (self.stream_pool, self.report_pool, self.export_pool):

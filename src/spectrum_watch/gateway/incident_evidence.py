@@ -13,6 +13,7 @@ from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.incidents import load_incident, select_levels
 from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
+from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 
 DESCRIBED_ITEM_COUNT = 5
@@ -29,7 +30,8 @@ def generate_incident_evidence(
         incident.origin = origin = search.find_origin(*selection)
         reports = [range(frame, frame + 1) for frame in search.list_report_frames(*selection)]
         licences = _list_licences(database, band, incident)
-    manifest = create_manifest(reader.configuration, reader.list_receivers(), frames)
+        sites = read_site_history(database).list_sites(frames[-1])
+    manifest = create_manifest(reader.configuration, sites, frames)
     manifest.incident = msgspec.to_builtins(incident)
     manifest.licences = msgspec.to_builtins(licences)
     manifest.description = [

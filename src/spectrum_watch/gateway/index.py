@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Concatenate, ParamSpec, TypeVar
 
-from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
+from spectrum_watch.gateway.history.database import verify_index
 from spectrum_watch.gateway.history.indexer import follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
@@ -14,6 +16,8 @@ from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
 RESTART_DELAY_S = 1.0
+MIN_SCRUB_INTERVAL_S = 10.0
+SCRUB_TIME_SHARE = 0.01
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -29,12 +33,12 @@ class Index:
         self.changed = Signal()
         self._unrecovered: FrameRanges = ()
         self._log = context.log
-        self._indexer_pool = WorkerPool(context, size=1)
-        self._task: asyncio.Task[None] | None = None
+        self._indexer_pool = WorkerPool(context, size=2)
+        self._task: asyncio.Future[tuple[None, None]] | None = None
 
     def start(self, must_rebuild: bool = False) -> None:
         self.end_frame = 0
-        self._task = asyncio.create_task(self._run_indexer(must_rebuild))
+        self._task = asyncio.gather(self._run_indexer(must_rebuild), self._scrub_forever())
 
     def stop(self) -> None:
         if self._task is not None:
@@ -68,19 +72,41 @@ class Index:
         await self.wait_for_end(end_frame)
         task = self._task
         try:
-            return await pool.call(job, *arguments, **keywords)
+            try:
+                return await pool.call(job, *arguments, **keywords)
+            except LaggingIndexError:
+                await self.wait_for_end(self._log.follower.saved_end_frame)
+                return await pool.call(job, *arguments, **keywords)
         except CorruptIndexError as error:
             if task is self._task:  # Otherwise another query has started the rebuild.
-                logger.warning("rebuilding the index: %s", error)
-                self.stop()
-                self.start(must_rebuild=True)
+                self._start_rebuild(error)
             raise
+
+    def _start_rebuild(self, error: CorruptIndexError) -> None:
+        logger.warning("rebuilding the index: %s", error)
+        self.stop()
+        self.start(must_rebuild=True)
+
+    async def _scrub_forever(self) -> None:
+        duration_s = 0.0
+        while True:
+            await asyncio.sleep(max(duration_s / SCRUB_TIME_SHARE, MIN_SCRUB_INTERVAL_S))
+            start_time = time.monotonic()
+            try:
+                if self.end_frame:
+                    await self._indexer_pool.call(verify_index)
+            except CorruptIndexError as error:
+                self._start_rebuild(error)
+            except (UnavailableError, OSError) as error:
+                logger.warning("cannot verify the index: %s", error)
+            duration_s = time.monotonic() - start_time
 
     async def _run_indexer(self, must_rebuild: bool) -> None:
         logged_problem = None
         while True:
             try:
-                async for progress in self._indexer_pool.iterate(follow_log, must_rebuild):
+                arguments = must_rebuild, not self.end_frame
+                async for progress in self._indexer_pool.iterate(follow_log, *arguments):
                     self.end_frame, self._unrecovered = progress
                     self.problem, must_rebuild = None, False
                     self.changed.notify()

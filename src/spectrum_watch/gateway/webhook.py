@@ -15,7 +15,7 @@ from spectrum_watch.api import Incident
 from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.blocks import Key, parse_key
+from spectrum_watch.gateway.history.blocks import Key, format_key
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents import list_undelivered
 from spectrum_watch.gateway.index import Index
@@ -77,8 +77,8 @@ class Webhook:
             return
         if self._standby_delay_s:
             await asyncio.sleep(self._standby_delay_s)
-            oldest_id, batch = batch[0].id, await self._list_undelivered()
-            if batch and batch[0].id != oldest_id:
+            oldest_key, batch = batch[0][0], await self._list_undelivered()
+            if batch and batch[0][0] != oldest_key:
                 return
         while batch and (url := read_webhook_url(self._cluster)):
             async with await asyncio.to_thread(_create_client, url) as client:
@@ -87,26 +87,26 @@ class Webhook:
             await asyncio.sleep(POLL_INTERVAL_S)  # Bounds the rate of writes to the log.
             batch = await self._list_undelivered()
 
-    async def _list_undelivered(self) -> list[Incident]:
+    async def _list_undelivered(self) -> list[tuple[Key, Incident]]:
         self._log.require_holder()
         end_frame, key = self._log.follower.saved_end_frame, self._saved_key
         return await self._index.query(self._pool, end_frame, list_undelivered, key, BATCH_SIZE)
 
     async def _deliver_batch(
-        self, client: httpx.AsyncClient, url: httpx.URL, batch: list[Incident]
+        self, client: httpx.AsyncClient, url: httpx.URL, batch: list[tuple[Key, Incident]]
     ) -> None:
         """Deliver a non-empty prefix of `batch`, and save its end in the log."""
-        deadline, last_id = time.monotonic() + SAVE_INTERVAL_S, ""
-        for incident in batch:
+        deadline, last_key = time.monotonic() + SAVE_INTERVAL_S, batch[0][0]
+        for key, incident in batch:
             if failure := await _post_incident(client, url, incident):
-                if not last_id:
+                if key == last_key:
                     raise UnavailableError(f"incident {incident.id} got {failure}")
                 break
-            last_id = incident.id
+            last_key = key
             if time.monotonic() >= deadline:
                 break
-        await self._log.save_change(encode_attachment(delivered_incident_id=last_id))
-        self._saved_key = parse_key(last_id)
+        await self._log.save_change(encode_attachment(delivered_incident_id=format_key(last_key)))
+        self._saved_key = last_key
 
 
 def _create_client(url: httpx.URL) -> httpx.AsyncClient:

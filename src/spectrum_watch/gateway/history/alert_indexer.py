@@ -1,37 +1,46 @@
-"""Runs the detectors over the log in log order, so that an alert never changes or moves.
+"""Derives alerts and incidents in log order, so that an alert never changes or moves.
 
-One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Another
-follows the recovered maps, and its alerts are stored.
+One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Replays of
+outages add the alerts that recovered maps imply, and those are stored.
+
+Clients hold ids and the log holds actions that name them, so records from before `is_legacy_frame`
+ends keep the rules of release 0.2.0, which took recovered maps in log order.
 """
 
 import sqlite3
 
 import msgspec
 
-from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.history.alerts import get_recovered_key
-from spectrum_watch.gateway.history.blocks import Key
-from spectrum_watch.gateway.history.changes import index_attachments
-from spectrum_watch.gateway.history.database import compress, decompress, encode_blob
-from spectrum_watch.gateway.history.detector import Detector, create_checkpoint
+from spectrum_watch.gateway.history.alerts import get_live_key, get_recovered_key, store_alert
+from spectrum_watch.gateway.history.blocks import Key, KeyAllocator
+from spectrum_watch.gateway.history.changes import index_attachments, is_legacy_frame
+from spectrum_watch.gateway.history.database import compress, decompress
+from spectrum_watch.gateway.history.detector import Detector, Violation, create_checkpoint
+from spectrum_watch.gateway.history.hopping import load_hop_filter, save_hop_filter
 from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
-from spectrum_watch.gateway.history.level_indexer import index_levels
+from spectrum_watch.gateway.history.level_indexer import forget_area_violations, index_levels
+from spectrum_watch.gateway.history.outage_replay import (
+    ReplayContext,
+    ReplayState,
+    store_uncertain_alert,
+)
 from spectrum_watch.gateway.history.recovered import store_map
+from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     live: bytes
     recovered: bytes
-    previous_map: MapRecord | None
-    """The latest record, unless it is `insufficient`."""
+    previous_record: MapRecord | None
 
 
-INITIAL_CHECKPOINT = msgspec.msgpack.encode(
-    _Checkpoint(create_checkpoint(0), create_checkpoint(0), None)
-)
+def create_initial_checkpoint(first_frame: int) -> bytes:
+    detectors = create_checkpoint(first_frame), create_checkpoint(0)
+    return msgspec.msgpack.encode(_Checkpoint(*detectors, None))
 
 
 class AlertIndexer:
@@ -42,58 +51,129 @@ class AlertIndexer:
         self._reader, band = reader, reader.configuration.band
         self._database, self._band, self._regions = database, band, regions
         self._live = Detector(database, band, regions, state.live)
+        self._live_hops = load_hop_filter(database, band, is_recovered=False)
         self._recovered = Detector(database, band, regions, state.recovered)
-        self._previous_map = state.previous_map
-        self._incidents = IncidentTracker(database, band)
+        self._recovered_hops = load_hop_filter(database, band, is_recovered=True)
+        self._previous_record = state.previous_record
+        self._keys = KeyAllocator(is_legacy_frame(database, self._live.end_frame))
+        self._incidents = IncidentTracker(database, band, self._keys)
+        context = ReplayContext(database, band, regions, self._incidents, self._keys)
+        self._replays = ReplayScheduler(reader, context)
 
     def finish_batch(self) -> bytes:
         """Write the incidents, and return the checkpoint."""
         self._incidents.save()
+        save_hop_filter(self._database, self._live_hops)
+        save_hop_filter(self._database, self._recovered_hops)
         detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
-        previous_map = self._previous_map and _remove_payloads(self._previous_map)
-        return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_map))
+        previous_record = self._previous_record and _remove_payloads(self._previous_record)
+        return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_record))
 
     def add_block(
-        self,
-        block_frame: int,
-        records: list[MapRecord],
-        hashes: dict[int, bytes],
-        sites: tuple[ReceiverSite, ...],
+        self, block_frame: int, records: list[MapRecord], hashes: dict[int, bytes]
     ) -> None:
         """Add records that start in one block. `hashes` has each record's hash, by frame."""
         database, has_alerts = self._database, False
         row = block_frame, compress(self._live.encode_checkpoint())
         database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
         for record in records:
+            self._keys.start_record(record.frame)
             if record.attachments:
-                for attachment in index_attachments(database, record):
-                    self._incidents.add_attachment(record.frame, attachment)
-            if record.levels:
-                index_levels(self._reader, database, sites, record)
-            alerts = [(item[:2], item) for item in self._live.add_record(record)]
-            has_alerts |= bool(alerts)
-            alerted = self._live.alerted_channels
-            self._incidents.add_record(record, alerts, alerted, is_recovered=False)
-            if record.status is not Status.INSUFFICIENT:
-                self._previous_map = record
-            elif previous_map := self._previous_map:
-                row = previous_map.frame, compress(encode_record(_remove_payloads(previous_map)))
-                database.execute("INSERT INTO maps_before_outages VALUES (?, ?)", row)
-                self._previous_map = None
+                attachments = index_attachments(database, record)
+                self._keys.is_legacy = is_legacy_frame(database, record.frame)
+                for attachment in attachments:
+                    self._incidents.add_attachment(record.frame, attachment, self._live_hops)
+            self._index_outage(record)
+            has_alerts |= self._add_live(record)
             for number, recovered_map in enumerate(record.recovered):
-                self._add_recovered((record.frame, number), recovered_map, hashes[record.frame])
+                if self._keys.is_legacy:
+                    self._add_recovered((record.frame, number), recovered_map)
+                store_map(database, (record.frame, number), recovered_map, hashes[record.frame])
+            if not self._keys.is_legacy:
+                self._replays.add_record(record)
         if has_alerts:
             database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
 
-    def _add_recovered(self, key: Key, record: MapRecord, log_hash: bytes) -> None:
+    def _index_outage(self, record: MapRecord) -> None:
+        previous, self._previous_record = self._previous_record, record
+        if previous and previous.status is Status.INSUFFICIENT:
+            if record.status is not Status.INSUFFICIENT:
+                self._replays.end_outage(record.frame)
+        elif record.status is Status.INSUFFICIENT:
+            state = ReplayState(self._live.encode_checkpoint(), self._live_hops.copy_state())
+            self._replays.start_outage(record.frame, state)
+            if previous and self._keys.is_legacy:
+                row = previous.frame, compress(encode_record(_remove_payloads(previous)))
+                self._database.execute("INSERT INTO maps_before_outages VALUES (?, ?)", row)
+
+    def _add_live(self, record: MapRecord) -> bool:
+        """Return whether `record` has alerts."""
+        live, hops, incidents = self._live, self._live_hops, self._incidents
+        continuations = index_levels(self._reader, self._database, record) if record.levels else []
+        earliest_frame, ok_end_frame = live.covered_end_frame, live.ok_end_frame
+        violations = live.add_record(record)
+        forget_area_violations(self._database, live.relicensed_channels)
+        incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        if self._recovered_hops.state.held:
+            overdue = self._recovered_hops.release_overdue(record.frame)
+            incidents.add_transmissions(overdue, self._recovered_hops)
+        if violations and ok_end_frame != record.frame:
+            violations = self._omit_repeated(violations, ok_end_frame, record.frame)
+        for violation in violations:
+            if earliest_frame != record.frame and not violation.outside_area:
+                store_uncertain_alert(self._database, violation, earliest_frame)
+            incidents.add_alert(get_live_key(violation), violation, hops)
+        for violation in continuations:
+            if violation.first_channel not in live.alerted_channels:
+                self._add_without_alert(violation)
+        if earliest_frame != record.frame and not self._keys.is_legacy:
+            self._resume_runs(record)
+        if live.alerted_channels:
+            incidents.add_record(record, live.alerted_channels, hops)
+        return bool(violations)
+
+    def _omit_repeated(
+        self, violations: list[Violation], ok_end_frame: int, frame: int
+    ) -> list[Violation]:
+        """Remove the runs that alerted in maps that were recovered before live ones resumed."""
+        channels, remaining = self._replays.find_alerted_channels(ok_end_frame, frame), []
+        for violation in violations:
+            item = violation.remove_channels(() if violation.outside_area else channels)
+            if item.unlicensed_channels:
+                remaining.append(item)
+            repeated = violation.remove_channels(item.unlicensed_channels)
+            if rows := [(frame, channel) for channel in repeated.unlicensed_channels]:
+                self._database.executemany("INSERT INTO omitted_alerts VALUES (?, ?)", rows)
+                self._add_without_alert(repeated)
+        return remaining
+
+    def _resume_runs(self, record: MapRecord) -> None:
+        """Give an incident to each resumed run whose own has ended, as recovered maps showed."""
+        listed = self._live.alerted_channels.intersection(record.channels)
+        ownerless = self._incidents.list_ownerless(listed, record.frame, self._live_hops)
+        for first, last in convert_to_ranges(sum(1 << channel for channel in ownerless)):
+            channels = list(range(first, last + 1))
+            self._add_without_alert(Violation(record.frame, first, last, record.frame, 0, channels))
+
+    def _add_without_alert(self, violation: Violation) -> None:
+        part = self._incidents.create_span(violation, alert_count=0)
+        key = self._keys.allocate_key(violation.last_channel - violation.first_channel + 1)
+        may_be_hop = not violation.outside_area
+        self._incidents.add_span(
+            key, part, part.start_frame, self._live_hops, may_be_hop=may_be_hop
+        )
+
+    def _add_recovered(self, key: Key, record: MapRecord) -> None:
+        """Add a recovered map of a legacy record."""
+        incidents, hops = self._incidents, self._recovered_hops
         self._seek_recovered(record.frame)
-        if violations := self._recovered.add_record(record):
-            row = *key, record.frame, encode_blob(violations)
-            self._database.execute("INSERT INTO recovered_alerts VALUES (?, ?, ?, ?)", row)
-        alerts = [(get_recovered_key(key, item), item) for item in violations]
-        alerted = self._recovered.alerted_channels
-        self._incidents.add_record(record, alerts, alerted, is_recovered=True)
-        store_map(self._database, key, record, log_hash)
+        earliest_frame = self._recovered.covered_end_frame
+        incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        for violation in self._recovered.add_record(record):
+            store_alert(self._database, get_recovered_key(key, violation), violation)
+            store_uncertain_alert(self._database, violation, earliest_frame)
+            incidents.add_alert(get_recovered_key(key, violation), violation, hops)
+        incidents.add_record(record, self._recovered.alerted_channels, hops)
 
     def _seek_recovered(self, frame: int) -> None:
         """Continue from the nearest earlier map, whose unlicensed channels have alerted."""

@@ -1,10 +1,12 @@
 """Alert queries, answered by replaying the blocks that have alerts.
 
-An alert's key is its log position: the frame of the record that holds its map, then its first
-channel, plus `RECOVERED_KEY_STEP` times the map's 1-based index if the record carries it.
+An alert's key is its log position: the frame of the record that raised it, then a number. That of
+a live alert is its first channel, plus `RECOVERED_KEY_STEP` times its `ordinal`. In a legacy
+record, a recovered map's 1-based index replaces the ordinal. A `KeyAllocator` numbers the others.
 """
 
 import sqlite3
+from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
 from heapq import merge
@@ -17,13 +19,14 @@ from spectrum_watch.gateway.history.blocks import Key, format_key
 from spectrum_watch.gateway.history.database import (
     decode_blob,
     decompress,
+    encode_blob,
     fetch_blob,
     open_snapshot,
-    read_regions,
 )
 from spectrum_watch.gateway.history.detector import Detector, Violation
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import encode_event, encode_json
 from spectrum_watch.gateway.worker import LogReader
 
@@ -71,6 +74,15 @@ def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[b
     return b"".join([encode_event(item.id, item) for item in alerts]), next_key or (end_frame, 0)
 
 
+def store_alert(database: sqlite3.Connection, key: Key, violation: Violation) -> None:
+    row = *key, violation.frame, encode_blob(violation)
+    database.execute("INSERT INTO recovered_alerts VALUES (?, ?, ?, ?)", row)
+
+
+def get_live_key(violation: Violation) -> Key:
+    return violation.frame, violation.ordinal * RECOVERED_KEY_STEP + violation.first_channel
+
+
 def get_recovered_key(map_key: Key, violation: Violation) -> Key:
     return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
 
@@ -96,15 +108,11 @@ def _find_violations(
     if unsearched_frame is not None:
         end_frame, map_frames = unsearched_frame, range(0)
     rows = database.execute(
-        "SELECT log_frame, number, violations FROM recovered_alerts WHERE log_frame >= ? "
+        "SELECT log_frame, number, violation FROM recovered_alerts WHERE log_frame >= ? "
         "AND (log_frame < ? OR frame >= ? AND frame < ?) ORDER BY log_frame, number",
         (cursor[0], end_frame, map_frames.start, map_frames.stop),
     )
-    recovered = (
-        (get_recovered_key(row[:2], violation), violation)
-        for row in rows
-        for violation in decode_blob(row[2], list[Violation])
-    )
+    recovered = ((row[:2], decode_blob(row[2], Violation)) for row in rows)
     merged = merge(_replay_live(reader, database, runs, end_frame), recovered)
     found = list(islice(dropwhile(lambda item: item[0] < cursor, merged), limit + 1))
     if len(found) > limit:
@@ -120,10 +128,16 @@ def _replay_live(
         query = "SELECT state FROM alert_checkpoints WHERE frame = ?"
         checkpoint = decompress(fetch_blob(database, query, run.start))
         detector = Detector(database, band, regions, checkpoint)
-        from_frame = max(detector.end_frame, reader.configuration.first_frame)
-        for record in reader.iterate_records(from_frame, min(run.stop, end_frame)):
+        query = "SELECT frame, channel FROM omitted_alerts WHERE frame >= ? AND frame < ?"
+        omitted = defaultdict(set)
+        for frame, channel in database.execute(query, (run.start, run.stop)):
+            omitted[frame].add(channel)
+        for record in reader.iterate_records(detector.end_frame, min(run.stop, end_frame)):
             for violation in detector.add_record(record):
-                yield violation[:2], violation
+                if record.frame in omitted and not violation.outside_area:
+                    violation = violation.remove_channels(omitted[record.frame])
+                if violation.unlicensed_channels:
+                    yield get_live_key(violation), violation
 
 
 def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.Alert]:

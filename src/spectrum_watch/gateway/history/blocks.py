@@ -13,9 +13,27 @@ MAX_REPLAYED_BLOCKS = 30
 """Bounds the time for one page, which may therefore be short or empty."""
 KEY_PATTERN = r"^[0-9]{1,15}-[0-9]{1,7}$"
 MAX_KEY_NUMBER = 9_999_999
+FIRST_ALLOCATED_NUMBER = 3_000_000
 
 Key = tuple[int, int]
 """(frame, number within the frame)."""
+
+
+class KeyAllocator:
+    """Issues keys at the indexer's log position, above those of the record's live alerts."""
+
+    def __init__(self, is_legacy: bool) -> None:
+        self.is_legacy = is_legacy
+        """Whether the record keeps the rules of release 0.2.0, under which no key is allocated."""
+        self.start_record(0)
+
+    def start_record(self, frame: int) -> None:
+        self._frame, self._number = frame, FIRST_ALLOCATED_NUMBER
+
+    def allocate_key(self, count: int = 1) -> Key:
+        """Return the first of `count` consecutive keys."""
+        self._number += count
+        return self._frame, self._number - count
 
 
 def format_key(key: Key) -> str:

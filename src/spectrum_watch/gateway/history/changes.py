@@ -1,5 +1,6 @@
-"""Administrative changes as attachments of log records (version 1).
+"""Administrative changes as attachments of log records (version 2).
 
+Version 2 adds `site_list`. The log's first such attachment also ends its legacy records.
 A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
@@ -16,6 +17,7 @@ import zstandard
 from spectrum_watch import api
 from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
+from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.database import compress, decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -26,10 +28,17 @@ MAX_LISTED_CHANGE_COUNT = 1000
 logger = logging.getLogger(__name__)
 
 
+class SiteList(msgspec.Struct, array_like=True):
+    """The receivers in one gateway's `cluster.toml`."""
+
+    gateway_number: int
+    sites: list[Site]
+
+
 class Attachment(msgspec.Struct, omit_defaults=True):
     """Stored as a zstd frame around its MessagePack map."""
 
-    version: Literal[1]
+    version: Literal[1, 2]
     id: bytes
     roster_change: api.RosterChange | None = None
     licences: list[Licence] | None = None
@@ -43,10 +52,12 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     """An incident's id, and the action on it."""
     incident_settings: api.IncidentSettings | None = None
     delivered_incident_id: str | None = None
+    """The `delivery_key` of the last incident that the webhook accepted."""
+    site_list: SiteList | None = None
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
-    attachment = Attachment(1, change_id or secrets.token_bytes(16), **fields)
+    attachment = Attachment(2, change_id or secrets.token_bytes(16), **fields)
     return compress(msgspec.msgpack.encode(attachment))
 
 
@@ -54,14 +65,27 @@ def decode_attachment(data: bytes) -> Attachment:
     return msgspec.msgpack.decode(decompress(data), type=Attachment)
 
 
-def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:
-    """Return the attachments that were not saved before."""
-    added = []
+def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]:
     for data in record.attachments:
         try:
-            attachment = decode_attachment(data)
+            yield data, decode_attachment(data)
         except (zstandard.ZstdError, msgspec.DecodeError) as error:
             logger.warning("ignored an unknown attachment at frame %d: %s", record.frame, error)
+
+
+def is_legacy_frame(database: sqlite3.Connection, frame: int) -> bool:
+    """Return whether a gateway of release 0.2.0 can have issued ids for the record at `frame`."""
+    query = "SELECT 1 FROM attachment_versions WHERE version > 1 AND first_frame <= ?"
+    return not database.execute(query, (frame,)).fetchone()
+
+
+def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:
+    """Return the attachments that were not saved before, except site lists."""
+    added = []
+    for data, attachment in iterate_attachments(record):
+        statement = "INSERT OR IGNORE INTO attachment_versions VALUES (?, ?)"
+        database.execute(statement, (attachment.version, record.frame))
+        if attachment.site_list:
             continue
         licences = attachment.licences
         count = attachment.licence_count if licences is None else len(licences)

@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.history.database import compress, decompress, read_regions
+from spectrum_watch.gateway.history.database import compress, decompress
 from spectrum_watch.gateway.history.recovered import iterate_maps, read_maps
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 

@@ -1,34 +1,37 @@
-"""The index file (version 4): one SQLite database, which can be deleted at any time.
+"""The index file (version 5): one SQLite database, which can be deleted at any time.
 
-Invariant: its contents are a function of the log before `Position.end_frame`, and of the
-receivers' regions.
+Invariant: its contents are a function of the log before `Position.end_frame`.
 """
 
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 import zstandard
 
-from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
+from spectrum_watch.gateway.history.checksums import find_damage, install_triggers
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 FILE_NAME = "index.sqlite3"
+MAX_LAG_MS = 2000
 
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
 BEGIN;
+CREATE TABLE checksum (value INTEGER);
+INSERT INTO checksum VALUES (0);
 CREATE TABLE position (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
 CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
-CREATE TABLE regions (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE sites (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE site_lists (gateway_number INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE attachment_versions (version INTEGER PRIMARY KEY, first_frame INTEGER);
 CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL, summary BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, starts BLOB NOT NULL);
 CREATE TABLE long_emissions (
@@ -43,28 +46,43 @@ CREATE INDEX recovered_maps_by_position ON recovered_maps (log_frame, number);
 CREATE TABLE maps_before_outages (frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE alert_checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
 CREATE TABLE alert_blocks (frame INTEGER PRIMARY KEY);
-CREATE TABLE recovered_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violations BLOB);
+CREATE TABLE recovered_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violation BLOB);
 CREATE INDEX recovered_alerts_by_position ON recovered_alerts (log_frame, number, frame);
+CREATE TABLE uncertain_alerts (
+    channel INTEGER, frame INTEGER, earliest_frame INTEGER, PRIMARY KEY (channel, frame)
+) WITHOUT ROWID;
+CREATE TABLE omitted_alerts (
+    frame INTEGER, channel INTEGER, PRIMARY KEY (frame, channel)
+) WITHOUT ROWID;
+CREATE TABLE outages (frame INTEGER PRIMARY KEY, end_frame INTEGER, task BLOB);
+CREATE TABLE unrecoverable (frame INTEGER PRIMARY KEY, end_frame INTEGER);
+CREATE TABLE queued_maps (frame INTEGER PRIMARY KEY, log_frame INTEGER);
+CREATE TABLE replays (frame INTEGER PRIMARY KEY, due_frame INTEGER, is_blocked INTEGER, task BLOB);
+CREATE INDEX replays_by_due_frame ON replays (due_frame);
 CREATE TABLE level_segments (
     channel INTEGER, end_frame INTEGER, start_frame INTEGER, log_frame INTEGER, number INTEGER,
-    sample_count INTEGER, strongest_id INTEGER, PRIMARY KEY (channel, end_frame)
+    sample_count INTEGER, strongest_id INTEGER, site_frame INTEGER, PRIMARY KEY (channel, end_frame)
 ) WITHOUT ROWID;
-CREATE TABLE area_violations (
-    log_frame INTEGER, channel INTEGER, start_frame INTEGER, peak_score_tenths INTEGER,
-    first_frame INTEGER, end_frame INTEGER, listing_count INTEGER, UNIQUE (channel, start_frame)
+CREATE TABLE area_violations (log_frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE area_transmissions (
+    channel INTEGER PRIMARY KEY, start_frame INTEGER, end_frame INTEGER
 );
-CREATE INDEX area_violations_by_position ON area_violations (log_frame);
 CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE hops (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE incidents (
     log_frame INTEGER, number INTEGER, start_frame INTEGER, end_frame INTEGER,
     hold_end_frame INTEGER, first_channel INTEGER, last_channel INTEGER, peak_score_tenths INTEGER,
-    alert_count INTEGER, state TEXT, suppressed_until_frame INTEGER, data BLOB,
-    PRIMARY KEY (log_frame, number)
+    alert_count INTEGER, state TEXT, suppressed_until_frame INTEGER, delivery_frame INTEGER,
+    delivery_number INTEGER, data BLOB, PRIMARY KEY (log_frame, number)
 ) WITHOUT ROWID;
 CREATE INDEX incidents_by_end ON incidents (hold_end_frame);
 CREATE INDEX suppressions ON incidents (suppressed_until_frame)
     WHERE suppressed_until_frame IS NOT NULL;
+CREATE INDEX incidents_by_delivery ON incidents (delivery_frame, delivery_number);
+CREATE TABLE incident_aliases (
+    frame INTEGER, number INTEGER, target_frame INTEGER, target_number INTEGER,
+    PRIMARY KEY (frame, number)
+) WITHOUT ROWID;
 CREATE TABLE incident_channels (
     channel INTEGER, frame INTEGER, log_frame INTEGER, number INTEGER, PRIMARY KEY (channel, frame)
 ) WITHOUT ROWID;
@@ -76,7 +94,6 @@ COMMIT;
 _DAMAGE_CODES = (
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_CANTOPEN,
     sqlite3.SQLITE_ERROR,
 )
 
@@ -93,6 +110,7 @@ class Position(msgspec.Struct, array_like=True):
     hash: bytes
     checkpoint: bytes
     unrecovered: FrameRanges = ()
+    unrecovered_count: int = 0
 
 
 def encode_blob(value: object) -> bytes:
@@ -119,26 +137,6 @@ def write_position(database: sqlite3.Connection, position: Position) -> None:
     database.execute("REPLACE INTO position VALUES (0, ?)", (encode_blob(position),))
 
 
-def read_regions(database: sqlite3.Connection) -> Regions:
-    return _decode_regions(fetch_blob(database, "SELECT data FROM regions"))
-
-
-@lru_cache(maxsize=1)
-def _decode_regions(data: bytes) -> Regions:
-    return Regions(decode_blob(data, list[str]))
-
-
-def write_regions(database: sqlite3.Connection, receiver_regions: list[str]) -> None:
-    """Accept added receivers and renamed regions. A receiver that moves invalidates the index."""
-    for (data,) in database.execute("SELECT data FROM regions").fetchall():
-        if (stored := decode_blob(data, list[str])) == receiver_regions:
-            return
-        pairs = set(zip(stored, receiver_regions, strict=False))
-        if not len(pairs) == len(set(stored)) == len(set(receiver_regions[: len(stored)])):
-            raise CorruptIndexError("cluster.toml assigns receivers to other regions than before")
-    database.execute("REPLACE INTO regions VALUES (0, ?)", (encode_blob(receiver_regions),))
-
-
 def delete_index(directory: Path) -> None:
     for suffix in ("-wal", "-shm", ""):
         (directory / f"{FILE_NAME}{suffix}").unlink(missing_ok=True)
@@ -147,25 +145,54 @@ def delete_index(directory: Path) -> None:
 @contextmanager
 def open_writer(directory: Path) -> Iterator[sqlite3.Connection]:
     with _detect_damage(), closing(sqlite3.connect(directory / FILE_NAME)) as database:
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version == 0:
+        if database.execute("PRAGMA user_version").fetchone() == (0,):
             database.executescript(_SCHEMA)
-        elif version != FORMAT_VERSION:
-            raise CorruptIndexError(f"the index has version {version}, expected {FORMAT_VERSION}")
+        _check_version(database)
         database.execute("PRAGMA synchronous = NORMAL")  # A power loss only moves `position` back.
         database.execute("PRAGMA journal_size_limit = 67108864")
+        install_triggers(database)
         yield database
 
 
 @contextmanager
 def open_snapshot(reader: LogReader, end_frame: int) -> Iterator[sqlite3.Connection]:
     """Open a consistent view that covers every frame before `end_frame`."""
-    uri = f"{(reader.data_directory / FILE_NAME).resolve().as_uri()}?mode=ro"
-    with _detect_damage(), closing(sqlite3.connect(uri, uri=True)) as database:
-        database.execute("BEGIN")
+    with _open_reader(reader.data_directory) as database:
         position = read_position(database)
         if position is None or position.end_frame < end_frame:
             raise UnavailableError("this gateway's index is being rebuilt")
+        yield database
+
+
+def require_current(reader: LogReader, database: sqlite3.Connection) -> None:
+    """Fail if the index lags, for an answer that depends on the frames after its end."""
+    position, period_ms = read_position(database), reader.configuration.band.frame_period_ms
+    assert position is not None
+    if (count := reader.get_end_frame() - position.end_frame) > 1 + MAX_LAG_MS // period_ms:
+        raise LaggingIndexError(f"this gateway's index is {count} frames short of the answer's end")
+
+
+def verify_index(reader: LogReader) -> None:
+    """Raise `CorruptIndexError` if any part of the file is damaged."""
+    with _open_reader(reader.data_directory) as database:
+        _check_version(database)
+        if damage := find_damage(database):
+            raise CorruptIndexError(f"the index is damaged: {damage}")
+
+
+def _check_version(database: sqlite3.Connection) -> None:
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version != FORMAT_VERSION:
+        raise CorruptIndexError(f"the index has version {version}, expected {FORMAT_VERSION}")
+
+
+@contextmanager
+def _open_reader(directory: Path) -> Iterator[sqlite3.Connection]:
+    if not (path := directory / FILE_NAME).exists():
+        raise CorruptIndexError("the index is missing")
+    uri = f"{path.resolve().as_uri()}?mode=ro"
+    with _detect_damage(), closing(sqlite3.connect(uri, uri=True)) as database:
+        database.execute("BEGIN")
         yield database
 
 
@@ -177,5 +204,5 @@ def _detect_damage() -> Iterator[None]:
         if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
             raise CorruptIndexError(f"the index is damaged: {error}") from None
         raise UnavailableError(f"cannot use the index: {error}") from None
-    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+    except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise CorruptIndexError(f"the index is damaged: {error}") from None

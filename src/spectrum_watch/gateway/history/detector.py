@@ -8,6 +8,7 @@ A licensed run alerts in the record whose level report puts it outside every lic
 """
 
 import sqlite3
+from collections.abc import Container
 from typing import NamedTuple
 
 import msgspec
@@ -15,8 +16,11 @@ import msgspec
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import EmissionTracker, TrackerState, merge_runs
+from spectrum_watch.gateway.history.changes import is_legacy_frame
+from spectrum_watch.gateway.history.database import decode_blob
 from spectrum_watch.gateway.history.licences import load_licensing
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.location.geodesy import Area
+from spectrum_watch.protocol.records import MapRecord, Status
 
 
 class Listings(NamedTuple):
@@ -36,18 +40,25 @@ class Violation(NamedTuple):
     unlicensed_channels: list[int]
     outside_area: Listings | None = None
     """Set if a licence covers the channels, but not the emitter's position."""
+    ordinal: int = 0
+    """Tells apart the alerts of one record that share a channel."""
+
+    def remove_channels(self, channels: Container[int]) -> "Violation":
+        remaining = [channel for channel in self.unlicensed_channels if channel not in channels]
+        return self._replace(unlicensed_channels=remaining)
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     end_frame: int
     tracker: TrackerState
     alerted_channels: list[int]
-    outside_area_channels: list[int]
+    emitter_areas: dict[int, Area]
+    covered_end_frame: int = 0
 
 
 def create_checkpoint(frame: int) -> bytes:
     """Return the checkpoint of a detector that knows no map before `frame`."""
-    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), [], []))
+    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), [], {}))
 
 
 class Detector:
@@ -60,17 +71,30 @@ class Detector:
         self.end_frame = state.end_frame
         self.alerted_channels = set(state.alerted_channels)
         """The channels whose open run has alerted, and has not become licensed since."""
-        self._outside_area_channels = set(state.outside_area_channels)
+        self.covered_end_frame = state.covered_end_frame
+        """One past the latest `ok` map that covers every region, and so ends every unlisted run."""
+        self.relicensed_channels: list[int] = []
+        """The channels whose emitter came inside a licence's area with the latest record."""
+        self._emitter_areas = state.emitter_areas
+        """For each channel that alerted for its position, where the emitter is."""
+        self._regions = regions
         self._tracker = EmissionTracker(regions, state.tracker)
         self._database = database
         self._band = band
         self.load_licences(state.end_frame)
 
+    @property
+    def ok_end_frame(self) -> int:
+        return self._tracker.ok_end_frame
+
     def encode_checkpoint(self) -> bytes:
-        channels = sorted(self.alerted_channels), sorted(self._outside_area_channels)
-        return msgspec.msgpack.encode(
-            _Checkpoint(self.end_frame, self._tracker.get_state(), *channels)
-        )
+        state = self._tracker.get_state(), sorted(self.alerted_channels), self._emitter_areas
+        return msgspec.msgpack.encode(_Checkpoint(self.end_frame, *state, self.covered_end_frame))
+
+    def update_licences(self, frame: int) -> None:
+        """Load the table of `frame` if it is another, for maps that lack the log's attachments."""
+        if load_licensing(self._database, self._band, frame) is not self._licensing:
+            self.load_licences(frame)
 
     def load_licences(self, frame: int) -> None:
         self._licensing = load_licensing(self._database, self._band, frame)
@@ -80,18 +104,23 @@ class Detector:
     def add_record(self, record: MapRecord) -> list[Violation]:
         candidates, ended = self._tracker.add_record(record)
         frame, self.end_frame, alerted = record.frame, record.end_frame, self.alerted_channels
+        self.relicensed_channels = []
+        if record.status is Status.OK and not self._regions.get_coverage(record).missing_receivers:
+            self.covered_end_frame = self.end_frame
         if record.attachments:
             self.load_licences(frame)
         if self._licensing is None:
             return []
         for run in ended:
             alerted.discard(run.first_channel)
-        self._outside_area_channels &= alerted
+            self._emitter_areas.pop(run.first_channel, None)
         if (period := self._licensing.get_period(frame)) != self._period:
             self._period, self._must_recheck = period, True
-            alerted &= self._outside_area_channels.union(
-                self._licensing.list_unlicensed(alerted, frame, period)
-            )
+            self._clear_relicensed(frame)
+            alerted &= {
+                *self._emitter_areas,
+                *self._licensing.list_unlicensed(alerted, frame, period),
+            }
         if self._must_recheck:
             candidates = [self._tracker.runs[channel] for channel in record.channels]
             self._must_recheck = len(candidates) < len(self._tracker.runs)
@@ -105,31 +134,59 @@ class Detector:
                 violations.append(Violation(frame, first, last, start_frame, score, channels))
         if record.levels:
             violations += self._list_area_violations(frame, violations)
-        return sorted(violations)
+            self._clear_relicensed(frame)
+        return sorted(violations, key=lambda item: (item.ordinal, item.first_channel))
+
+    def _clear_relicensed(self, frame: int) -> None:
+        """End the violations of the emitters that a licence covers in `frame`."""
+        if self._emitter_areas and self._licensing and not is_legacy_frame(self._database, frame):
+            for channel, area in list(self._emitter_areas.items()):
+                if self._licensing.covers_area(channel, frame, area):
+                    del self._emitter_areas[channel]
+                    self.alerted_channels.remove(channel)
+                    self.relicensed_channels.append(channel)
 
     def _list_area_violations(self, frame: int, others: list[Violation]) -> list[Violation]:
-        """An alert's id is its frame and first channel, so no channel of `others` is repeated."""
+        """A legacy record has at most one alert per channel, `others` included."""
+        query = "SELECT data FROM area_violations WHERE log_frame = ?"
+        if not (row := self._database.execute(query, (frame,)).fetchone()):
+            return []
+        found = decode_blob(row[0], list[tuple[Violation, Area]])
+        if not (is_legacy := is_legacy_frame(self._database, frame)):
+            found.sort(key=lambda pair: pair[0].start_frame)
         violations: list[Violation] = []
         seen = {item.first_channel for item in others}
-        rows = self._database.execute(
-            "SELECT channel, start_frame, peak_score_tenths, first_frame, end_frame, listing_count "
-            "FROM area_violations WHERE log_frame = ? ORDER BY channel, start_frame",
-            (frame,),
-        )
-        for channel, start_frame, score, *fields in rows:
-            if channel in seen or channel in self.alerted_channels:
+        for item, area in found:
+            channel, run = item.first_channel, self._tracker.runs.get(item.first_channel)
+            is_on_air = run is not None and run.start_frame <= item.start_frame
+            if (is_legacy and channel in seen) or (
+                channel in self.alerted_channels and (is_legacy or is_on_air)
+            ):
                 continue
             seen.add(channel)
-            listings, last = Listings(*fields), violations[-1] if violations else None
-            if (run := self._tracker.runs.get(channel)) and run.start_frame <= start_frame:
+            if is_on_air:
                 self.alerted_channels.add(channel)
-                self._outside_area_channels.add(channel)
-            channels = [channel]
-            if last and (last.last_channel + 1, last.start_frame) == (channel, start_frame):
-                channels = [*violations.pop().unlicensed_channels, channel]
-                score = max(score, last.score_tenths)
-                listings = Listings(*map(max, listings, last.outside_area or listings))
-            violations.append(
-                Violation(frame, channels[0], channel, start_frame, score, channels, listings)
-            )
+                self._emitter_areas[channel] = area
+            last = violations[-1] if violations else None
+            if last and (last.last_channel + 1, last.start_frame) == (channel, item.start_frame):
+                item = _merge_area_violations(violations.pop(), item)
+            violations.append(item)
+        for index, item in enumerate(() if is_legacy else violations):
+            ordinals = [
+                other.ordinal + 1
+                for other in others + violations[:index]
+                if other.first_channel <= item.last_channel
+                and item.first_channel <= other.last_channel
+            ]
+            violations[index] = item._replace(ordinal=max(ordinals, default=0))
         return violations
+
+
+def _merge_area_violations(lower: Violation, upper: Violation) -> Violation:
+    assert lower.outside_area and upper.outside_area
+    return lower._replace(
+        last_channel=upper.last_channel,
+        score_tenths=max(lower.score_tenths, upper.score_tenths),
+        unlicensed_channels=lower.unlicensed_channels + upper.unlicensed_channels,
+        outside_area=Listings(*map(max, lower.outside_area, upper.outside_area)),
+    )

@@ -16,11 +16,12 @@ from spectrum_watch.gateway.history.database import (
     decompress,
     open_snapshot,
     read_position,
-    read_regions,
+    require_current,
 )
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.history.recovered import iterate_maps
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.history.timeline import read_state
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -88,6 +89,7 @@ def find_emissions(
     found = list(islice(matches, limit + 1))
     next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
     emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
+    search.check_complete(found)
     for emission in emissions if origin.locate else ():
         emission.origin = origins.find_origin(*_get_extent(emission))
     return emissions, format_key(next_key) if next_key else None
@@ -108,6 +110,11 @@ class EmissionSearch:
         self._all_channels = range(reader.configuration.band.channel_count)
         self.ongoing = merge_runs(read_state(database, FRAME_LIMIT).runs)
         self.unsearched_key: Key | None = None
+
+    def check_complete(self, emissions: list[Emission]) -> None:
+        """Fail if one of `emissions` is open only because the index lags behind the log."""
+        if not set(map(get_key, self.ongoing)).isdisjoint(map(get_key, emissions)):
+            require_current(self._reader, self._database)
 
     def list_open(self, block_frame: int) -> list[Emission]:
         """Return the emissions that began before a block and had not ended."""

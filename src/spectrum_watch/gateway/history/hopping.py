@@ -14,7 +14,7 @@ import msgspec
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
-from spectrum_watch.gateway.history.incident_table import Incident
+from spectrum_watch.gateway.history.incident_table import Span
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 MIN_CHANNEL_COUNT = 8
@@ -26,13 +26,14 @@ MAX_GAP_S = 0.1
 
 
 class Transmission(msgspec.Struct, array_like=True, gc=False):
-    incident: Incident
+    key: Key
+    span: Span
     channels: list[int]
     alerted_end_frame: int
     """One past the last frame in which it was listed or unobservable."""
 
 
-class _State(msgspec.Struct, array_like=True):
+class HopState(msgspec.Struct, array_like=True):
     end_frame: int = 0
     recent_frames: dict[int, int] = {}
     """The alert frame of each of the latest new channels, oldest first."""
@@ -46,28 +47,24 @@ def count_hop_frames(band: Band) -> int:
 
 def read_first_held_key(database: sqlite3.Connection) -> Key:
     """Return a key before which no incident can be added any more."""
-    states = (decode_blob(data, _State) for (data,) in database.execute("SELECT data FROM hops"))
-    return min(
-        (item.held[0].incident.key for item in states if item.held), default=(FRAME_LIMIT, 0)
-    )
+    states = (decode_blob(data, HopState) for (data,) in database.execute("SELECT data FROM hops"))
+    return min((item.held[0].key for item in states if item.held), default=(FRAME_LIMIT, 0))
 
 
 class HopFilter:
-    """Follows either the live or the recovered maps."""
+    """Follows one pass over live or recovered maps."""
 
-    def __init__(self, database: sqlite3.Connection, band: Band, *, is_recovered: bool) -> None:
-        self._database, self.is_recovered = database, is_recovered
-        row = database.execute("SELECT data FROM hops WHERE id = ?", (is_recovered,)).fetchone()
-        self._state = decode_blob(row[0], _State) if row else _State()
+    def __init__(self, band: Band, state: HopState, *, is_recovered: bool) -> None:
+        self.state, self.is_recovered = state, is_recovered
         self._hop_frames = count_hop_frames(band)
         self._gap_frames = int(1000 * MAX_GAP_S / band.frame_period_ms)
         self._window_frames = 1000 * WINDOW_S / band.frame_period_ms
-        held = sorted(self._state.held, key=attrgetter("alerted_end_frame"))
+        held = sorted(self.state.held, key=attrgetter("alerted_end_frame"))
         self._latest = {channel: item for item in held for channel in item.channels}
 
-    def save(self) -> None:
-        row = self.is_recovered, encode_blob(self._state)
-        self._database.execute("REPLACE INTO hops VALUES (?, ?)", row)
+    def copy_state(self) -> HopState:
+        """Return the state without the held transmissions."""
+        return HopState(self.state.end_frame, dict(self.state.recent_frames))
 
     def find_held(self, channel: int, frame: int) -> Transmission | None:
         item = self._latest.get(channel)
@@ -79,9 +76,9 @@ class HopFilter:
                 item.channels.append(channel)
                 self._latest[channel] = item
 
-    def hold_if_hopping(self, incident: Incident, channels: list[int]) -> bool:
-        """Note an alert on `channels` that have no incident. Return whether it is now held."""
-        recent, frame = self._state.recent_frames, incident.start_frame
+    def hold_if_hopping(self, item: Transmission) -> bool:
+        """Note an alert on channels that have no incident. Return whether it is now held."""
+        recent, frame, channels = self.state.recent_frames, item.span.start_frame, item.channels
         is_hopping = (
             len(recent) == MIN_CHANNEL_COUNT
             and abs(frame - next(iter(recent.values()))) <= self._window_frames
@@ -92,32 +89,43 @@ class HopFilter:
             if len(recent) > MIN_CHANNEL_COUNT:
                 del recent[next(iter(recent))]
         if is_hopping:
-            item = Transmission(incident, list(channels), frame)
-            self._state.held.append(item)
+            self.state.held.append(item)
             for channel in channels:
                 self._latest[channel] = item
         return is_hopping
 
     def advance(self, frame: int, end_frame: int) -> Iterator[tuple[Transmission, bool]]:
         """Move to the next record. First yield what is decided, and whether each is a hop."""
-        state = self._state
+        state = self.state
         is_continuous = frame == state.end_frame
         while state.held and (
-            not is_continuous or state.held[0].incident.start_frame + self._hop_frames <= frame
+            not is_continuous or state.held[0].span.start_frame + self._hop_frames <= frame
         ):
             yield self._release_oldest()
         state.end_frame = end_frame
 
     def release_overdue(self, log_frame: int) -> Iterator[tuple[Transmission, bool]]:
         """Yield what the log has long passed: the recovered maps that follow may never come."""
-        held = self._state.held
-        while held and held[0].incident.key[0] + self._hop_frames < log_frame:
+        held = self.state.held
+        while held and held[0].key[0] + self._hop_frames < log_frame:
             yield self._release_oldest()
 
     def _release_oldest(self) -> tuple[Transmission, bool]:
-        item = self._state.held.pop(0)
+        item = self.state.held.pop(0)
         for channel in item.channels:
             if self._latest.get(channel) is item:
                 del self._latest[channel]
-        gap_frames = self._gap_frames if item.incident.alert_count > 1 else 0
-        return item, item.alerted_end_frame + gap_frames < self._state.end_frame
+        gap_frames = self._gap_frames if item.span.alert_count > 1 else 0
+        return item, item.alerted_end_frame + gap_frames < self.state.end_frame
+
+
+def load_hop_filter(database: sqlite3.Connection, band: Band, *, is_recovered: bool) -> HopFilter:
+    row = database.execute("SELECT data FROM hops WHERE id = ?", (is_recovered,)).fetchone()
+    state = decode_blob(row[0], HopState) if row else HopState()
+    return HopFilter(band, state, is_recovered=is_recovered)
+
+
+def save_hop_filter(database: sqlite3.Connection, hops: HopFilter) -> None:
+    database.execute(
+        "REPLACE INTO hops VALUES (?, ?)", (hops.is_recovered, encode_blob(hops.state))
+    )

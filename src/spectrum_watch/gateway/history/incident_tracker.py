@@ -1,234 +1,262 @@
-"""Incidents as a function of the log: alerts grouped by channel and hold time, and their state.
+"""Incidents as a function of the log: alerts grouped by channel and hold time.
 
 An alert joins the oldest incident that has one of its unlicensed channels and was on the air within
 the hold time of it. Otherwise it opens an incident, whose key is the alert's. Hops are grouped by
-the same rule, as if they all had one channel.
+the same rule, as if they all had one channel. A suppressed incident takes no further channels.
 """
 
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
-from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
+from spectrum_watch.gateway.history.blocks import Key, KeyAllocator, parse_key
 from spectrum_watch.gateway.history.changes import Attachment
 from spectrum_watch.gateway.history.detector import Violation
 from spectrum_watch.gateway.history.hopping import HopFilter, Transmission
+from spectrum_watch.gateway.history.incident_regrouping import IncidentRegrouper
+from spectrum_watch.gateway.history.incident_states import IncidentStates
 from spectrum_watch.gateway.history.incident_table import (
     Incident,
+    IncidentTable,
+    Span,
+    insert_span,
     read_settings,
-    select_incidents,
-    write_incident,
     write_settings,
 )
-from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
+from spectrum_watch.protocol.records import MapRecord
 
 _HOP_CHANNEL = -1
-_CHANNEL_CLAUSE = (
-    "(log_frame, number) = (SELECT log_frame, number FROM incident_channels "
-    "WHERE channel = ? AND frame BETWEEN ? AND ? ORDER BY frame {} LIMIT 1)"
-)
-_LAST_ON_CHANNEL, _FIRST_ON_CHANNEL = map(_CHANNEL_CLAUSE.format, ("DESC", "ASC"))
 
 
 class IncidentTracker:
-    """Updates the incidents in log order. `save` writes them."""
+    """Updates the incidents in log order. `save` writes them.
 
-    def __init__(self, database: sqlite3.Connection, band: Band) -> None:
-        self._database, self._band = database, band
+    Each pass over maps in frame order has its own `HopFilter`, which it gives to every call.
+    """
+
+    def __init__(self, database: sqlite3.Connection, band: Band, keys: KeyAllocator) -> None:
+        self._database, self._band, self._keys = database, band, keys
         self._settings = read_settings(database)
-        self._hold_frames = self._count_frames(self._settings.hold_s)
-        self._live_hops = HopFilter(database, band, is_recovered=False)
-        self._recovered_hops = HopFilter(database, band, is_recovered=True)
-        self._changed: dict[Key, Incident] = {}
-        self._latest: dict[int, list[Incident]] = {}
-        """Caches the latest incident of each channel, if any, for live maps."""
+        self.hold_frames = self._count_frames(self._settings.hold_s)
+        self._table = IncidentTable(database)
+        self._states = IncidentStates(self._table, keys)
+        self.regrouper = IncidentRegrouper(self._table, self._states, keys)
 
     def save(self) -> None:
-        for incident in self._changed.values():
-            write_incident(self._database, incident)
-        self._live_hops.save()
-        self._recovered_hops.save()
+        self._table.write_loaded()
 
-    def add_attachment(self, frame: int, attachment: Attachment) -> None:
+    def add_attachment(self, frame: int, attachment: Attachment, hops: HopFilter) -> None:
         settings = self._settings
         if attachment.incident_action:
             self._apply_action(frame, attachment.author, *attachment.incident_action)
         if attachment.incident_settings:
             settings.hold_s = attachment.incident_settings.hold_s
-            self._hold_frames = self._count_frames(settings.hold_s)
+            self._change_hold(frame, self._count_frames(settings.hold_s), hops)
         if attachment.delivered_incident_id:
             key = parse_key(attachment.delivered_incident_id)
             settings.delivered_key = max(settings.delivered_key, key)
         write_settings(self._database, settings)
 
+    def create_span(self, violation: Violation, alert_count: int = 1) -> Span:
+        frame, channels = violation.frame, set(violation.unlicensed_channels)
+        start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
+        extent = start_frame, end_frame, frame + 1 + self.hold_frames, channels
+        return Span(*extent, violation.score_tenths, alert_count, listing_count)
+
+    def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
+        part = self.create_span(violation)
+        self.add_span(key, part, violation.frame, hops, may_be_hop=not violation.outside_area)
+
+    def add_span(
+        self, key: Key, part: Span, frame: int, hops: HopFilter, *, may_be_hop: bool
+    ) -> None:
+        """Add a transmission that was noticed in `frame`. `key` names an incident that it opens."""
+        channels = sorted(part.channels)
+        for channel in channels:
+            if held := hops.find_held(channel, frame):
+                held.span.add_part(part)
+                hops.add_channels(held, channels, frame)
+                held.alerted_end_frame = max(held.alerted_end_frame, part.end_frame)
+                return
+        owners = self._find_owners(part, channels, frame, hops)
+        if may_be_hop and (new := [channel for channel in channels if not owners[channel]]):
+            # A hop beside an incident must not widen it: in time it would absorb its neighbours.
+            item = Transmission(*_select_channels(key, part, new), new, part.end_frame)
+            if hops.hold_if_hopping(item):
+                if not (channels := [channel for channel in channels if owners[channel]]):
+                    return
+                key, part = _select_channels(key, replace(part, alert_count=0), channels)
+        self._add_part(key, part, channels, frame, hops)
+
+    def add_transmissions(
+        self, items: Iterable[tuple[Transmission, bool]], hops: HopFilter
+    ) -> None:
+        """Add what `hops` has released."""
+        for item, is_hop in items:
+            channels = [_HOP_CHANNEL] if is_hop else item.channels
+            self._add_part(item.key, item.span, channels, item.span.start_frame, hops)
+
     def add_record(
         self,
         record: MapRecord,
-        alerts: Iterable[tuple[Key, Violation]],
-        alerted_channels: set[int],
+        alerted_channels: Iterable[int],
+        hops: HopFilter,
         *,
-        is_recovered: bool,
+        listing_count: int = 1,
+        is_final: bool = True,
     ) -> None:
-        """`alerted_channels` includes unobservable ones, so an outage ends no incident."""
+        """`alerted_channels` includes unobservable ones, so an outage ends no incident.
+
+        `listing_count` is 0 for a map that was added before. Frames that may still get a map are
+        not `is_final`, and merge no incidents.
+        """
         frame, end_frame = record.frame, record.end_frame
-        hops = self._recovered_hops if is_recovered else self._live_hops
-        for item, is_hop in hops.advance(frame, end_frame):
-            self._add_transmission(item, is_hop, is_recovered)
-        for item, is_hop in () if is_recovered else self._recovered_hops.release_overdue(frame):
-            self._add_transmission(item, is_hop, is_recovered=True)
-        for key, violation in alerts:
-            self._add_alert(key, violation, hops)
-        if not alerted_channels:
-            return
+        hold_end_frame = end_frame + self.hold_frames
         scores = dict(zip(record.channels, record.score_tenths, strict=True))
-        hold_end_frame, counted_keys = end_frame + self._hold_frames, set()
-        for channel in alerted_channels:
-            if held := hops.find_held(channel, frame):
+        keys, counted_keys = set(), set()
+        for channel in sorted(alerted_channels):
+            held, score = hops.find_held(channel, frame), scores.get(channel)
+            if held:
+                key, span, incident = held.key, held.span, None
                 held.alerted_end_frame = end_frame
-            incident = held.incident if held else self._find_incident(channel, frame, is_recovered)
-            if incident is None:
+            elif incident := self._find_incident(channel, frame, hold_end_frame, hops):
+                key, span = incident.key, incident.spans[-1]
+                if frame < span.start_frame:
+                    span = incident.spans[incident.find_span_index(frame)]
+            else:
                 continue
-            if hold_end_frame > incident.hold_end_frame:
-                incident.hold_end_frame = hold_end_frame
-            if (score := scores.get(channel)) is None:
+            keys.add(key)
+            if score is None:
+                # A replay can have ended the live run's incident while the outage goes on.
+                is_continuous = span.hold_end_frame >= frame + self.hold_frames
+                if is_continuous or held or hops.is_recovered or self._keys.is_legacy:
+                    span.hold_end_frame = max(span.hold_end_frame, hold_end_frame)
                 continue
-            if score > incident.peak_score_tenths:
-                incident.peak_score_tenths = score
-            if incident.key not in counted_keys:
-                counted_keys.add(incident.key)
-                if end_frame > incident.end_frame:
-                    incident.end_frame = end_frame
-                incident.active_frame_count += 1
-                incident.recovered |= is_recovered
+            if incident and (
+                span is not incident.spans[-1] or frame >= span.end_frame + self.hold_frames
+            ):
+                part = Span(max(frame, incident.start_frame), end_frame, hold_end_frame, set())
+                insert_span(incident.spans, part, self.hold_frames)
+                span = incident.spans[incident.find_span_index(frame)]
+            span.channels.add(channel)
+            if score > span.peak_score_tenths:
+                span.peak_score_tenths = score
+            if key not in counted_keys:
+                counted_keys.add(key)
+                if end_frame > span.end_frame:
+                    span.end_frame = end_frame
+                if hold_end_frame > span.hold_end_frame:
+                    span.hold_end_frame = hold_end_frame
+                span.active_frame_count += listing_count
+                span.recovered |= hops.is_recovered and listing_count > 0
+                if incident and incident.suppressed_until_frame:
+                    self._states.expire_suppression(incident)
+        for key in sorted(keys) if is_final and self._must_regroup(hops) else ():
+            if incident := self._table.load_incident(key):
+                channels = incident.spans[incident.find_span_index(frame)].channels
+                frames = range(frame, hold_end_frame)
+                self.regrouper.merge_following(incident, channels, frames, self.hold_frames)
 
-    def _add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
-        frame, channels = violation.frame, violation.unlicensed_channels
-        start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
-        extent = start_frame, end_frame, frame + 1 + self._hold_frames, channels[0], channels[-1]
-        part = Incident(key, *extent, violation.score_tenths, 1, active_frame_count=listing_count)
-        for channel in channels:
-            if held := hops.find_held(channel, frame):
-                _extend_incident(held.incident, part)
-                hops.add_channels(held, channels, frame)
-                return
-        owners = [self._find_incident(channel, frame, hops.is_recovered) for channel in channels]
-        if not (violation.outside_area or all(owners)):
-            # A hop beside an incident must not widen it: in time it would absorb its neighbours.
-            new = [channel for channel, owner in zip(channels, owners, strict=True) if not owner]
-            if hops.hold_if_hopping(_select_channels(part, new) if any(owners) else part, new):
-                if len(new) == len(channels):
-                    return
-                channels, owners = sorted({*channels} - {*new}), list(filter(None, owners))
-                part = _select_channels(part, channels)
-        self._add_part(part, frame, channels, owners)
-
-    def _add_transmission(self, item: Transmission, is_hop: bool, is_recovered: bool) -> None:
-        part, channels = item.incident, [_HOP_CHANNEL] if is_hop else item.channels
-        owners = [
-            self._find_incident(channel, part.start_frame, is_recovered) for channel in channels
+    def list_ownerless(self, channels: Iterable[int], frame: int, hops: HopFilter) -> list[int]:
+        """Return those of `channels` that are neither held nor in an incident in `frame`."""
+        return [
+            channel
+            for channel in sorted(channels)
+            if not (hops.find_held(channel, frame) or self._find_incident(channel, frame, 0, hops))
         ]
-        if is_hop and not any(owners):
-            part.hop_channels = bytearray(self._band.channel_count // 8 + 1)
-        incident = self._add_part(part, part.start_frame, channels, owners)
-        if incident.hop_channels:
-            for channel in item.channels:
-                incident.hop_channels[channel >> 3] |= 1 << (channel & 7)
 
     def _add_part(
-        self, part: Incident, frame: int, channels: list[int], owners: Sequence[Incident | None]
-    ) -> Incident:
+        self, key: Key, part: Span, channels: list[int], frame: int, hops: HopFilter
+    ) -> None:
         """Add `part` to the oldest incident that its `channels` have, or open it as a new one."""
-        incident = owners[0] if len(owners) == 1 else _get_oldest(owners)
+        hold_end_frame = part.hold_end_frame
+        owners = self._find_owners(part, channels, frame, hops)
+        incident = min(filter(None, owners.values()), key=lambda item: item.key, default=None)
         if incident is None:
-            incident = self._changed[part.key] = part
-            self._apply_suppression(incident, frame)
-        elif not _extend_incident(incident, part) and all(owners):
-            return incident
-        write_incident(self._database, incident)
-        for channel in channels:
-            row = channel, frame, *incident.key
-            self._database.execute("REPLACE INTO incident_channels VALUES (?, ?, ?, ?)", row)
-            self._latest.pop(channel, None)
-        return incident
-
-    def _apply_suppression(self, incident: Incident, frame: int) -> None:
-        """A suppressed hopper spans many channels, and must not hide a carrier on one of them."""
-        clause = "suppressed_until_frame > ? AND first_channel <= ? AND last_channel >= ?"
-        values = frame, incident.first_channel, incident.last_channel
-        rules = select_incidents(self._database, clause, *values)
-        is_hopping = bool(incident.hop_channels)
-        if rule := _get_oldest(item for item in rules if bool(item.hop_channels) == is_hopping):
-            incident.state, incident.suppressed_by = "suppressed", format_key(rule.key)
-
-    def _find_incident(self, channel: int, frame: int, is_recovered: bool) -> Incident | None:
-        """Return the channel's last incident before `frame`, else its next, if within the hold."""
-        if is_recovered:
-            candidates = self._load_incidents(_LAST_ON_CHANNEL, channel, 0, frame)
-            later_frames = frame + 1, frame + self._hold_frames
-            candidates += self._load_incidents(_FIRST_ON_CHANNEL, channel, *later_frames)
+            # The webhook waits only for the transmissions that the live pass holds.
+            delivery_key = self._keys.allocate_key() if self._must_regroup(hops) else key
+            incident = Incident(key, [part], frame, delivery_key, channels == [_HOP_CHANNEL])
+            self._states.apply_suppression(incident, frame)
+            self._table.write_incident(incident)
+            must_assign = True
         else:
-            if channel not in self._latest:
-                self._latest[channel] = self._load_incidents(
-                    _LAST_ON_CHANNEL, channel, 0, FRAME_LIMIT
-                )
-            candidates = self._latest[channel]
-        for incident in candidates:
-            if frame < incident.hold_end_frame:
-                return incident
-        return None
+            added = set()
+            if not incident.is_hopping:
+                added = part.channels.difference(incident.get_channel_range())
+            if added and incident.state == "suppressed" and not self._keys.is_legacy:
+                added_key, added_part = _select_channels(key, part, added)
+                channels = sorted(part.channels - added)
+                key, part = _select_channels(key, replace(part, alert_count=0), channels)
+                self._add_part(key, part, channels, frame, hops)
+                self._add_part(added_key, added_part, sorted(added), frame, hops)
+                return
+            is_earlier = part.start_frame < incident.start_frame
+            must_assign = bool(added) or is_earlier or not all(owners.values())
+            insert_span(incident.spans, part, self.hold_frames)
+        for channel in channels if must_assign else ():
+            self._table.assign_channel(channel, frame, incident.key)
+        self._states.expire_suppression(incident)
+        if self._must_regroup(hops):
+            frames = range(frame, hold_end_frame)
+            self.regrouper.merge_following(incident, channels, frames, self.hold_frames)
+
+    def _must_regroup(self, hops: HopFilter) -> bool:
+        return hops.is_recovered and not self._keys.is_legacy
+
+    def _find_owners(
+        self, part: Span, channels: list[int], frame: int, hops: HopFilter
+    ) -> dict[int, Incident | None]:
+        end_frame = (
+            part.hold_end_frame if self._must_regroup(hops) else frame + 1 + self.hold_frames
+        )
+        return {item: self._find_incident(item, frame, end_frame, hops) for item in channels}
+
+    def _find_incident(
+        self, channel: int, frame: int, hold_end_frame: int, hops: HopFilter
+    ) -> Incident | None:
+        """Return the channel's last incident before `frame`, else its next, if within the hold."""
+        if not hops.is_recovered:
+            incident = self._table.find_latest(channel)
+            return incident if incident and frame < incident.hold_end_frame else None
+        incident = self._table.find_previous(channel, frame)
+        if incident and frame < incident.hold_end_frame:
+            return incident
+        following = self._table.list_assignments(channel, range(frame + 1, hold_end_frame))
+        return following[0][1] if following else None
 
     def _apply_action(
         self, frame: int, author: str, incident_id: str, action: api.IncidentAction
     ) -> None:
         """An action saved before hops were grouped can name one. Its group keeps only the entry."""
         key, time = parse_key(incident_id), self._band.format_time(frame)
-        named = self._load_incidents("log_frame = ? AND number = ?", *key)
-        for incident in named or self._load_incidents(_LAST_ON_CHANNEL, _HOP_CHANNEL, 0, key[0]):
-            saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
-            incident.actions += (saved,)
-            if named and action.action in api.ACTION_STATES:
-                incident.state, incident.suppressed_by = api.ACTION_STATES[action.action], None
-                incident.suppressed_until_frame = (
-                    frame + self._count_frames(action.duration_s) if action.duration_s else None
-                )
-            write_incident(self._database, incident)
+        saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
+        if incident := self._table.load_incident(key):
+            end_frame = frame + self._count_frames(action.duration_s) if action.duration_s else None
+            self._states.apply_action(incident, saved, end_frame)
+        elif group := self._table.find_previous(_HOP_CHANNEL, key[0]):
+            group.actions += (saved,)
 
-    def _load_incidents(self, clause: str, *values: object) -> list[Incident]:
-        stored = select_incidents(self._database, clause, *values)
-        return [self._changed.setdefault(item.key, item) for item in stored]
+    def _change_hold(self, frame: int, hold_frames: int, hops: HopFilter) -> None:
+        """Apply a new hold time, also to the incidents that are ongoing in `frame`."""
+        change, self.hold_frames = hold_frames - self.hold_frames, hold_frames
+        if self._keys.is_legacy:
+            return
+        self._table.write_loaded()
+        ongoing = self._table.load_incidents("hold_end_frame > ?", frame)
+        spans = [span for incident in ongoing for span in incident.spans]
+        for span in spans + [item.span for item in hops.state.held]:
+            if span.hold_end_frame > frame:
+                remaining_count = min(span.hold_end_frame + change - frame, hold_frames)
+                span.hold_end_frame = frame + max(remaining_count, 0)
 
     def _count_frames(self, duration_s: float) -> int:
         return max(1, round(duration_s * 1000 / self._band.frame_period_ms))
 
 
-def _select_channels(part: Incident, channels: list[int]) -> Incident:
+def _select_channels(key: Key, part: Span, channels: Collection[int]) -> tuple[Key, Span]:
     """Return an alert's part on `channels`, with a key that no other alert can have."""
-    key = part.key[0], part.key[1] + channels[0] - part.first_channel
-    return replace(part, key=key, first_channel=channels[0], last_channel=channels[-1])
-
-
-def _get_oldest(incidents: Iterable[Incident | None]) -> Incident | None:
-    return min(filter(None, incidents), key=lambda item: item.key, default=None)
-
-
-def _extend_incident(incident: Incident, part: Incident) -> bool:
-    """Add `part` to `incident`, and return whether that moved its start or widened its channels."""
-    incident.alert_count += part.alert_count
-    incident.active_frame_count += part.active_frame_count
-    incident.recovered |= part.recovered
-    incident.end_frame = max(incident.end_frame, part.end_frame)
-    incident.hold_end_frame = max(incident.hold_end_frame, part.hold_end_frame)
-    incident.peak_score_tenths = max(incident.peak_score_tenths, part.peak_score_tenths)
-    if (
-        part.start_frame >= incident.start_frame
-        and incident.first_channel <= part.first_channel
-        and part.last_channel <= incident.last_channel
-    ):
-        return False
-    incident.start_frame = min(incident.start_frame, part.start_frame)
-    incident.first_channel = min(incident.first_channel, part.first_channel)
-    incident.last_channel = max(incident.last_channel, part.last_channel)
-    return True
+    number = key[1] + min(channels) - min(part.channels)
+    return (key[0], number), replace(part, channels=set(channels))

@@ -10,17 +10,22 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
 from spectrum_watch.gateway.history.hopping import count_hop_frames, read_first_held_key
+from spectrum_watch.gateway.history.incident_cursor import (
+    IncidentCursor,
+    decode_cursor,
+    encode_cursor,
+)
 from spectrum_watch.gateway.history.incident_table import (
     Incident,
     decode_incident,
     read_settings,
+    resolve_alias,
     select_incidents,
 )
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 HOP_ORIGIN_FRAMES = 6000
@@ -45,14 +50,13 @@ class IncidentQuery:
     min_score: float = 0
     sort: api.IncidentSort = "start"
     is_descending: bool = True
-    after_id: str | None = None
+    cursor: str | None = None
     limit: int = 1000
     origin: OriginQuery = ANY_ORIGIN
 
 
 def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | None = None) -> bytes:
     band, frames = reader.configuration.band, query.frames
-    order = f"{_SORT_EXPRESSIONS[query.sort]}, log_frame, number"
     with open_snapshot(reader, frames.stop) as database:
         origins = OriginSearch(reader, database)
         origins.check_region(query.origin.region)
@@ -60,33 +64,59 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         def find_region(data: bytes) -> str | None:
             return origins.find_region(*select_levels(band, decode_incident(data)))
 
+        def uses_channels(data: bytes) -> bool:
+            return any(
+                item in query.channels for item in decode_incident(data).sum_spans().channels
+            )
+
+        database.create_function("uses_channels", 1, uses_channels)
         database.create_function("find_region", 1, find_region)
         clause, values = _build_filter(query, _get_end_frame(database))
         statement = f"SELECT count(*) FROM incidents WHERE {clause}"
         (total_count,) = database.execute(statement, values).fetchone()
-        if query.after_id:
-            load_incident(database, query.after_id)
-            clause += (
-                f" AND ({order}) {'<' if query.is_descending else '>'} "
-                f"(SELECT {order} FROM incidents WHERE log_frame = ? AND number = ?)"
-            )
-            values += parse_key(query.after_id)
-        if query.is_descending:
-            order = f"{order.replace(',', ' DESC,')} DESC"
-        clause += f" ORDER BY {order} LIMIT ?"
-        rows = select_incidents(database, clause, *values, query.limit + 1)
+        rows, next_cursor = _select_page(database, query, clause, values)
         found = _describe_incidents(database, band, rows, origins if query.origin.locate else None)
         has_licences = database.execute("SELECT 1 FROM changes WHERE licence_count IS NOT NULL")
         page = api.IncidentPage(
             interval=api.describe_interval(band, frames),
             observation=read_observation(reader, database, frames, stale_s),
-            incidents=found[: query.limit],
+            incidents=found,
             total_count=total_count,
-            next_cursor=found[query.limit - 1].id if len(found) > query.limit else None,
+            next_cursor=next_cursor,
             hold_s=read_settings(database).hold_s,
             licences_loaded=bool(has_licences.fetchone()),
         )
     return encode_json(page)
+
+
+def _select_page(
+    database: sqlite3.Connection, query: IncidentQuery, clause: str, values: list[object]
+) -> tuple[list[Incident], str | None]:
+    """Return the next incidents that match `clause`, and the cursor after them."""
+    cursor = (
+        decode_cursor(query.cursor) if query.cursor else IncidentCursor(_get_end_frame(database))
+    )
+    listed_keys = set(cursor.listed_keys)
+    database.create_function("is_listed", 2, lambda *key: key in listed_keys)
+    columns = f"{_SORT_EXPRESSIONS[query.sort]}, log_frame, number"
+    order = f"{columns.replace(',', ' DESC,')} DESC" if query.is_descending else columns
+    is_final = "1" if query.sort == "start" else f"hold_end_frame <= {cursor.end_frame}"
+    operator = "<" if query.is_descending else ">"
+    is_ahead = f"({columns}) {operator} {cursor.position}" if cursor.position else "1"
+    rows = database.execute(
+        f"SELECT data, {is_final}, {columns} FROM incidents WHERE {clause} AND log_frame < ? "
+        f"AND ({is_ahead} OR NOT {is_final}) AND NOT is_listed(log_frame, number) "
+        f"ORDER BY {order} LIMIT ?",
+        (*values, cursor.end_frame, query.limit + 1),
+    ).fetchall()
+    for row in rows[: query.limit]:
+        if row[1]:
+            cursor.position = row[2:]
+        else:
+            cursor.listed_keys.append(row[3:])
+    cursor.listed_keys.sort()
+    next_cursor = encode_cursor(cursor) if len(rows) > query.limit else None
+    return [decode_incident(row[0]) for row in rows[: query.limit]], next_cursor
 
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
@@ -95,27 +125,33 @@ def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.In
         return _describe_incidents(database, reader.configuration.band, rows, origins)[0]
 
 
-def list_undelivered(reader: LogReader, after_key: Key, limit: int) -> list[api.Incident]:
-    """Return the next incidents for the webhook, in log order."""
+def list_undelivered(
+    reader: LogReader, after_key: Key, limit: int
+) -> list[tuple[Key, api.Incident]]:
+    """Return the next incidents for the webhook, each with its `delivery_key`."""
     with open_snapshot(reader, 0) as database:
         key = max(after_key, read_settings(database).delivered_key)
         clause = (
-            "(log_frame, number) > (?, ?) AND (log_frame, number) < (?, ?) "
-            "AND state != 'suppressed' ORDER BY log_frame, number LIMIT ?"
+            "(delivery_frame, delivery_number) > (?, ?) AND state != 'suppressed' AND "
+            "(delivery_frame, delivery_number) < (?, ?) "
+            "ORDER BY delivery_frame, delivery_number LIMIT ?"
         )
         rows = select_incidents(database, clause, *key, *read_first_held_key(database), limit)
-        return _describe_incidents(database, reader.configuration.band, rows, None)
+        found = _describe_incidents(database, reader.configuration.band, rows, None)
+        return [(row.delivery_key, item) for row, item in zip(rows, found, strict=True)]
 
 
 def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[object]]:
     frames, channels = query.frames, query.channels
     clause = (
-        "hold_end_frame > ? AND (start_frame < ? AND end_frame > ? OR hold_end_frame > ?) "
+        "hold_end_frame > ? AND start_frame < ? AND (end_frame > ? OR hold_end_frame > ?) "
         "AND first_channel < ? AND last_channel >= ? AND end_frame - start_frame >= ? "
         f"AND peak_score_tenths / 10.0 >= ? AND state IN ({', '.join('?' * len(query.states))})"
     )
     values: list[object] = [frames.start, frames.stop, frames.start, end_frame]
     values += [channels.stop, channels.start, query.min_frame_count, query.min_score, *query.states]
+    clause += " AND (first_channel >= ? OR last_channel < ? OR uses_channels(data))"
+    values += [channels.start, channels.stop]
     if query.ongoing is not None:
         clause += " AND (hold_end_frame > ?) = ?"
         values += [end_frame, query.ongoing]
@@ -128,9 +164,9 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
 def select_levels(band: Band, incident: Incident) -> tuple[Sequence[int], range, int]:
     """Return the arguments of an `OriginSearch`: for a hopper, those of its latest hops."""
     frames = range(incident.start_frame, incident.end_frame)
-    if not incident.hop_channels:
-        return range(incident.first_channel, incident.last_channel + 1), frames, FRAME_LIMIT
-    channels = list(iterate_bits(decode_bitmap(incident.hop_channels)))
+    channels = sorted(incident.sum_spans().channels)
+    if not incident.is_hopping:
+        return channels, frames, FRAME_LIMIT
     return channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band)
 
 
@@ -141,7 +177,8 @@ def _get_end_frame(database: sqlite3.Connection) -> int:
 
 
 def load_incident(database: sqlite3.Connection, incident_id: str) -> Incident:
-    found = select_incidents(database, "log_frame = ? AND number = ?", *parse_key(incident_id))
+    key = resolve_alias(database, parse_key(incident_id))
+    found = select_incidents(database, "log_frame = ? AND number = ?", *key)
     if not found:
         raise InputError(f"no incident has the id {incident_id}")
     return found[0]
@@ -157,21 +194,22 @@ def _describe_incidents(
                 band,
                 format_key(item.key),
                 range(item.start_frame, item.end_frame),
-                range(item.first_channel, item.last_channel + 1),
+                item.get_channel_range(),
             ),
-            peak_score=item.peak_score_tenths / 10,
-            alert_count=item.alert_count,
-            active_frame_count=item.active_frame_count,
+            peak_score=total.peak_score_tenths / 10,
+            alert_count=total.alert_count,
+            active_frame_count=total.active_frame_count,
             ongoing=item.hold_end_frame > end_frame,
-            recovered=item.recovered,
+            recovered=total.recovered,
             state=item.state,
             suppressed_until=(
                 band.format_time(frame) if (frame := item.suppressed_until_frame) else None
             ),
-            suppressed_by=item.suppressed_by,
+            suppressed_by=format_key(item.suppressed_by) if item.suppressed_by else None,
             actions=list(item.actions),
-            hop_channel_count=decode_bitmap(item.hop_channels or b"").bit_count(),
+            hop_channel_count=len(total.channels) if item.is_hopping else 0,
             origin=origins.find_origin(*select_levels(band, item)) if origins else None,
         )
         for item in rows
+        for total in [item.sum_spans()]
     ]

@@ -9,17 +9,18 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.history import counts, timeline
-from spectrum_watch.gateway.history.alert_indexer import INITIAL_CHECKPOINT, AlertIndexer
+from spectrum_watch.gateway.history.alert_indexer import AlertIndexer, create_initial_checkpoint
 from spectrum_watch.gateway.history.blocks import get_record_block
 from spectrum_watch.gateway.history.database import (
     Position,
     delete_index,
     open_writer,
     read_position,
-    read_regions,
+    verify_index,
     write_position,
-    write_regions,
 )
+from spectrum_watch.gateway.history.observation import index_unrecoverable
+from spectrum_watch.gateway.history.sites import index_sites, initialize_sites, read_regions
 from spectrum_watch.gateway.history.strips import HOUR_MINUTES, write_strips
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import (
@@ -37,11 +38,15 @@ MAX_BATCH_DURATION_MS = 600_000
 """Bounds a batch's count vectors when frames are long. It touches at most two hours."""
 
 
-def follow_log(reader: LogReader, must_rebuild: bool) -> Iterator[tuple[int, FrameRanges]]:
+def follow_log(
+    reader: LogReader, must_rebuild: bool, must_verify: bool
+) -> Iterator[tuple[int, FrameRanges]]:
     """Index the log forever. After each commit, yield the end frame and the unrecovered frames."""
     if must_rebuild:
         delete_index(reader.data_directory)
     with open_writer(reader.data_directory) as database:
+        if must_verify:
+            verify_index(reader)
         position = load_position(reader, database)
         yield position.end_frame, position.unrecovered
         while True:
@@ -59,9 +64,8 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     if position is None or position.end_frame <= first_frame:
         if position is not None and position.hash != compute_genesis_hash(reader.configuration):
             raise CorruptIndexError("the index belongs to another cluster")
-        position = Position(
-            first_frame, compute_genesis_hash(reader.configuration), INITIAL_CHECKPOINT
-        )
+        checkpoint = create_initial_checkpoint(first_frame)
+        position = Position(first_frame, compute_genesis_hash(reader.configuration), checkpoint)
         with database:
             write_position(database, position)
         return position
@@ -94,12 +98,13 @@ def index_batch(
     recovered = [item for record in records for item in record.recovered]
     recovered.sort(key=lambda record: record.frame)
     with database:
-        sites = reader.list_receivers()
-        write_regions(database, [site.region for site in sites])
+        if position.end_frame == reader.configuration.first_frame:
+            initialize_sites(reader, database, reader.get_end_frame())
+        index_sites(database, records)
         regions = read_regions(database)
         alert_indexer = AlertIndexer(reader, database, regions, position.checkpoint)
         for block_frame, block in groupby(records, get_record_block):
-            alert_indexer.add_block(block_frame, list(block), hashes, sites)
+            alert_indexer.add_block(block_frame, list(block), hashes)
         timeline.append_maps(database, regions, live)
         timeline.insert_maps(reader, database, regions, recovered, end_frame)
         _index_channels(database, band, regions, live, are_recovered=False)
@@ -107,8 +112,10 @@ def index_batch(
         _index_strips(database, band, [records[0], records[-1], *recovered], end_frame)
         _index_fates(database, band, counts.FATE_SERIES, records)
         _index_fates(database, band, counts.RECOVERED_FATE_SERIES, recovered)
+        index_unrecoverable(database, records)
         checkpoint = alert_indexer.finish_batch()
-        position = Position(end_frame, record_hash, checkpoint, records[-1].unrecovered)
+        unrecovered = records[-1].unrecovered, records[-1].unrecovered_count
+        position = Position(end_frame, record_hash, checkpoint, *unrecovered)
         write_position(database, position)
     return position
 

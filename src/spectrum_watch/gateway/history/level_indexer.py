@@ -1,12 +1,16 @@
 """Indexes level reports, and notes the transmissions that are outside their licences' areas."""
 
 import sqlite3
-from collections.abc import Sequence
 
-from spectrum_watch.configuration import ReceiverSite
-from spectrum_watch.formats.origins import Area, Measured, is_outside_areas
+from spectrum_watch.formats.origins import Measured, is_heard_near_areas, locate_segment
+from spectrum_watch.formats.sites import Site
+from spectrum_watch.gateway.history.changes import is_legacy_frame
+from spectrum_watch.gateway.history.database import encode_blob
+from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.licences import Licensing, load_licensing
+from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.location.geodesy import Area
 from spectrum_watch.protocol.levels import decode_report
 from spectrum_watch.protocol.records import MapRecord
 
@@ -15,39 +19,58 @@ MAX_LOOKBACK_FRAMES = 6000
 
 
 def index_levels(
-    reader: LogReader,
-    database: sqlite3.Connection,
-    sites: Sequence[ReceiverSite],
-    record: MapRecord,
-) -> None:
+    reader: LogReader, database: sqlite3.Connection, record: MapRecord
+) -> list[Violation]:
+    """Store the new violations for the `Detector`. Return the further listings of known ones."""
     band, report = reader.configuration.band, decode_report(record.levels)
-    violations: list[tuple[int, int, range]] = []
+    history = read_site_history(database)
+    site_frame = history.find_change_frame(report.first_frame)
+    sites = history.list_sites(site_frame)
+    is_legacy = is_legacy_frame(database, record.frame)
+    found: list[tuple[int, int, range, Area]] = []
     for number, segment in enumerate(report.segments):
         if not segment.strongest:
             continue
         channel, start_frame = segment.channel, report.first_frame + segment.start_offset
         end_frame = report.first_frame + segment.end_offset
-        details = record.frame, number, segment.sample_count, segment.strongest[0][1]
+        details = record.frame, number, segment.sample_count, segment.strongest[0][1], site_frame
         database.execute(
-            "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?)",
+            "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
             (channel, end_frame, start_frame, *details),
         )
-        query = "SELECT 1 FROM area_violations WHERE channel = ? AND start_frame = ?"
-        if database.execute(query, (channel, start_frame)).fetchone():
-            continue
         licensing = load_licensing(database, band, end_frame - 1)
-        if (
-            licensing
-            and (areas := _list_areas(licensing, channel, end_frame - 1))
-            and is_outside_areas(sites, Measured(segment, report.responders), areas)
+        measured = Measured(segment, report.responders)
+        if licensing and (
+            area := _locate_violator(sites, licensing, measured, end_frame - 1, is_legacy)
         ):
             first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
-            violations.append((channel, start_frame, range(first_frame, end_frame)))
-    from_frame = min((frames.start for *_, frames in violations), default=record.frame)
+            found.append((channel, start_frame, range(first_frame, end_frame), area))
+    from_frame = min((item[2].start for item in found), default=record.frame)
     maps = list(reader.iterate_records(from_frame, record.frame))
-    for channel, start_frame, frames in violations:
-        row = record.frame, channel, start_frame, *_summarize_listings(maps, channel, frames)
-        database.execute("INSERT OR IGNORE INTO area_violations VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+    added, continuations = [], []
+    for channel, start_frame, frames, area in sorted(found, key=lambda item: item[:2]):
+        query = "SELECT end_frame FROM area_transmissions WHERE channel = ? AND start_frame = ?"
+        if known := database.execute(query, (channel, start_frame)).fetchone():
+            frames = range(max(frames.start, known[0]), max(frames.stop, known[0]))
+        score, *fields = _summarize_listings(maps, channel, frames)
+        listings = Listings(*fields)
+        row = channel, start_frame, listings.end_frame
+        database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?)", row)
+        item = Violation(record.frame, channel, channel, start_frame, score, [channel], listings)
+        if not known:
+            added.append((item, area))
+        elif listings.listing_count and not is_legacy:
+            continuations.append(item)
+    if added:
+        statement = "INSERT INTO area_violations VALUES (?, ?)"
+        database.execute(statement, (record.frame, encode_blob(added)))
+    return continuations
+
+
+def forget_area_violations(database: sqlite3.Connection, channels: list[int]) -> None:
+    """Let the transmissions on `channels`, which a licence now covers, alert again."""
+    for channel in channels:
+        database.execute("DELETE FROM area_transmissions WHERE channel = ?", (channel,))
 
 
 def _summarize_listings(
@@ -65,11 +88,14 @@ def _summarize_listings(
     return max(scores, default=0), measured_frames.start, end_frame, len(scores)
 
 
-def _list_areas(licensing: Licensing, channel: int, frame: int) -> list[Area]:
-    """Return where `channel` is licensed, or nothing if that is everywhere or nowhere."""
-    areas = []
-    for item in licensing.table.find_licences(channel, frame):
-        if item.latitude is None or item.longitude is None or item.radius_km is None:
-            return []
-        areas.append(Area(item.latitude, item.longitude, item.radius_km))
-    return areas
+def _locate_violator(
+    sites: list[Site], licensing: Licensing, measured: Measured, frame: int, is_legacy: bool
+) -> Area | None:
+    """Return where the emitter is, if its channel is licensed only elsewhere."""
+    channel, table = measured.segment.channel, licensing.table
+    if not licensing.has_only_areas(channel, frame) or (
+        is_legacy and is_heard_near_areas(sites, measured, table.list_areas(channel, frame))
+    ):
+        return None
+    area = locate_segment(sites, measured)
+    return area if area and not table.covers_area(channel, frame, area) else None

@@ -5,13 +5,14 @@ The index has one small row per segment. The levels themselves are read from the
 
 import sqlite3
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.origins import Measured, describe_origin
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.database import open_snapshot, read_position, require_current
+from spectrum_watch.gateway.history.sites import read_regions, read_site_history
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.levels import (
@@ -45,6 +46,8 @@ class _Row(NamedTuple):
     number: int
     sample_count: int
     strongest_id: int
+    site_frame: int
+    """That of the last change of sites before the measurement."""
 
 
 def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
@@ -60,29 +63,31 @@ class OriginSearch:
 
     def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
         self._reader, self._database = reader, database
-        self._get_sites = cache(reader.list_receivers)
+        self._get_sites = lru_cache(maxsize=4)(read_site_history(database).list_sites)
+        position = read_position(database)
+        self._end_frame = position.end_frame if position else 0
         self._get_report = cache(self._read_report)
 
     def check_region(self, region: str | None) -> None:
-        if region is not None and region not in (
-            names := {site.region for site in self._get_sites()}
-        ):
+        if region is not None and region not in (names := read_regions(self._database).names):
             raise InputError(f"no receiver has region {region!r}; choose from {sorted(names)[:20]}")
 
     def find_origin(
         self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
     ) -> api.Origin:
-        measured = []
-        for row in self._find_rows(channels, frames, length_limit):
+        rows, measured = self._find_rows(channels, frames, length_limit), []
+        sites = self._get_sites(rows[0].site_frame) if rows else []
+        for row in rows:
             report = self._get_report(row.log_frame)
             measured.append(Measured(report.segments[row.number], report.responders))
-        return describe_origin(self._get_sites(), measured)
+        return describe_origin(sites, measured)
 
     def find_region(
         self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
     ) -> str | None:
         """Return `find_origin(channels, frames).region` without reading the log."""
-        rows, sites = self._find_rows(channels, frames, length_limit), self._get_sites()
+        rows = self._find_rows(channels, frames, length_limit)
+        sites = self._get_sites(rows[0].site_frame) if rows else []
         return (
             sites[rows[0].strongest_id].region
             if rows and rows[0].strongest_id < len(sites)
@@ -100,20 +105,29 @@ class OriginSearch:
     ) -> Sequence[_Row]:
         """Return the segments, from the most samples to the fewest."""
         margin = (REFRESH_WINDOW_COUNT + 1) * get_window_size(self._reader.configuration.band)
+        self._check_complete(frames.stop + 3 * margin)
         bounds = frames.start, frames.stop + margin, frames.stop, length_limit
         rows = [
             _Row(*row)
             for channel in channels
             for row in self._database.execute(
-                "SELECT log_frame, number, sample_count, strongest_id FROM level_segments "
-                "WHERE channel = ? AND end_frame > ? AND end_frame <= ? AND start_frame < ? "
-                "AND end_frame - start_frame < ? ORDER BY end_frame DESC LIMIT ?",
+                "SELECT log_frame, number, sample_count, strongest_id, site_frame "
+                "FROM level_segments WHERE channel = ? AND end_frame > ? AND end_frame <= ? "
+                "AND start_frame < ? AND end_frame - start_frame < ? "
+                "ORDER BY end_frame DESC LIMIT ?",
                 (channel, *bounds, MAX_REPORT_COUNT),
             )
         ]
         latest = sorted({row.log_frame for row in rows})[-MAX_REPORT_COUNT:]
-        rows = [row for row in rows if row.log_frame in latest]
+        site_frame = max((row.site_frame for row in rows), default=0)
+        rows = [row for row in rows if row.log_frame in latest and row.site_frame == site_frame]
         return sorted(rows, key=lambda row: (-row.sample_count, -row.log_frame))
+
+    def _check_complete(self, end_frame: int) -> None:
+        """Fail if records before `end_frame` can hold reports that a lagging index lacks."""
+        if end_frame > self._end_frame:
+            require_current(self._reader, self._database)
+            self._end_frame = FRAME_LIMIT
 
     def _read_report(self, log_frame: int) -> LevelReport:
         (record,) = self._reader.iterate_records(log_frame, log_frame + 1)

@@ -21,6 +21,7 @@ from spectrum_watch.gateway.history.changes import decode_attachment, encode_att
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.location.geodesy import Area
 
 PART_BYTES = 1 << 17
 """Well below the limit of an attachment, since a live map waits until its part is saved."""
@@ -42,6 +43,8 @@ class Licensing:
         self.table = LicenceTable(licences, band)
         self._band = band
         self._coverage: LRUCache[int, list[bool]] = LRUCache(16)
+        self._global_coverage: LRUCache[int, list[bool]] = LRUCache(16)
+        self._area_coverage: LRUCache[tuple[int, int, Area], bool] = LRUCache(256)
 
     def get_period(self, frame: int) -> int:
         """Return a number that changes whenever a licence starts or expires."""
@@ -51,6 +54,19 @@ class Licensing:
         if (coverage := self._coverage.get(period)) is None:
             coverage = self._coverage[period] = self.table.compute_coverage(frame)
         return [channel for channel in channels if not coverage[channel]]
+
+    def covers_area(self, channel: int, frame: int, area: Area) -> bool:
+        if (key := (self.get_period(frame), channel, area)) not in self._area_coverage:
+            self._area_coverage[key] = self.table.covers_area(channel, frame, area)
+        return self._area_coverage[key]
+
+    def has_only_areas(self, channel: int, frame: int) -> bool:
+        """Return whether `channel` is licensed, and each of its licences has an area."""
+        period = self.get_period(frame)
+        if period not in self._global_coverage:
+            self._global_coverage[period] = self.table.compute_coverage(frame, everywhere=True)
+        is_global = self._global_coverage[period][channel]
+        return not (is_global or self.list_unlicensed([channel], frame, period))
 
 
 def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Licensing | None:
@@ -63,7 +79,7 @@ def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Lice
     return _decode_licensing(database, band, *row) if row else None
 
 
-@cached(LRUCache(2), key=lambda database, *arguments: arguments)
+@cached(LRUCache(3), key=lambda database, *arguments: arguments)
 def _decode_licensing(
     database: sqlite3.Connection, band: Band, frame: int, change_id: bytes
 ) -> Licensing:

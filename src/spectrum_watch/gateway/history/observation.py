@@ -4,8 +4,22 @@ import sqlite3
 
 from spectrum_watch import api
 from spectrum_watch.gateway.history import counts
-from spectrum_watch.gateway.history.database import read_position, read_regions
+from spectrum_watch.gateway.history.database import read_position
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import MapRecord, Status
+
+
+def index_unrecoverable(database: sqlite3.Connection, records: list[MapRecord]) -> None:
+    """Note the `insufficient` records that can get no map, since a merged range may span them."""
+    rows = [
+        (record.frame, record.end_frame)
+        for record in records
+        if record.status is Status.INSUFFICIENT
+        and record.unrecovered
+        and record.unrecovered[-1][1] <= record.frame
+    ]
+    database.executemany("INSERT INTO unrecoverable VALUES (?, ?)", rows)
 
 
 def read_observation(
@@ -25,13 +39,7 @@ def describe_observation(
     """`vector` is the result of `sum_channels` for `frames`."""
     covered, saturated, partial, recovered = vector[: counts.HEADER_SIZE].tolist()
     region_counts = vector[counts.get_vector_size(reader.configuration.band) :].tolist()
-    position = read_position(database)
-    assert position is not None
     insufficient_count = len(frames) - covered - partial - saturated
-    listed_count = sum(
-        len(range(max(start, frames.start), min(stop, frames.stop)))
-        for start, stop in position.unrecovered
-    )
     return api.Observation(
         frame_counts={
             "ok": covered + partial,
@@ -39,7 +47,7 @@ def describe_observation(
             "insufficient": insufficient_count,
         },
         recovered_count=recovered,
-        awaiting_recovery_count=min(listed_count, insufficient_count),
+        awaiting_recovery_count=min(_count_awaiting(reader, database, frames), insufficient_count),
         partial_count=partial,
         uncovered_regions={
             name: count
@@ -48,3 +56,20 @@ def describe_observation(
         },
         stale_s=stale_s,
     )
+
+
+def _count_awaiting(reader: LogReader, database: sqlite3.Connection, frames: range) -> int:
+    position = read_position(database)
+    assert position is not None
+    ranges = position.unrecovered
+    overlaps = [range(max(start, frames.start), min(stop, frames.stop)) for start, stop in ranges]
+    if not position.unrecovered_count or not (merged := overlaps.pop()):
+        return sum(map(len, overlaps))
+    map_count = int(counts.sum_channels(reader, database, merged)[: counts.GROUP_COUNT].sum())
+    (closed_count,) = database.execute(
+        "SELECT coalesce(sum(min(end_frame, :stop) - max(frame, :start)), 0) FROM unrecoverable "
+        "WHERE frame >= :first AND frame < :stop AND end_frame > :start",
+        {"first": ranges[-1][0], "start": merged.start, "stop": merged.stop},
+    ).fetchone()
+    merged_count = position.unrecovered_count - sum(stop - start for start, stop in ranges[:-1])
+    return sum(map(len, overlaps)) + min(len(merged) - map_count - int(closed_count), merged_count)

@@ -7,6 +7,7 @@ from itertools import islice
 from spectrum_watch import api
 from spectrum_watch.gateway.history import counts
 from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.recovered import read_maps
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -18,15 +19,24 @@ FATES: list[api.MeasurementFate] = [*api.REASON_NAMES.values(), "used", "frame_i
 Run = tuple[range, api.MeasurementFate]
 
 
-def read_receiver_history(reader: LogReader, receiver_id: int, frames: range, limit: int) -> bytes:
+def read_receiver_history(
+    reader: LogReader, receiver_id: int, frames: range, limit: int, use_recovered: bool = False
+) -> bytes:
+    """With `use_recovered`, a frame's recovered map replaces its `insufficient` record."""
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         frame_counts = _count_fates(reader, database, receiver_id, frames)
         series = counts.RECOVERED_FATE_SERIES
         recovered = counts.sum_fates(reader, database, series, frames, receiver_id).tolist()
-        _, inner = counts.get_inner_cells(band, frames, counts.FATE_SERIES.durations_ms[0])
-        parts = range(frames.start, inner.start), inner, range(inner.stop, frames.stop)
-        runs = (run for part in parts for run in _iterate_runs(reader, database, receiver_id, part))
+        runs = _iterate_live_runs(reader, database, receiver_id, frames)
+        if use_recovered:
+            for outage in _list_recovered_outages(database, frames):
+                for run, fate in _iterate_live_runs(reader, database, receiver_id, outage):
+                    frame_counts[fate] -= counts.count_recovered(database, run)
+            for fate, count in zip(FATES, recovered, strict=True):
+                frame_counts[fate] += count
+            frame_counts["not_on_roster"] += len(frames) - sum(frame_counts.values())
+            runs = (part for run in runs for part in _insert_recovered(database, receiver_id, run))
         spans = [
             api.MeasurementSpan(
                 run.start, run.stop, band.format_time(run.start), band.format_time(run.stop), fate
@@ -41,6 +51,35 @@ def read_receiver_history(reader: LogReader, receiver_id: int, frames: range, li
             receiver_id, interval, frame_counts, spans, next_frame, recovered_counts
         )
     )
+
+
+def _list_recovered_outages(database: sqlite3.Connection, frames: range) -> list[range]:
+    rows = database.execute(
+        "SELECT max(frame, :start), min(end_frame, :stop) FROM outages "
+        "WHERE frame < :stop AND end_frame > :start",
+        {"start": frames.start, "stop": frames.stop},
+    )
+    return [range(*row) for row in rows if counts.count_recovered(database, range(*row))]
+
+
+def _insert_recovered(database: sqlite3.Connection, receiver_id: int, run: Run) -> Iterator[Run]:
+    frames, fate = run
+    for item in read_maps(database, frames):
+        if earlier := range(frames.start, item.record.frame):
+            yield earlier, fate
+        yield range(item.record.frame, item.record.end_frame), _get_fate(item.record, receiver_id)
+        frames = range(item.record.end_frame, frames.stop)
+    if frames:
+        yield frames, fate
+
+
+def _iterate_live_runs(
+    reader: LogReader, database: sqlite3.Connection, receiver_id: int, frames: range
+) -> Iterator[Run]:
+    band = reader.configuration.band
+    _, inner = counts.get_inner_cells(band, frames, counts.FATE_SERIES.durations_ms[0])
+    for part in range(frames.start, inner.start), inner, range(inner.stop, frames.stop):
+        yield from _iterate_runs(reader, database, receiver_id, part)
 
 
 def _count_fates(

@@ -9,8 +9,9 @@ import numpy as np
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import counts
-from spectrum_watch.gateway.history.database import open_snapshot, read_regions
+from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import iterate_maps
+from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 

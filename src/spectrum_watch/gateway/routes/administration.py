@@ -38,6 +38,8 @@ async def change_roster(
     action, ids = RosterAction[change.action.upper()], tuple(change.receiver_ids)
     identity = await client.identify_change(msgspec.json.encode(change))
     attachment = encode_attachment(identity.id, roster_change=change, author=author)
+    if action is RosterAction.ADD:
+        await gateway.site_publisher.publish_sites()  # Its region counts from its first frame.
     frame = await gateway.log.save_change(attachment, identity, action, ids)
     return JsonResponse(
         SavedChange(frame, configuration.band.format_time(frame), change, author=author)

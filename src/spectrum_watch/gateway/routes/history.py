@@ -90,6 +90,7 @@ class AlertParameters(IntervalParameters, OriginParameters):
 
 class ReceiverParameters(IntervalParameters):
     limit: int = Field(100, ge=1, le=1000, description="The most spans to return.")
+    recovered: bool = Field(False, description="Use recovered maps in frame_counts and spans.")
 
 
 class WaterfallParameters(SpectrumParameters):
@@ -183,8 +184,8 @@ async def get_receiver_history(
     if receiver_id >= (count := len(gateway.load_configuration().receivers)):
         raise InputError(f"no receiver {receiver_id}: the configuration has {count} receivers")
     frames = await query.get_saved_frames(gateway.log)
-    job = receivers.read_receiver_history
-    return await run_query(gateway, frames.stop, job, receiver_id, frames, query.limit)
+    arguments = receiver_id, frames, query.limit, query.recovered
+    return await run_query(gateway, frames.stop, receivers.read_receiver_history, *arguments)
 
 
 @router.get("/v1/alerts", responses=describe_responses(api.AlertPage))

@@ -12,8 +12,9 @@ from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.incident_cursor import CURSOR_PATTERN
 from spectrum_watch.gateway.routes.changes import ChangeClient
-from spectrum_watch.gateway.routes.history import Cursor, OriginParameters
+from spectrum_watch.gateway.routes.history import OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
     SpectrumParameters,
     read_json,
@@ -36,7 +37,9 @@ class IncidentParameters(SpectrumParameters, OriginParameters):
     min_score: float = Field(0, ge=0, le=1e9)
     sort: api.IncidentSort = "start"
     order: Literal["asc", "desc"] = "desc"
-    cursor: Cursor = None
+    cursor: str | None = Field(
+        None, pattern=CURSOR_PATTERN, description="The previous page's next_cursor."
+    )
     limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
 
@@ -44,7 +47,7 @@ class IncidentParameters(SpectrumParameters, OriginParameters):
 async def get_incidents(
     gateway: CurrentGateway, query: Annotated[IncidentParameters, Query()]
 ) -> Response:
-    """List the incidents that overlap an interval, and the ongoing ones."""
+    """List the incidents that overlap an interval. An ongoing one extends to the present."""
     channels = query.get_channels(gateway.log.configuration.band)
     gateway.log.require_holder()  # Any later record can change an incident.
     frames, stale_s = await select_frames(gateway, query)
@@ -57,7 +60,7 @@ async def get_incidents(
         min_score=query.min_score,
         sort=query.sort,
         is_descending=query.order == "desc",
-        after_id=query.cursor,
+        cursor=query.cursor,
         limit=query.get_origin_query().limit_page(query.limit),
         origin=query.get_origin_query(),
     )

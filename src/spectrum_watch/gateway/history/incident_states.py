@@ -1,0 +1,66 @@
+"""An incident's state: officers' actions, and the suppressions that have a duration."""
+
+from spectrum_watch import api
+from spectrum_watch.gateway.history.blocks import KeyAllocator
+from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Suppression
+
+
+class IncidentStates:
+    def __init__(self, table: IncidentTable, keys: KeyAllocator) -> None:
+        self._table, self._keys = table, keys
+
+    def set_state(self, incident: Incident, state: api.IncidentState) -> None:
+        """The webhook skips a suppressed incident, so one that leaves that state is requeued."""
+        if incident.state == "suppressed" != state and not self._keys.is_legacy:
+            incident.delivery_key = self._keys.allocate_key()
+        incident.state, incident.suppressed_by, incident.suppressed_until_frame = state, None, None
+
+    def apply_action(
+        self, incident: Incident, action: api.SavedIncidentAction, end_frame: int | None
+    ) -> None:
+        """`end_frame` is that of a suppression with a duration."""
+        incident.actions += (action,)
+        if action.action not in api.ACTION_STATES:
+            return
+        if incident.suppression:
+            self._table.write_loaded()
+            clause = "hold_end_frame > ? AND state = 'suppressed'"
+            for other in self._table.load_incidents(clause, action.frame):
+                if (key := other.suppressed_by) and self._table.load_incident(key) is incident:
+                    other.suppressed_until_frame = end_frame or action.frame
+        self.set_state(incident, api.ACTION_STATES[action.action])
+        channels = incident.get_channel_range()
+        incident.suppressed_until_frame = end_frame
+        incident.suppression = (
+            Suppression(action.frame, end_frame, channels[0], channels[-1]) if end_frame else None
+        )
+        self._table.write_incident(incident)
+
+    def apply_suppression(self, incident: Incident, frame: int) -> bool:
+        """Suppress `incident` if a suppression covers it in `frame`, and return whether one does.
+
+        A suppressed hopper spans many channels, and must not hide a carrier on one of them.
+        """
+        channels = incident.get_channel_range()
+        sources = self._table.load_incidents("suppressed_until_frame > ?", frame)
+        for source in sorted(sources, key=lambda item: item.key):
+            if (
+                (rule := source.suppression)
+                and source.is_hopping == incident.is_hopping
+                and rule.start_frame <= frame
+                and rule.first_channel <= channels[0] <= channels[-1] <= rule.last_channel
+            ):
+                incident.state, incident.suppressed_by = "suppressed", source.key
+                incident.suppressed_until_frame = rule.end_frame
+                return True
+        return False
+
+    def expire_suppression(self, incident: Incident) -> None:
+        """Make `incident` new if it is listed after its suppression, and no other covers it."""
+        if (
+            incident.suppressed_until_frame
+            and incident.suppressed_until_frame < incident.end_frame
+            and not self._keys.is_legacy
+            and not self.apply_suppression(incident, incident.end_frame - 1)
+        ):
+            self.set_state(incident, "new")

@@ -1,0 +1,227 @@
+"""One pass over an outage's maps in frame order, which raises the alerts that are still missing.
+
+A recovered map can add, lengthen or split an unlicensed run, but never joins two. So a run needs an
+alert exactly if none lies inside it. A violation stays pending while its run may still reach an
+alert that an earlier pass raised, which the table `uncertain_alerts` tells.
+"""
+
+import sqlite3
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.formats.coverage import Regions
+from spectrum_watch.gateway.history.alerts import store_alert
+from spectrum_watch.gateway.history.blocks import KeyAllocator
+from spectrum_watch.gateway.history.detector import Detector, Violation
+from spectrum_watch.gateway.history.hopping import HopFilter, HopState, count_hop_frames
+from spectrum_watch.gateway.history.incident_table import Span, insert_span
+from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
+from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
+
+
+class ReplayContext(NamedTuple):
+    database: sqlite3.Connection
+    band: Band
+    regions: Regions
+    incidents: IncidentTracker
+    keys: KeyAllocator
+
+
+class PendingViolation(msgspec.Struct, array_like=True):
+    violation: Violation
+    """Its `unlicensed_channels` are those that are undecided."""
+    earliest_frame: int
+    """The first frame in which its run can have started."""
+    decision_frame: int = 0
+    """The next frame with an alert on one of its channels."""
+    spans: list[Span] = []
+    """Its listings so far, which no incident has yet."""
+
+
+class ReplayState(msgspec.Struct, array_like=True):
+    detector: bytes
+    hops: HopState
+    pending: list[PendingViolation] = []
+    idle_frames: dict[int, int] = {}
+    """For each idle channel whose incident continues across the outage, its first idle frame."""
+
+
+def store_uncertain_alert(
+    database: sqlite3.Connection, violation: Violation, earliest_frame: int
+) -> None:
+    """Note an alert that a replay can meet, whose run starts at `earliest_frame` or later."""
+    rows = [(channel, violation.frame, earliest_frame) for channel in violation.unlicensed_channels]
+    database.executemany("INSERT OR IGNORE INTO uncertain_alerts VALUES (?, ?, ?)", rows)
+
+
+class OutageReplay:
+    def __init__(self, context: ReplayContext, state: ReplayState) -> None:
+        self._context, self._incidents = context, context.incidents
+        self.detector = Detector(context.database, context.band, context.regions, state.detector)
+        self._hops = HopFilter(context.band, state.hops, is_recovered=True)
+        self._pending, self._idle_frames = state.pending, state.idle_frames
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether every pass over the latest map has the same open runs, with nothing undecided."""
+        return not self._pending and self.detector.covered_end_frame == self.detector.end_frame
+
+    def get_state(self) -> ReplayState:
+        checkpoint = self.detector.encode_checkpoint()
+        return ReplayState(checkpoint, self._hops.state, self._pending, self._idle_frames)
+
+    def copy_state(self) -> ReplayState:
+        """Return the state for a later pass from this frame. This pass keeps what it counted."""
+        pending = [replace(item, spans=[]) for item in self._pending]
+        checkpoint = self.detector.encode_checkpoint()
+        return ReplayState(checkpoint, self._hops.copy_state(), pending, dict(self._idle_frames))
+
+    def get_alerted_channels(self) -> set[int]:
+        pending = (item.violation.unlicensed_channels for item in self._pending)
+        return self.detector.alerted_channels.difference(*pending)
+
+    def absorb_state(self, state: ReplayState) -> None:
+        """Take over what a pass that stopped at this frame has counted. It knew fewer maps."""
+        hops = HopFilter(self._context.band, state.hops, is_recovered=True)
+        self._incidents.add_transmissions(hops.release_overdue(FRAME_LIMIT), hops)
+        for other in state.pending:
+            channels = set(other.violation.unlicensed_channels)
+            for item in self._pending:
+                if channels.intersection(item.violation.unlicensed_channels):
+                    for span in other.spans:
+                        if span.end_frame > item.violation.frame:
+                            self._absorb_span(item, span)
+                        else:
+                            self._add_listings([span], channels)
+                    break
+            else:
+                self._add_listings(other.spans, channels)
+
+    def _absorb_span(self, item: PendingViolation, span: Span) -> None:
+        span.start_frame = max(span.start_frame, item.violation.frame)
+        insert_span(item.spans, span, self._incidents.hold_frames)
+
+    def finish_pass(self) -> None:
+        self._incidents.add_transmissions(self._hops.release_overdue(FRAME_LIMIT), self._hops)
+        self._end_idle_spans(FRAME_LIMIT)
+
+    def add_record(
+        self, record: MapRecord, *, is_new: bool, is_final: bool, is_decided: bool
+    ) -> None:
+        """Add the next map or `insufficient` record.
+
+        No pass has seen a map that `is_new`. Frames that may still get a map are not `is_final`.
+        If `is_decided`, the live detector had the same preceding map, and has raised the alerts.
+        """
+        detector, hops = self.detector, self._hops
+        earliest_frame, previous_channels = detector.covered_end_frame, {*detector.alerted_channels}
+        self._incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        self._end_idle_spans(record.frame)
+        detector.update_licences(record.frame)
+        violations = detector.add_record(replace(record, attachments=(), levels=b""))
+        undecided = [item for item in self._pending if not self._decide_violation(item, record)]
+        for violation in () if is_decided else violations:
+            item = PendingViolation(violation.remove_channels(previous_channels), earliest_frame)
+            if item.violation.unlicensed_channels and not self._decide_violation(item, record):
+                undecided.append(item)
+        self._pending = undecided
+        for item in undecided:
+            self._count_listing(item, record, is_new)
+            for span in item.spans[-1:] if is_final else ():
+                span.hold_end_frame = record.end_frame + self._incidents.hold_frames
+        channels = self.get_alerted_channels()
+        self._incidents.add_record(
+            record, channels, hops, listing_count=int(is_new), is_final=is_final
+        )
+        self._note_idle_channels(previous_channels - detector.alerted_channels, record.frame)
+        if not is_final:
+            self._idle_frames.clear()
+
+    def _count_listing(self, item: PendingViolation, record: MapRecord, is_new: bool) -> None:
+        if channels := set(item.violation.unlicensed_channels).intersection(record.channels):
+            hold_frames = self._incidents.hold_frames
+            score = max(record.score_tenths[record.channels.index(each)] for each in channels)
+            extent = record.frame, record.end_frame, record.end_frame + hold_frames, channels
+            insert_span(item.spans, Span(*extent, score, 0, int(is_new), is_new), hold_frames)
+
+    def _decide_violation(self, item: PendingViolation, record: MapRecord) -> bool:
+        """Release the channels that are known to have or to lack an alert. True if none is left."""
+        violation, open_channels = item.violation, self.detector.alerted_channels
+        if record.frame < item.decision_frame and open_channels.issuperset(
+            violation.unlicensed_channels
+        ):
+            return False
+        missing, alerted, later_frames = [], [], []
+        for channel in violation.unlicensed_channels:
+            alert_frame, earliest_frame = self._context.database.execute(
+                "SELECT frame, earliest_frame FROM uncertain_alerts "
+                "WHERE channel = ? AND frame >= ? ORDER BY frame LIMIT 1",
+                (channel, violation.frame),
+            ).fetchone() or (FRAME_LIMIT, FRAME_LIMIT)
+            if alert_frame < record.frame + (channel in open_channels):
+                alerted.append(channel)
+            elif channel in open_channels and earliest_frame <= violation.frame:
+                later_frames.append(alert_frame)
+            else:
+                missing.append(channel)
+        if later_frames:  # Adjacent channels that end together share an alert.
+            missing = [channel for channel in missing if channel not in open_channels]
+            item.decision_frame = min(later_frames)
+        for channels, alert_count in (missing, 1), (alerted, 0):
+            if channels:
+                self._release_channels(item, channels, alert_count, record.frame)
+        item.violation = violation.remove_channels(missing + alerted)
+        return not later_frames
+
+    def _release_channels(
+        self, item: PendingViolation, channels: list[int], alert_count: int, end_frame: int
+    ) -> None:
+        """Give the run of `channels` before `end_frame` to an incident, with 0 or 1 alerts."""
+        violation, incidents = (
+            item.violation._replace(unlicensed_channels=channels),
+            self._incidents,
+        )
+        key = self._context.keys.allocate_key(channels[-1] - channels[0] + 1)
+        if alert_count:
+            store_alert(self._context.database, key, violation)
+            store_uncertain_alert(self._context.database, violation, item.earliest_frame)
+        spans = [incidents.create_span(violation, alert_count)]
+        for span in item.spans:
+            insert_span(spans, replace(span, channels=set(channels)), incidents.hold_frames)
+            span.active_frame_count = 0
+        is_open = not self.detector.alerted_channels.isdisjoint(channels)
+        for span in spans if is_open else spans[:-1]:
+            span.hold_end_frame = max(span.hold_end_frame, end_frame + incidents.hold_frames)
+        may_be_hop = end_frame - violation.frame < count_hop_frames(self._context.band)
+        incidents.add_span(key, spans[0], violation.frame, self._hops, may_be_hop=may_be_hop)
+        self._add_listings(spans[1:], channels)
+
+    def _add_listings(self, spans: list[Span], channels: Collection[int]) -> None:
+        for span in spans:
+            key = self._context.keys.allocate_key(max(channels) - min(channels) + 1)
+            part = replace(span, channels=set(channels))
+            self._incidents.add_span(key, part, span.start_frame, self._hops, may_be_hop=False)
+
+    def _note_idle_channels(self, ended_channels: set[int], frame: int) -> None:
+        for channel in self._idle_frames.keys() & self.detector.alerted_channels:
+            del self._idle_frames[channel]
+        frames = range(frame, frame + self._incidents.hold_frames)
+        for channel in sorted(ended_channels):
+            if self._incidents.regrouper.find_bridged(channel, frames):
+                self._idle_frames[channel] = frame
+
+    def _end_idle_spans(self, end_frame: int) -> None:
+        """End the incidents whose channels have been idle for the hold time by `end_frame`."""
+        regrouper, hold_frames = self._incidents.regrouper, self._incidents.hold_frames
+        for channel, frame in list(self._idle_frames.items()):
+            if frame + hold_frames > end_frame:
+                break
+            del self._idle_frames[channel]
+            if bridged := regrouper.find_bridged(channel, range(frame, frame + hold_frames)):
+                incident, index = bridged
+                if incident.spans[index].channels.isdisjoint(self.detector.alerted_channels):
+                    regrouper.end_span(incident, index, frame + hold_frames)
