@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from benchmarks.worlds import World, create_matrix
 from spectrum_watch.coordinator.similarity import SimilarityIndex
 from spectrum_watch.recovery.matrix import compute_fingerprint
 
@@ -41,6 +42,35 @@ def test_copies_with_calibration_errors_are_duplicates(kind, error):
 )
 def test_independent_matrices_are_not_duplicates(kind, shape):
     assert create_index(KINDS[kind](generate_entries(400, *shape))).find_duplicates(2**400 - 1) == 0
+
+
+@pytest.mark.parametrize("shape", [(8, 9), (8, 12), (8, 24), (16, 128)], ids=str)
+@pytest.mark.parametrize("kind", ["gaussian", "signs", "positive"])
+def test_independent_matrices_of_a_tiny_band_are_not_duplicates(kind, shape):
+    assert create_index(KINDS[kind](generate_entries(400, *shape))).find_duplicates(2**400 - 1) == 0
+
+
+@pytest.mark.parametrize("shape", [(16, 64), (128, 512)], ids=str)
+@pytest.mark.parametrize("family", ["sub-band", "filtered", "mirrored"])
+def test_independent_matrices_with_a_common_structure_are_not_duplicates(family, shape):
+    world = World(9, matrix_family=family, projection_count=shape[0], channel_count=shape[1])
+    matrices = [create_matrix(world, receiver_id) for receiver_id in range(40)]
+    assert create_index(matrices).find_duplicates(2**40 - 1) == 0
+
+
+def test_correlated_matrices_of_a_small_band_are_duplicates():
+    matrices = generate_entries(32, 16, 128)
+    matrices[16:] = 0.75 * matrices[:16] + (1 - 0.75**2) ** 0.5 * matrices[16:]
+    assert create_index(matrices).find_duplicates(2**32 - 1) == 2**32 - 2**16
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_copies_with_other_rows_or_column_signs_are_duplicates(kind):
+    matrix, other = KINDS[kind](generate_entries(2, 32, 256))
+    rotation = np.linalg.qr(generate_entries(32, 32, seed=1))[0]
+    signs = np.sign(generate_entries(256, seed=2))
+    for copy in (matrix[::-1], rotation @ matrix, matrix * signs):
+        assert create_index([matrix, other, copy]).find_duplicates(0b111) == 0b100
 
 
 def test_only_the_given_receivers_count_and_a_new_matrix_clears_a_duplicate():

@@ -11,7 +11,7 @@ def test_fingerprint_ignores_column_scale_and_tells_matrices_apart(kind):
     matrices = create_matrices(2, 32, 256, kind)
     first, second = np.abs(matrices) if kind == "positive" else matrices
     scaled = first * 2 ** np.linspace(-20, 20, 256, dtype=np.float32).round()
-    assert len(compute_fingerprint(first)) == 64
+    assert len(compute_fingerprint(first)) == 98
     assert compute_fingerprint(first) == compute_fingerprint(np.asfortranarray(scaled))
     assert compute_fingerprint(first) != compute_fingerprint(second)
 

@@ -6,11 +6,15 @@ import numpy as np
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.protocol.bitmaps import decode_bitmap
-from spectrum_watch.recovery.matrix import MAX_FINGERPRINT_BYTES
+from spectrum_watch.recovery.matrix import ENTRY_HASH_BYTES, GEOMETRY_HASH_BYTES
 
 MIN_DEVIATION_COUNT = 8
-"""The distance of independent fingerprints is binomial. It is this many standard deviations from
-its mean with probability 1e-15 per pair, or 1e-7 in a fleet of 10,000."""
+"""The distance of independent entry hashes is nearly normal. It is this many standard deviations
+from its mean with probability 1e-15 per pair, or 1e-7 in a fleet of 10,000."""
+MAX_GEOMETRY_DISTANCE = 40
+"""In bits. Independent geometry hashes differ in 128, with a standard deviation of 8."""
+
+_HASH_BYTES = ENTRY_HASH_BYTES + GEOMETRY_HASH_BYTES
 
 
 class SimilarityIndex:
@@ -18,7 +22,7 @@ class SimilarityIndex:
 
     def __init__(self) -> None:
         self._fingerprints: dict[int, bytes] = {}
-        self._words = np.zeros((MAX_FINGERPRINT_BYTES // 8, MAX_RECEIVER_COUNT), np.uint64)
+        self._words = np.zeros((_HASH_BYTES // 8, MAX_RECEIVER_COUNT), np.uint64)
         self._known = 0
         self._matches: dict[int, int] = {}
         """By receiver: the similar receivers that were added before it, if there are any."""
@@ -33,15 +37,17 @@ class SimilarityIndex:
             self._matches = {key: item & ~bit for key, item in self._matches.items() if item != bit}
         self._fingerprints[receiver_id] = fingerprint
         self._known |= bit
-        fingerprint = fingerprint[:MAX_FINGERPRINT_BYTES]
-        words = np.frombuffer(fingerprint.ljust(MAX_FINGERPRINT_BYTES, b"\0"), np.uint64)
+        hashes, channel_count = fingerprint[:-2], int.from_bytes(fingerprint[-2:], "little")
+        words = np.frombuffer(hashes[:_HASH_BYTES].ljust(_HASH_BYTES, b"\0"), np.uint64)
         self._words[:, receiver_id] = words
         differences = self._words[:, : self._known.bit_length()] ^ words[:, None]
-        distances = np.bitwise_count(differences).sum(axis=0, dtype=np.int16)
-        bit_count = 8 * len(fingerprint)
+        counts = np.bitwise_count(differences)
+        entry_distances = counts[: ENTRY_HASH_BYTES // 8].sum(axis=0, dtype=np.int16)
         # Both tails count: a negated matrix gives the same terms.
-        limit = int(MIN_DEVIATION_COUNT * math.sqrt(bit_count) / 2)
-        is_similar = np.abs(distances - bit_count // 2) > limit
+        deviations = np.abs(entry_distances - 4 * ENTRY_HASH_BYTES)
+        is_similar = deviations > _compute_max_deviation(channel_count)
+        if len(hashes) == _HASH_BYTES:
+            is_similar |= counts[ENTRY_HASH_BYTES // 8 :].sum(axis=0) <= MAX_GEOMETRY_DISTANCE
         similar = decode_bitmap(np.packbits(is_similar, bitorder="little").tobytes())
         if matches := similar & self._known & ~bit:
             self._matches[receiver_id] = matches
@@ -55,3 +61,14 @@ class SimilarityIndex:
                 if matches & receivers & bit - 1:
                     duplicates |= bit
         return duplicates
+
+
+def _compute_max_deviation(channel_count: int) -> float:
+    """Return the most bits by which independent entry hashes' distance differs from its mean.
+
+    Small matrices are correlated by chance. That is taken to have a variance of 1 / (4 N), between
+    the 1 / (M N) of independent entries and the 1 / N of a circulant matrix.
+    """
+    bit_count = 8 * ENTRY_HASH_BYTES
+    variance = bit_count / 4 + (bit_count / math.pi) ** 2 / (4 * max(channel_count, 1))
+    return MIN_DEVIATION_COUNT * math.sqrt(variance)

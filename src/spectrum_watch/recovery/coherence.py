@@ -19,16 +19,26 @@ _FLEET_SKETCH_COUNT = 12_000
 """Over all candidates and receivers. Fewer receivers average less noise, so each returns more."""
 
 
-def compute_sketch_codes(columns: NDArray[np.float32]) -> NDArray[np.uint8]:
-    """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch."""
+def compute_sketches(
+    columns: NDArray[np.float32], channels: NDArray[np.integer] | slice
+) -> NDArray[np.float32]:
+    """Return the [channel, sketch] values of some `channels` of the unit `columns`."""
     channel_count, projection_count = columns.shape
     random_bytes = np.frombuffer(hashlib.shake_128(b"column sketch").digest(channel_count), "u1")
-    sketches = np.empty((channel_count, MAX_SKETCH_COUNT), np.float32)
+    chosen = columns[channels]
+    sketches = np.empty((len(chosen), MAX_SKETCH_COUNT), np.float32)
     for index in range(MAX_SKETCH_COUNT):
         signs = 2 * (random_bytes >> index & 1).astype(np.float32)
         signs -= signs.mean()
-        totals = np.vecdot(columns @ ((columns.T * signs) @ columns), columns)
-        sketches[:, index] = totals - signs * (1 - 1 / projection_count)
+        totals = np.vecdot(chosen @ ((columns.T * signs) @ columns), chosen)
+        sketches[:, index] = totals - signs[channels] * (1 - 1 / projection_count)
+    return sketches
+
+
+def compute_sketch_codes(columns: NDArray[np.float32]) -> NDArray[np.uint8]:
+    """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch."""
+    channel_count, projection_count = columns.shape
+    sketches = compute_sketches(columns, slice(None))
     fractions = (sketches / compute_sketch_limit(projection_count, channel_count) + 1) / 2
     return np.asarray(np.rint(np.sqrt(fractions.clip(0, 1)) * MAX_COARSE_CODE), np.uint8)
 

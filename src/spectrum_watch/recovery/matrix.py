@@ -1,17 +1,18 @@
 """Validation, normalisation and whitening of one receiver's projection matrix."""
 
 import hashlib
+import math
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.recovery.coherence import compute_sketches
 from spectrum_watch.recovery.statistics import Shape
 
-MIN_FINGERPRINT_BYTES = 16
-MAX_FINGERPRINT_BYTES = 64
-"""Between these limits, a fingerprint has one bit per 16 entries of the matrix."""
+ENTRY_HASH_BYTES = 64
+GEOMETRY_HASH_BYTES = 32
 
 # Relative to the largest eigenvalue of A A^T. Below it, float32 rounding dominates a whitened row.
 _MIN_EIGENVALUE_RATIO = 1e-11
@@ -31,19 +32,43 @@ class PreparedMatrix:
 
 
 def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
-    """Return a similarity hash (SimHash) that ignores column scale.
+    """Return two similarity hashes that ignore column scale, then N as a little-endian uint16.
 
-    Each bit is the sign of a sum of entries with fixed pseudo-random signs, and each entry is in
-    one sum. Matrices with correlation r differ in a share arccos(r) / pi of the bits. Row means
-    are removed, since independent matrices of non-negative entries have them in common.
+    Under 4 M channels the geometry hash is omitted: whitening makes independent matrices alike.
+    """
+    projection_count, channel_count = matrix.shape
+    geometry_hash = _hash_geometry(matrix) if channel_count >= 4 * projection_count else b""
+    return _hash_entries(matrix) + geometry_hash + int(channel_count).to_bytes(2, "little")
+
+
+def _hash_entries(matrix: NDArray[np.float32]) -> bytes:
+    """Return a SimHash: matrices with correlation r differ in a share arccos(r) / pi of the bits.
+
+    The entries get fixed pseudo-random signs and are summed in one group per bit. A Hartley
+    transform then mixes the sums, which tie in small or sparse matrices. Row means are removed,
+    since independent matrices of non-negative entries have them in common.
     """
     columns = _normalize_columns(np.array(matrix.T, np.float64, order="C"))
     columns -= columns.mean(axis=0)
-    bit_count = 8 * min(max(matrix.size // 128, MIN_FINGERPRINT_BYTES), MAX_FINGERPRINT_BYTES)
-    entries = columns.ravel()[: matrix.size - matrix.size % bit_count]
+    bit_count = 8 * ENTRY_HASH_BYTES
+    entries = np.pad(columns.ravel(), (0, -matrix.size % bit_count))
     random_bytes = hashlib.shake_128(b"matrix fingerprint").digest(len(entries) // 8)
     entries *= np.unpackbits(np.frombuffer(random_bytes, np.uint8)) - 0.5
-    return np.packbits(entries.reshape(-1, bit_count).sum(axis=0) > 0).tobytes()
+    spectrum = np.fft.fft(entries.reshape(-1, bit_count).sum(axis=0))
+    return np.packbits(spectrum.real > spectrum.imag).tobytes()
+
+
+def _hash_geometry(matrix: NDArray[np.float32]) -> bytes:
+    """Return one bit of each of some columns' sketches, which depend only on squared correlations.
+
+    Permuting or rotating the rows, or negating columns, does not change those. The bit's value is
+    a third of a sketch's standard deviation, so a filter that all receivers share has no effect.
+    """
+    projection_count, channel_count = matrix.shape
+    channels = np.arange(GEOMETRY_HASH_BYTES) * channel_count // GEOMETRY_HASH_BYTES
+    sketches = compute_sketches(prepare_matrix(matrix).columns, channels)
+    step = math.sqrt(2 * channel_count) / projection_count / math.pi  # Sketches may be integers.
+    return np.packbits(sketches // step % 2 > 0).tobytes()
 
 
 def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
