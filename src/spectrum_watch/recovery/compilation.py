@@ -23,6 +23,7 @@ def compile_kernels() -> None:
 
 def compile_fusion_kernels() -> None:
     """Also load those of the planner and the verifier, which only a coordinator imports."""
+    from spectrum_watch.recovery.calibration import calibrate_evidence
     from spectrum_watch.recovery.elimination import create_elimination_query
     from spectrum_watch.recovery.iteration import Iteration
     from spectrum_watch.recovery.planner import Policy, plan_query
@@ -31,7 +32,7 @@ def compile_fusion_kernels() -> None:
     iterations = [Iteration(_QUERY, _sum_one_answer(_QUERY))]
     plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
     verify_frame(_SHAPE, iterations)
-    iterations[0].decode_evidence(_SHAPE).remove_correlated_peaks()
+    calibrate_evidence(_SHAPE, iterations[0])
     # This query measures every channel, so it ends the frame.
     query = create_elimination_query(_SHAPE, Progress(1), list(range(_SHAPE.channel_count)))
     verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))])

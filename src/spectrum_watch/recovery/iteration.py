@@ -4,12 +4,10 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
-import numpy as np
-
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.coherence import detect_coherence
-from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms, list_decisive_terms
-from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, summarize_scans
+from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
+from spectrum_watch.recovery.kernels.votes import summarize_scans
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
@@ -26,19 +24,13 @@ class Evidence(NamedTuple):
     is_coherent: bool
     """The ordered candidates' sketches show coherent matrices."""
 
-    def remove_correlated_peaks(self) -> "Evidence":
-        """Return this without the terms and votes that other, unfitted channels may explain."""
-        scans = np.frombuffer(self.scans, SCAN_TYPE)
-        return self._replace(
-            table=self.table._replace(peak_terms=list_decisive_terms(self.table)),
-            scans=scans[scans["fitted_count"].argmax()].tobytes() if len(scans) else b"",
-        )
-
 
 @dataclass(slots=True, eq=False)
 class Iteration:
     query: Query
     total: ScoreSum
+    calibrated_evidence: Evidence | None = field(default=None, init=False, repr=False)
+    """The cached result of `calibration.calibrate_evidence`."""
     _evidence: Evidence | None = field(default=None, init=False, repr=False)
 
     def decode_evidence(self, shape: Shape) -> Evidence:

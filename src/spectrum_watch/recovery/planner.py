@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from spectrum_watch.recovery.calibration import calibrate_evidence
 from spectrum_watch.recovery.coherence import choose_sketch_count
 from spectrum_watch.recovery.elimination import create_elimination_query
 from spectrum_watch.recovery.hints import NO_PRIORS, Hints, create_prediction, derive_hints
@@ -240,9 +241,10 @@ def _build_model(
     budget: Budget,
     turnover: float,
 ) -> Model:
-    history = [iteration.decode_evidence(shape) for iteration in iterations[-HISTORY_LENGTH:]]
-    if criterion.is_coherent:
-        history = [evidence.remove_correlated_peaks() for evidence in history]
+    history = [
+        calibrate_evidence(shape, item) if criterion.is_coherent else item.decode_evidence(shape)
+        for item in iterations[-HISTORY_LENGTH:]
+    ]
     query, priors, length = iterations[-1].query, NO_PRIORS, len(history)
     if isinstance(query, _AnnotatedQuery) and query.hints:  # Later iterations measure all that.
         priors = query.hints.derive_priors(history[-1].table.levels_db.item(0))

@@ -103,10 +103,10 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
 
 
 @compile_entry_point
-def list_decisive_terms(table: TermTable) -> Floats:
+def list_decisive_terms(table: TermTable, scale: float) -> Floats:
     """Return each candidate's term in the largest state that reports it, or where it is the best.
 
-    With coherent matrices, `peak_terms` is also large for many channels that SOMP never selects.
+    `scale` multiplies the excess over 1 of the former.
     """
     terms, winning_terms = np.zeros(len(table.channels)), np.zeros(len(table.channels))
     sizes = np.full(len(terms), -1)
@@ -120,7 +120,7 @@ def list_decisive_terms(table: TermTable) -> Floats:
         if best >= 0:
             winning_terms[best] = max(winning_terms[best], best_term)
     for column, term in enumerate(winning_terms):
-        terms[column] = max(terms[column], term)
+        terms[column] = max(1 + (terms[column] - 1) * scale, term)
     return terms
 
 
