@@ -79,3 +79,17 @@ def test_idle_votes_do_not_saturate_a_nearly_full_band():
     solutions = Fleet(radios.matrices).solve_stream(measurements)
     # An unexplained share of 0.15, a third of the limit.
     assert max(solution.occupancy.crowding_evidence for solution in solutions) < -7
+
+
+def test_saturation_survives_a_failover_and_ends_when_the_band_clears(fleet):
+    monitor = CrowdingMonitor()
+    monitor.resume_saturation()
+    frames = generate_frames("crowded", 10) + generate_frames("empty", 6)
+    flags = [monitor.classify_frame(fleet.solve(frame).occupancy).saturated for frame in frames]
+    assert all(flags[:10])
+    assert not flags[-1]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/crowded-band-is-ok.md")
+def test_first_crowded_frames_of_a_small_roster_are_saturated(fleet):
+    assert all(list_saturated_flags(fleet, generate_frames("crowded", 3)))

@@ -5,7 +5,9 @@ from scipy.stats import gamma
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.crowding import measure_spread
 from spectrum_watch.recovery.statistics import (
+    MAX_SINGLE_RECEIVER_PROBABILITY,
     Shape,
+    compute_minimum_initial_roster_size,
     compute_threshold,
     get_minimum_roster_size,
 )
@@ -34,6 +36,16 @@ def test_one_receiver_cannot_pass_the_threshold_of_the_minimum_roster(shape):
 
 def test_minimum_roster_of_the_default_shape():
     assert get_minimum_roster_size(Shape(64, 4096)) == 32
+    assert compute_minimum_initial_roster_size(Shape(64, 256)) == 32
+
+
+@pytest.mark.parametrize("size", [64, 96, 128])
+def test_one_receiver_rarely_passes_the_threshold_of_a_new_roster(size):
+    shape = Shape(size, 4096)
+    count = int(np.ceil(0.6 * compute_minimum_initial_roster_size(shape)))
+    others = size * np.random.default_rng(0).beta(0.5, (size - 1) / 2, (10_000, count - 1))
+    rate = np.mean(size + others.sum(axis=1) >= compute_threshold(shape, count))
+    assert rate < 1.2 * MAX_SINGLE_RECEIVER_PROBABILITY
 
 
 @pytest.mark.parametrize("sizes", [(7, 100), (257, 1000), (64, 64), (64, 32769)])

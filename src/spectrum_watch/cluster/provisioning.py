@@ -28,7 +28,7 @@ from spectrum_watch.configuration import (
 )
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
-from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
+from spectrum_watch.recovery.statistics import Shape, compute_minimum_initial_roster_size
 
 LOOPBACK = ("127.0.0.1",)
 RECEIVERS_PER_AGGREGATOR = 100
@@ -105,11 +105,11 @@ def _save(cluster: Cluster, content: bytes) -> Cluster:
 
 def _create_configuration(layout: Layout) -> Configuration:
     band, receiver_count = layout.band, len(layout.locations)
-    minimum = get_minimum_roster_size(Shape(band.projection_count, band.channel_count))
+    minimum = compute_minimum_initial_roster_size(Shape(band.projection_count, band.channel_count))
     if not minimum <= receiver_count <= MAX_RECEIVER_COUNT:
         raise InputError(
             f"the roster has {receiver_count} receivers; it needs {minimum} (so that one alone "
-            f"cannot create a channel) to {MAX_RECEIVER_COUNT}"
+            f"rarely creates a channel) to {MAX_RECEIVER_COUNT}"
         )
     aggregator_count = layout.aggregator_count or choose_aggregator_count(receiver_count)
     hosts_by_role = [

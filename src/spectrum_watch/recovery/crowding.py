@@ -170,6 +170,10 @@ class CrowdingMonitor:
     def __init__(self) -> None:
         self._level = 0.0
 
+    def resume_saturation(self) -> None:
+        """Continue after a `saturated` map whose accumulated evidence another coordinator had."""
+        self._level = _MAX_LEVEL
+
     def classify_frame(self, occupancy: _Frame) -> _Frame:
         """Add a solved frame's evidence, and return the frame with its final status."""
         self._level = min(max(self._level + occupancy.crowding_evidence, 0), _MAX_LEVEL)

@@ -20,6 +20,9 @@ RESIDUAL_ENERGY_FLOOR = 1e-10
 DEPENDENT_COLUMN_ENERGY = 1e-12
 """A unit column with at most this energy outside the fitted span is linearly dependent."""
 
+MAX_SINGLE_RECEIVER_PROBABILITY = 0.05
+"""The lowest round limit that accepts 32 receivers at M = 64, for any N from 256."""
+
 MIN_PROJECTION_COUNT = 8
 MAX_PROJECTION_COUNT = 256
 MAX_CHANNEL_COUNT = 32768
@@ -65,7 +68,7 @@ def compute_threshold(shape: Shape, contributor_count: int) -> float:
 
 
 def get_minimum_roster_size(shape: Shape) -> int:
-    """Return the smallest roster in which one receiver alone cannot create a channel.
+    """Return the smallest roster with which a cluster runs.
 
     One term is at most M. With 60% of the roster contributing, that term plus the mean of the
     other terms must stay below the threshold. The size is never under M / 2.
@@ -74,5 +77,23 @@ def get_minimum_roster_size(shape: Shape) -> int:
         contributor_count = -(-3 * roster_size // 5)
         forged_score = shape.projection_count + contributor_count - 1
         if forged_score < compute_threshold(shape, contributor_count):
+            break
+    return roster_size
+
+
+def compute_minimum_initial_roster_size(shape: Shape) -> int:
+    """Return the smallest roster for a new cluster, which also allows for the terms' variance.
+
+    With 60% contributing, one term of M and the other, idle terms pass the threshold in at most
+    MAX_SINGLE_RECEIVER_PROBABILITY of the frames.
+    """
+    from scipy.special import gammaincc
+
+    variance = shape.term_variance
+    for roster_size in count(get_minimum_roster_size(shape)):
+        contributor_count = -(-3 * roster_size // 5)
+        min_sum = compute_threshold(shape, contributor_count) - shape.projection_count
+        probability = gammaincc((contributor_count - 1) / variance, min_sum / variance)
+        if probability <= MAX_SINGLE_RECEIVER_PROBABILITY:
             break
     return roster_size
