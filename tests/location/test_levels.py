@@ -89,3 +89,13 @@ def test_receiver_without_the_frames_gives_no_levels():
 def test_malformed_request_is_refused(runs):
     with pytest.raises(ProtocolError, match="a level request"):
         LevelFleet().answer_request(0, LevelRequest(5, [0], runs, b""))
+
+
+def test_each_turn_is_a_segment_and_slots_share_one():
+    fleet = LevelFleet()
+    for frame_count in (20, 20, 2, 2, 2, 20):
+        fleet.run_frames(frame_count, {9: 20})
+        fleet.run_frames(3, {})
+    (report,) = fleet.finish_reports()
+    extents = sorted((item.start_offset, item.end_offset) for item in report.segments)
+    assert extents == [(0, 20), (23, 43), (46, 58), (61, 81)]

@@ -51,3 +51,9 @@ def test_projection_preserves_the_great_circle_distance():
     point_km = plane.project_coordinates((60, 180))
     assert point_km == pytest.approx((0, 6671.7), abs=0.1)
     assert plane.compute_coordinates(plane.project_coordinates((58, -3))) == pytest.approx((58, -3))
+
+
+@pytest.mark.xfail(strict=True, reason="two close emitters give the levels of one between them")
+def test_two_close_emitters_have_no_position_or_a_right_one():
+    share, _, coverage = score_trials(Case(separation_km=30).run_trials(60, seed=0))
+    assert share == 0 or coverage > 0.8

@@ -21,8 +21,8 @@ ACTION_STATES: dict[IncidentActionName, IncidentState] = {
 class Alert(Struct, gc=False):
     """The first frame in which an emission was listed while no licence covered all its channels.
 
-    `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the map is
-    a `recovered` one. `emission_id`, the channels and the peak `score` are as of `frame`.
+    `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the alert
+    follows from `recovered` maps. `emission_id`, the channels and `score` are as of `frame`.
     """
 
     id: str
@@ -57,7 +57,7 @@ class IncidentSettings(Struct, forbid_unknown_fields=True):
 
 
 class IncidentAction(Struct, forbid_unknown_fields=True):
-    """With `duration_s`, `suppress` also applies to new incidents within the same channels."""
+    """With `duration_s`, `suppress` ends after it, and covers new incidents in its channels."""
 
     action: IncidentActionName
     note: Annotated[str, Meta(max_length=4000)] = ""

@@ -7,9 +7,13 @@
 - `observation`: how much of an interval the maps show.
 - `timeline`: checkpoints of the emission tracker in frame order, which `emissions` replays.
 - `detector`: alerts in log order. `alert_indexer` runs it, `alerts` replays it.
-- `incident_tracker`: groups alerts and applies officers' actions. `incidents` queries them.
+- `outage_replay`: the alerts that recovered maps add. `replay_scheduler` orders those maps.
+- `incident_tracker`: groups alerts. `incident_states` applies officers' actions, and
+  `incident_regrouping` splits and merges incidents around outages. `incidents` queries them.
 - `hopping`: tells hops from other transmissions, for `incident_tracker`.
 - `level_indexer`: indexes level reports, from which `levels` derives positions.
+- `sites`: the receivers' locations and regions at each frame.
+- `checksums`: detects damage to the file.
 - `blocks`: the unit of replay.
 - `changes`: licences and roster changes, as attachments of log records.
 """

@@ -3,8 +3,8 @@
 One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Replays of
 outages add the alerts that recovered maps imply, and those are stored.
 
-Clients hold ids and the log holds actions that name them, so records from before `is_legacy_frame`
-ends keep the rules of release 0.2.0, which took recovered maps in log order.
+Clients hold ids and the log holds actions that name them, so legacy records (see `is_legacy_frame`)
+keep the rules of release 0.2.0, which took recovered maps in log order.
 """
 
 import sqlite3
@@ -113,18 +113,20 @@ class AlertIndexer:
         earliest_frame, ok_end_frame = live.covered_end_frame, live.ok_end_frame
         violations = live.add_record(record)
         forget_area_violations(self._database, live.relicensed_channels)
-        incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        incidents.advance_hops(record, hops)
         if self._recovered_hops.state.held:
             overdue = self._recovered_hops.release_overdue(record.frame)
             incidents.add_transmissions(overdue, self._recovered_hops)
-        if violations and ok_end_frame != record.frame:
-            violations = self._omit_repeated(violations, ok_end_frame, record.frame)
+        if violations and earliest_frame != record.frame:
+            from_frame = min(ok_end_frame, record.frame - 1)
+            violations = self._omit_repeated(violations, from_frame, record.frame)
         for violation in violations:
             if earliest_frame != record.frame and not violation.outside_area:
                 store_uncertain_alert(self._database, violation, earliest_frame)
             incidents.add_alert(get_live_key(violation), violation, hops)
         for violation in continuations:
-            if violation.first_channel not in live.alerted_channels:
+            end_frame = incidents.get_listed_end_frame(violation.first_channel)
+            if violation.outside_area and violation.outside_area.end_frame > end_frame:
                 self._add_without_alert(violation)
         if earliest_frame != record.frame and not self._keys.is_legacy:
             self._resume_runs(record)
@@ -133,10 +135,10 @@ class AlertIndexer:
         return bool(violations)
 
     def _omit_repeated(
-        self, violations: list[Violation], ok_end_frame: int, frame: int
+        self, violations: list[Violation], from_frame: int, frame: int
     ) -> list[Violation]:
-        """Remove the runs that alerted in maps that were recovered before live ones resumed."""
-        channels, remaining = self._replays.find_alerted_channels(ok_end_frame, frame), []
+        """Remove the runs that a replay past `from_frame` has alerted for, and still has open."""
+        channels, remaining = self._replays.find_alerted_channels(from_frame, frame), []
         for violation in violations:
             item = violation.remove_channels(() if violation.outside_area else channels)
             if item.unlicensed_channels:
@@ -168,7 +170,7 @@ class AlertIndexer:
         incidents, hops = self._incidents, self._recovered_hops
         self._seek_recovered(record.frame)
         earliest_frame = self._recovered.covered_end_frame
-        incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        incidents.advance_hops(record, hops)
         for violation in self._recovered.add_record(record):
             store_alert(self._database, get_recovered_key(key, violation), violation)
             store_uncertain_alert(self._database, violation, earliest_frame)

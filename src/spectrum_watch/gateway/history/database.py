@@ -176,6 +176,10 @@ def verify_index(reader: LogReader) -> None:
     """Raise `CorruptIndexError` if any part of the file is damaged."""
     with _open_reader(reader.data_directory) as database:
         _check_version(database)
+        query = "SELECT name, CAST(sql AS BLOB) FROM sqlite_master"
+        with closing(sqlite3.connect(":memory:")) as empty:
+            if list(empty.executescript(_SCHEMA).execute(query)) != list(database.execute(query)):
+                raise CorruptIndexError("the index is damaged: its schema has changed")
         if damage := find_damage(database):
             raise CorruptIndexError(f"the index is damaged: {damage}")
 
@@ -201,7 +205,8 @@ def _detect_damage() -> Iterator[None]:
     try:
         yield
     except sqlite3.DatabaseError as error:
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
+        # Text that is not UTF-8 gives an error without a code.
+        if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE_CODES:
             raise CorruptIndexError(f"the index is damaged: {error}") from None
         raise UnavailableError(f"cannot use the index: {error}") from None
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError) as error:

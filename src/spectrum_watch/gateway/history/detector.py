@@ -129,6 +129,8 @@ class Detector:
             first, last = item.first_channel, item.last_channel
             channels = self._licensing.list_unlicensed(range(first, last + 1), frame, period)
             if not alerted.issuperset(channels):
+                if not (alerted.isdisjoint(channels) or is_legacy_frame(self._database, frame)):
+                    channels = [channel for channel in channels if channel not in alerted]
                 alerted.update(channels)
                 start_frame, score = item.start_frame, item.peak_score_tenths
                 violations.append(Violation(frame, first, last, start_frame, score, channels))

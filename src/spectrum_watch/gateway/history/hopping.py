@@ -104,6 +104,11 @@ class HopFilter:
             yield self._release_oldest()
         state.end_frame = end_frame
 
+    def extend_window(self, frame_count: int) -> None:
+        """Leave `frame_count` unobserved frames out of `WINDOW_S`: they show no end of hopping."""
+        for channel in self.state.recent_frames:
+            self.state.recent_frames[channel] += frame_count
+
     def release_overdue(self, log_frame: int) -> Iterator[tuple[Transmission, bool]]:
         """Yield what the log has long passed: the recovered maps that follow may never come."""
         held = self.state.held

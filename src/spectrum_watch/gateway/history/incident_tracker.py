@@ -26,7 +26,7 @@ from spectrum_watch.gateway.history.incident_table import (
     read_settings,
     write_settings,
 )
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import MapRecord, Status
 
 _HOP_CHANNEL = -1
 
@@ -91,11 +91,18 @@ class IncidentTracker:
                 key, part = _select_channels(key, replace(part, alert_count=0), channels)
         self._add_part(key, part, channels, frame, hops)
 
+    def advance_hops(self, record: MapRecord, hops: HopFilter) -> None:
+        self.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        if record.status is Status.INSUFFICIENT and not self._keys.is_legacy:
+            hops.extend_window(record.frame_count)
+
     def add_transmissions(
         self, items: Iterable[tuple[Transmission, bool]], hops: HopFilter
     ) -> None:
         """Add what `hops` has released."""
         for item, is_hop in items:
+            # Without an alert, it is the start of a run that a later pass gave no incident.
+            is_hop |= self._must_regroup(hops) and not item.span.alert_count
             channels = [_HOP_CHANNEL] if is_hop else item.channels
             self._add_part(item.key, item.span, channels, item.span.start_frame, hops)
 
@@ -159,6 +166,11 @@ class IncidentTracker:
                 channels = incident.spans[incident.find_span_index(frame)].channels
                 frames = range(frame, hold_end_frame)
                 self.regrouper.merge_following(incident, channels, frames, self.hold_frames)
+
+    def get_listed_end_frame(self, channel: int) -> int:
+        """Return the end of the channel's latest incident, or 0."""
+        incident = self._table.find_latest(channel)
+        return incident.end_frame if incident else 0
 
     def list_ownerless(self, channels: Iterable[int], frame: int, hops: HopFilter) -> list[int]:
         """Return those of `channels` that are neither held nor in an incident in `frame`."""

@@ -119,7 +119,7 @@ class OutageReplay:
         """
         detector, hops = self.detector, self._hops
         earliest_frame, previous_channels = detector.covered_end_frame, {*detector.alerted_channels}
-        self._incidents.add_transmissions(hops.advance(record.frame, record.end_frame), hops)
+        self._incidents.advance_hops(record, hops)
         self._end_idle_spans(record.frame)
         detector.update_licences(record.frame)
         violations = detector.add_record(replace(record, attachments=(), levels=b""))
@@ -172,7 +172,7 @@ class OutageReplay:
             missing = [channel for channel in missing if channel not in open_channels]
             item.decision_frame = min(later_frames)
         for channels, alert_count in (missing, 1), (alerted, 0):
-            if channels:
+            if channels and (alert_count or any(span.recovered for span in item.spans)):
                 self._release_channels(item, channels, alert_count, record.frame)
         item.violation = violation.remove_channels(missing + alerted)
         return not later_frames

@@ -1,0 +1,218 @@
+"""Suppressions, hold times, pages, outages, and the ids of logs from release 0.2.0."""
+
+import json
+
+import msgspec
+import pytest
+
+from spectrum_watch import api
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
+from spectrum_watch.gateway.history.database import compress
+from spectrum_watch.gateway.history.incidents import IncidentQuery, list_undelivered, read_incidents
+from spectrum_watch.protocol.records import Status
+from tests.gateway import mock_cluster
+from tests.gateway.test_history import build_index
+from tests.gateway.test_recovery_order import (
+    FIRST_FRAME,
+    RecoveringLog,
+    list_alerts,
+    list_incidents,
+)
+
+
+@pytest.fixture
+def log():
+    return RecoveringLog()
+
+
+def add_frames(log, count, channels=(), **options):
+    for _ in range(count):
+        log.add_frame(channels, **options)
+
+
+def add_action(log, incident_id, name, channels=(), **options):
+    action = incident_id, api.IncidentAction(name, **options)
+    log.add_frame(channels, attachments=[encode_attachment(incident_action=action)])
+
+
+def summarize_incidents(log, directory, **options):
+    return [
+        (item["start_frame"] - FIRST_FRAME, item["first_channel"], item["state"])
+        for item in list_incidents(build_index(log, directory), **options)
+    ]
+
+
+def test_suppression_covers_only_its_channels(log, tmp_path):
+    add_frames(log, 1, [10])
+    add_action(log, f"{FIRST_FRAME + 1}-10", "suppress", duration_s=1000)
+    add_frames(log, 1, range(8, 13))
+    add_frames(log, 36)
+    add_frames(log, 1, [8, 10])
+    assert summarize_incidents(log, tmp_path) == [
+        (1, 10, "suppressed"),
+        (3, 8, "new"),
+        (40, 8, "new"),
+        (40, 10, "suppressed"),
+    ]
+
+
+@pytest.mark.parametrize("idle_count", [0, 30])
+def test_carrier_that_outlasts_a_suppression_is_new_and_delivered(log, tmp_path, idle_count):
+    add_frames(log, 1, [10])
+    add_action(log, f"{FIRST_FRAME + 1}-10", "suppress", [10], duration_s=5)
+    add_frames(log, idle_count)
+    add_frames(log, 49 - idle_count, [10])
+    assert {row[2] for row in summarize_incidents(log, tmp_path)} == {"suppressed"}
+    position = log.end_frame, 0
+    add_frames(log, 1, [10])
+    ((_, incident),) = list_undelivered(build_index(log, tmp_path), position, 10)
+    assert (incident.state, incident.ongoing, incident.suppressed_until) == ("new", True, None)
+
+
+def test_reopened_incident_reaches_the_webhook(log, tmp_path):
+    incident_id = f"{FIRST_FRAME + 1}-10"
+    add_frames(log, 1, [10, 20])
+    add_action(log, incident_id, "suppress")
+    ((position, _),) = list_undelivered(build_index(log, tmp_path), (0, 0), 10)
+    add_action(log, incident_id, "reopen")
+    ((_, incident),) = list_undelivered(build_index(log, tmp_path), position, 10)
+    assert incident.id == incident_id
+
+
+def test_shorter_hold_time_applies_to_an_ongoing_incident(log, tmp_path):
+    add_frames(log, 1, [10])
+    log.add_frame(
+        [10], attachments=[encode_attachment(incident_settings=api.IncidentSettings(0.2))]
+    )
+    add_frames(log, 5)
+    add_frames(log, 1, [10])
+    assert summarize_incidents(log, tmp_path) == [(1, 10, "new"), (8, 10, "new")]
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("sort", ["start", "end", "duration", "alerts"])
+def test_pages_list_each_incident_once_while_the_order_changes(log, tmp_path, sort, is_descending):
+    ended, ongoing = range(0, 10, 2), range(20, 34, 2)
+    add_frames(log, 2, ended)
+    add_frames(log, 30)
+    add_frames(log, 1, ongoing)
+    channels, cursor, options = [], None, {"sort": sort, "is_descending": is_descending, "limit": 2}
+    for index in range(6):
+        query = IncidentQuery(
+            range(FIRST_FRAME, log.end_frame), range(64), cursor=cursor, **options
+        )
+        page = json.loads(read_incidents(build_index(log, tmp_path), query))
+        channels += [item["first_channel"] for item in page["incidents"]]
+        cursor = page["next_cursor"]
+        add_frames(log, 1)
+        add_frames(log, 1, ongoing[index % 3 :: 3])
+    assert (sorted(channels), cursor) == ([*ended, *ongoing], None)
+
+
+def test_malformed_cursor_is_refused(log, tmp_path):
+    with pytest.raises(InputError, match="next_cursor"):
+        summarize_incidents(log, tmp_path, cursor="12-3")
+
+
+def test_past_interval_omits_an_incident_that_began_later(log, tmp_path):
+    add_frames(log, 5, [10])
+    add_frames(log, 5, [10, 20])
+    frames = range(FIRST_FRAME, FIRST_FRAME + 6)
+    assert summarize_incidents(log, tmp_path, frames=frames) == [(1, 10, "new")]
+
+
+def test_hopper_matches_only_its_channels_and_counts_each_alert_once(log, tmp_path):
+    for index in range(40):
+        add_frames(log, 1, [10 + index % 25 * 2, *{0: [3], 15: [2, 3]}.get(index, [])])
+    add_frames(log, 10)
+    reader = build_index(log, tmp_path)
+    counts = [len(list_incidents(reader, channels=range(item, item + 1))) for item in (40, 41)]
+    assert counts == [1, 0]
+    assert sum(item["alert_count"] for item in list_incidents(reader)) == len(list_alerts(reader))
+
+
+@pytest.mark.parametrize("end_index", [160, 161])
+def test_unordered_hops_join_the_hopping_incident(log, tmp_path, end_index):
+    for index in range(200):
+        add_frames(log, 1, [index // 2 % 60], is_outage=40 <= index < end_index)
+        add_frames(log, index == 39)
+    frames = list(log.awaited)
+    for index in range(0, len(frames), 3):
+        add_frames(log, 1, recovered=frames[index + 1 : index + 3])
+        add_frames(log, 1, recovered=frames[index : index + 1])
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [item["alert_count"] for item in incidents] == [1] * 8 + [92]
+
+
+def test_alert_does_not_wait_for_a_frame_that_is_never_recovered(log, tmp_path):
+    add_frames(log, 2, is_outage=True)
+    add_frames(log, 1, [10], is_outage=True)
+    add_frames(log, 1, recovered=list(log.awaited)[1:])
+    add_frames(log, 100)
+    assert [item["frame"] for item in list_alerts(build_index(log, tmp_path))] == [FIRST_FRAME + 3]
+
+
+def test_emission_alerts_once_across_an_outage_and_saturated_maps(log, tmp_path):
+    add_frames(log, 3, [10], is_outage=True)
+    add_frames(log, 3, status=Status.SATURATED)
+    add_frames(log, 3, [10])
+    add_frames(log, 1, recovered=list(log.awaited))
+    reader = build_index(log, tmp_path)
+    assert [item["start_frame"] for item in list_incidents(reader)] == [FIRST_FRAME + 1]
+    assert len(list_alerts(reader)) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="recovered maps do not turn an opened incident into a hop")
+def test_hop_at_the_start_of_an_outage_ends_up_in_the_hopping_incident(log, tmp_path):
+    for index in range(60):
+        add_frames(log, 1, [index // 2], is_outage=41 <= index < 50)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    assert len(list_incidents(build_index(log, tmp_path))) == 9
+
+
+@pytest.mark.parametrize(
+    "recovered_count",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a live alert does not wait"))],
+)
+def test_recovered_carrier_does_not_alert_again_when_its_region_returns(
+    log, tmp_path, recovered_count
+):
+    add_frames(log, 2, [10], is_outage=True)
+    maps = tuple(log.awaited.values())
+    unrecovered = tuple((item.frame, item.end_frame) for item in maps[recovered_count:])
+    log.append(offline_count=10, recovered=maps[:recovered_count], unrecovered=unrecovered)
+    log.append([10], recovered=maps[recovered_count:])
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
+def test_channel_does_not_alert_again_when_its_neighbour_loses_a_licence(log, tmp_path):
+    for table in [api.Licence("1", "", 111e6, 112e6)], []:
+        log.add_frame([10, 11], attachments=[encode_attachment(licences=table)])
+    alerts = list_alerts(build_index(log, tmp_path))
+    assert [item["unlicensed_channels"] for item in alerts] == [[10], [11]]
+
+
+def test_ids_and_actions_of_release_0_2_0_are_kept(tmp_path):
+    """That release alerted twice for channel 10, and numbered alerts by their recovered map."""
+    log = mock_cluster.MemoryLog(mock_cluster.create_configuration(first_frame=1000))
+
+    def append_legacy(**fields):
+        attachment = Attachment(1, str(log.end_frame).encode(), **fields)
+        log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+
+    append_legacy(licences=[])
+    log.append(status=Status.INSUFFICIENT, frame_count=3)
+    log.append([10], recovered=(mock_cluster.create_record(1003, [10, 20]),))
+    append_legacy(incident_action=("1004-100020", api.IncidentAction("acknowledge")))
+    log.append(attachments=[encode_attachment(licences=[])])
+    log.append(recovered=(mock_cluster.create_record(1002, [10, 20, 30]),))
+    reader = build_index(log, tmp_path)
+    alerts = [item["id"] for item in list_alerts(reader)]
+    assert alerts == ["1004-10", "1004-100010", "1004-100020", "1007-3000000"]
+    assert {item["id"]: item["state"] for item in list_incidents(reader)} == {
+        "1004-10": "new",
+        "1004-100020": "acknowledged",
+        "1007-3000000": "new",
+    }

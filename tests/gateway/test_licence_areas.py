@@ -1,0 +1,170 @@
+"""Alerts for emitters outside their licences' areas, and the receivers' sites behind them."""
+
+import json
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from spectrum_watch import api
+from spectrum_watch.formats.sites import describe_sites
+from spectrum_watch.gateway.errors import CorruptIndexError
+from spectrum_watch.gateway.history.alerts import read_alerts
+from spectrum_watch.gateway.history.changes import SiteList, decode_attachment, encode_attachment
+from spectrum_watch.gateway.history.emissions import read_emissions
+from spectrum_watch.gateway.history.levels import OriginQuery
+from spectrum_watch.protocol.levels import LevelReport, encode_report
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import (
+    FIRST_FRAME,
+    MemoryLog,
+    MockCluster,
+    create_configuration,
+    create_record,
+    wait_until,
+)
+from tests.gateway.test_history import build_index
+from tests.gateway.test_origins import (
+    LICENSED_SITE,
+    LOCATIONS,
+    OTHER_SITE,
+    create_segment,
+    locate_receivers,
+)
+from tests.gateway.test_recovery_order import list_alerts, list_incidents
+
+NATIONAL = api.Licence("1", "", 105e6, 106e6)
+LOCAL = replace(NATIONAL, latitude=0.7, longitude=0.7, radius_km=5)
+
+
+def create_log(*licences):
+    log = MemoryLog(locate_receivers(create_configuration()))
+    log.append(attachments=[encode_attachment(licences=list(licences))])
+    return log
+
+
+def add_window(log, offsets, extents, site=OTHER_SITE):
+    """Append 100 maps that list channel 5 at `offsets`, and a report on them with the next map."""
+    segments = [create_segment(5, *extent, site) for extent in extents]
+    report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, segments))
+    for offset in range(101):
+        log.append([5] * (offset in offsets), levels=report * (offset == 100))
+
+
+def add_sites(log, gateway_number, receivers):
+    site_list = SiteList(gateway_number, describe_sites(receivers))
+    log.append(attachments=[encode_attachment(site_list=site_list)])
+
+
+def test_emitter_alerts_beside_the_receiver_that_is_nearest_to_a_distant_area(tmp_path):
+    latitude, longitude, _ = max(LOCATIONS)
+    log = create_log(replace(LOCAL, latitude=latitude + 5, longitude=longitude))
+    add_window(log, range(100), [(0, 100)], (latitude - 0.1, longitude))
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
+def test_each_burst_of_one_report_alerts(tmp_path):
+    log = create_log(LOCAL)
+    add_window(log, [*range(20), *range(50, 70)], [(0, 20), (50, 70)])
+    alerts = list_alerts(build_index(log, tmp_path))
+    assert (
+        len({item["id"] for item in alerts}) == len({item["emission_id"] for item in alerts}) == 2
+    )
+
+
+def test_incident_of_a_slotted_transmission_lasts_as_long_as_it(tmp_path):
+    log = create_log(LOCAL)
+    for index in range(15):
+        add_window(log, range(0, 100, 2), [(-101 * index, 99)])
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["ongoing"]
+    assert (incident["alert_count"], incident["active_frame_count"]) == (1, 750)
+
+
+@pytest.mark.parametrize("final_table", [[], [LOCAL]])
+@pytest.mark.parametrize("covering", [NATIONAL, replace(LOCAL, latitude=2, longitude=2)])
+def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, covering, final_table):
+    log, frames = create_log(LOCAL), []
+    for table in [LOCAL], [covering], final_table, final_table:
+        add_window(log, range(101), [(FIRST_FRAME + 1 - log.end_frame, 100)])
+        frames.append(log.append([5], attachments=[encode_attachment(licences=table)]).frame)
+    reader = build_index(log, tmp_path)
+    assert [item["outside_licence_area"] for item in list_alerts(reader)] == [
+        True,
+        bool(final_table),
+    ]
+    (incident,) = list_incidents(reader)
+    assert incident["active_frame_count"] == frames[3] - FIRST_FRAME - (frames[2] - frames[1])
+
+
+def test_python_work_per_report_does_not_grow_with_the_number_of_areas(tmp_path):
+    log, calls = create_log(*[LOCAL] * 30_000), []
+    for profiler in None, lambda *_: calls.append(None):
+        add_window(log, range(100), [(0, 100)], LICENSED_SITE)
+        sys.setprofile(profiler)
+        try:
+            reader = build_index(log, tmp_path)
+        finally:
+            sys.setprofile(None)
+    assert len(calls) < 30_000 and not list_alerts(reader)
+
+
+def test_moving_a_receiver_changes_no_earlier_answer(tmp_path_factory):
+    log, origin = create_log(LOCAL), OriginQuery(locate=True)
+    add_window(log, range(100), [(0, 100)])
+    action = f"{log.end_frame - 1}-5", api.IncidentAction("acknowledge")
+    log.append(attachments=[encode_attachment(incident_action=action)])
+    add_sites(log, 0, log.configuration.receivers)
+    expected = list_incidents(build_index(log, tmp_path_factory.mktemp("index")), origin=origin)
+    assert [item["state"] for item in expected] == ["acknowledged"]
+    log.configuration = create_configuration()
+    add_sites(log, 0, log.configuration.receivers)
+    rebuilt = build_index(log, tmp_path_factory.mktemp("index"))
+    assert list_incidents(rebuilt, origin=origin) == expected
+
+
+def test_regions_apply_from_their_frame_and_an_outdated_list_reverts_nothing(tmp_path):
+    log = MemoryLog(create_configuration())
+    initial = log.configuration.receivers
+    moved = (replace(initial[0], region="island"), *initial[1:])
+    for gateway_number, receivers in (0, initial), (0, moved), (1, initial), (0, initial):
+        add_sites(log, gateway_number, receivers)
+        for _ in range(250):
+            log.append(offline_count=1)
+    page = read_alerts(build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame), None, 1)
+    assert json.loads(page)["observation"]["uncovered_regions"] == {"island": 500}
+
+
+def test_index_is_rebuilt_if_another_gateway_saves_other_sites_first(tmp_path):
+    log = create_log()
+    build_index(log, tmp_path)
+    add_sites(log, 1, create_configuration().receivers)
+    with pytest.raises(CorruptIndexError, match="first site list"):
+        build_index(log, tmp_path)
+
+
+def test_gateway_saves_its_sites_at_start_and_after_an_edit(tmp_path):
+    with MockCluster(tmp_path) as mock:
+        mock.coordinator.saves_sites = True
+        mock.start_gateways(0)
+        wait_until(lambda: mock.log.records)
+        edited = tmp_path / "edited.toml"
+        edited.write_text((tmp_path / "cluster.toml").read_text().replace("north", "island"))
+        edited.replace(tmp_path / "cluster.toml")
+
+        def get_region(index):
+            return decode_attachment(*mock.log.records[index].attachments).site_list.sites[0].region
+
+        wait_until(lambda: get_region(-1) == "island")
+        assert get_region(0) == "north"
+
+
+@pytest.mark.xfail(strict=True, reason="recovered maps have no levels, and so no region")
+def test_region_filters_together_list_a_recovered_emission(tmp_path):
+    log = create_log()
+    outage = log.append(status=Status.INSUFFICIENT)
+    log.append(recovered=(create_record(outage.frame, [5]),))
+    arguments = build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame), range(64), 1, None, 9
+    regions = {site.region for site in log.configuration.receivers}
+    pages = [read_emissions(*arguments, origin=OriginQuery(region)) for region in regions]
+    assert any(json.loads(page)["emissions"] for page in pages)

@@ -1,0 +1,52 @@
+"""Counts of the frames that were recovered, or that await recovery."""
+
+import json
+from collections import Counter
+
+import pytest
+
+from spectrum_watch.gateway.history.alerts import read_alerts
+from spectrum_watch.gateway.history.receivers import read_receiver_history
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import FIRST_FRAME, create_record
+from tests.gateway.test_history import build_index
+from tests.gateway.test_incidents import create_log
+
+
+def test_receiver_history_uses_recovered_maps(tmp_path):
+    log = create_log()
+    outage = log.append(status=Status.INSUFFICIENT, frame_count=6)
+    log.append(recovered=tuple(create_record(outage.frame + offset) for offset in (0, 1, 4)))
+    frames = range(FIRST_FRAME, log.end_frame)
+    result = json.loads(read_receiver_history(build_index(log, tmp_path), 1, frames, 9, True))
+    assert +Counter(result["frame_counts"]) == {"used": 5, "offline": 3}
+    spans = [(item["fate"], item["to_frame"] - item["from_frame"]) for item in result["spans"]]
+    assert spans == [("used", 3), ("offline", 2), ("used", 1), ("offline", 1), ("used", 1)]
+
+
+def create_merged_log():
+    """Of three outages of 4 frames, the second can get no maps. One range lists the others."""
+    log = create_log()
+    for end_offset, count in (5, 0), (5, 0), (15, 8):
+        ranges = ((FIRST_FRAME + 1, FIRST_FRAME + end_offset),)
+        log.append((), Status.INSUFFICIENT, 4, unrecovered=ranges, unrecovered_count=count)
+        log.append(unrecovered=ranges, unrecovered_count=count)
+    return log
+
+
+def count_awaiting(reader, start_offset, end_offset):
+    page = read_alerts(reader, range(FIRST_FRAME + start_offset, FIRST_FRAME + end_offset), None, 1)
+    return json.loads(page)["observation"]["awaiting_recovery_count"]
+
+
+def test_merged_range_counts_only_the_frames_that_await_recovery(tmp_path):
+    reader = build_index(create_merged_log(), tmp_path)
+    assert [count_awaiting(reader, *item) for item in [(0, 16), (3, 8), (7, 12)]] == [8, 2, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="the log does not say which frames of a merged range closed")
+def test_frames_that_close_inside_a_merged_range_are_not_counted(tmp_path):
+    log = create_merged_log()
+    log.append(unrecovered=log.records[-1].unrecovered, unrecovered_count=6)
+    reader = build_index(log, tmp_path)
+    assert count_awaiting(reader, 0, 8) + count_awaiting(reader, 8, 16) == 6
