@@ -15,19 +15,22 @@ from tests.simulator.world import UNIX_OFFSET_S
 class Radio(RadioMachine):
     """The production client, with a front end that measures each frame by its own clock."""
 
-    def __init__(self, band, workload, number, read_wall_clock):
-        super().__init__(band, NodeId(Role.RECEIVER, number), workload.matrices[number], None)
+    def __init__(self, band, workload, number, read_wall_clock, matrix_scale=1):
+        matrix = matrix_scale * workload.matrices[number]
+        super().__init__(band, NodeId(Role.RECEIVER, number), matrix, None)
         self._band, self._workload = band, workload
         self._read_wall_clock = read_wall_clock
         self._last_frame = band.get_frame(read_wall_clock()) - 1
-        self.skips_frames = False
+        self._values = None
+        self.skips_frames = self.repeats_values = False
 
     def advance(self, now):
         time = self._read_wall_clock()
         frame = self._band.get_frame(time) - 1
         if frame != self._last_frame and not self.skips_frames:
-            values = self._workload.get_measurements(frame)[self._receiver.number]
-            self.submit(Measurement(frame, values.tobytes()))
+            if not self.repeats_values:
+                self._values = self._workload.get_measurements(frame)[self._receiver.number]
+            self.submit(Measurement(frame, self._values.tobytes()))
         self._last_frame = frame
         return min(super().advance(now), now + self._band.get_start_time(frame + 2) - time + 1e-4)
 

@@ -16,6 +16,11 @@ def _choose_holder_majority(cluster):
     return cluster.world.random.sample(holders, len(holders) // 2 + 1)
 
 
+def _list_servers(cluster):
+    servers = cluster.list_processes(Role.AGGREGATOR, Role.COORDINATOR, Role.HOLDER, Role.GATEWAY)
+    return [process for process in servers if process.node != READER]
+
+
 def _stop_processes(cluster, processes):
     for process in processes:
         cluster.world.log_event(f"FAULT {process.node} loses power")
@@ -59,12 +64,23 @@ def cut_off_receivers_with_backlog(cluster):
     cut_off_receivers(cluster)
 
 
+def pause_holders(cluster):
+    duration_s = cluster.world.random.uniform(3, 6)
+    for holder in _choose_holder_majority(cluster):
+        holder.pause(duration_s)
+    cluster.world.run_for(duration_s)
+
+
+def restart_servers(cluster):
+    _stop_processes(cluster, _list_servers(cluster))
+    _wait(cluster, 4)
+    _start_processes(cluster, _list_servers(cluster), 0.3)
+
+
 def start_receivers_late(cluster):
     _stop_processes(cluster, cluster.list_processes(Role.COORDINATOR))
     _wait(cluster, 2)
-    servers = cluster.list_processes(Role.AGGREGATOR, Role.COORDINATOR, Role.HOLDER, Role.GATEWAY)
-    servers = [process for process in servers if process.node != READER]
-    receivers = cluster.list_processes(Role.RECEIVER)
+    servers, receivers = _list_servers(cluster), cluster.list_processes(Role.RECEIVER)
     _stop_processes(cluster, servers + receivers)
     _start_processes(cluster, servers, 0.3)
     _wait(cluster, 8)

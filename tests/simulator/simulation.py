@@ -18,6 +18,7 @@ from tests.simulator.checkers.privacy import check_privacy
 from tests.simulator.checkers.recovery import RecoveryChecker
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
+from tests.simulator.defects import COMBINATIONS
 from tests.simulator.faults import FaultInjector
 from tests.simulator.outages import OUTAGES
 from tests.simulator.workloads import WORKLOADS
@@ -76,6 +77,10 @@ def run_seed(mode, seed, transcript=None):
     random = Random(f"settings {seed}")
     settings = draw_settings(random, is_full=mode != "log")
     run_outage, changes = OUTAGES[seed % len(OUTAGES)] if mode == "outage" else (None, {})
+    inject_defect = None
+    if mode == "defect":  # At lower frame rates, the frames in flight hide a straggler.
+        run_outage, inject_defect = COMBINATIONS[seed % len(COMBINATIONS)]
+        changes = {"frame_period_ms": 10}
     settings = replace(settings, **changes)
     constants = draw_constants(random, settings)
     with ExitStack() as stack:
@@ -85,7 +90,7 @@ def run_seed(mode, seed, transcript=None):
         cluster.world.log_event(f"{settings} {[constant[1:] for constant in constants]}")
         saved_maps = SavedMapChecker(cluster)
         if settings.is_full:
-            _run_every_role(cluster, saved_maps, run_outage)
+            _run_every_role(cluster, saved_maps, run_outage, inject_defect)
         else:
             _run_map_log(cluster, saved_maps)
     return saved_maps
@@ -107,7 +112,7 @@ def _run_map_log(cluster, saved_maps):
     liveness.check_log_liveness(cluster, saved_maps)
 
 
-def _run_every_role(cluster, saved_maps, run_outage):
+def _run_every_role(cluster, saved_maps, run_outage, inject_defect):
     saved_maps.record_observers.append(partial(check_contributors, cluster.workload))
     order = OrderChecker(cluster, saved_maps)
     MeasurementChecker(cluster, saved_maps)
@@ -118,7 +123,13 @@ def _run_every_role(cluster, saved_maps, run_outage):
     accuracy.is_healthy = True
     cluster.world.run_for(0.8)
     accuracy.is_healthy = False
-    if run_outage:
+    if inject_defect:
+        with inject_defect(cluster) as unavailable:
+            cluster.world.run_for(1.5)
+            run_outage(cluster)
+            liveness.check_latency(cluster, saved_maps, accuracy)
+            recovery.wait_for_recovered_maps(unavailable)
+    elif run_outage:
         run_outage(cluster)
     else:
         _inject_faults(cluster, order.check_gateway)

@@ -3,6 +3,7 @@ import sys
 
 import pytest
 
+from tests.simulator.defects import COMBINATIONS
 from tests.simulator.mutants import FULL_MUTANTS, MUTANTS, OUTAGE_MUTANTS, apply_mutant
 from tests.simulator.outages import OUTAGES
 from tests.simulator.simulation import run_seed
@@ -49,6 +50,11 @@ def test_every_role_keeps_its_promises(seed):
 @pytest.mark.parametrize("seed", range(len(OUTAGES)))
 def test_outage_loses_no_acknowledged_frame(seed):
     assert len(run_seed("outage", seed).saved) > 10
+
+
+@pytest.mark.parametrize("seed", range(len(COMBINATIONS)))
+def test_cluster_recovers_from_a_passing_fault_despite_a_lasting_defect(seed):
+    assert len(run_seed("defect", seed).saved) > 10
 
 
 @pytest.mark.parametrize("name", MUTANTS)

@@ -26,6 +26,15 @@ def check_log_liveness(cluster, saved_maps):
     wait_until(world, lambda: not reader.audit_frames, "a holder did not serve the whole log")
 
 
+def check_latency(cluster, saved_maps, accuracy):
+    end_frame = saved_maps.end_frame
+
+    def is_timely():
+        return saved_maps.end_frame > end_frame and accuracy.latency_s <= MAX_LATENCY_S
+
+    wait_until(cluster.world, is_timely, "latency did not return to normal")
+
+
 def check_map_liveness(cluster, saved_maps, order, accuracy):
     radios = cluster.list_processes(Role.RADIO)
     exempt_receivers = sum(1 << radio.node.number for radio in radios if radio.clock_step_s)

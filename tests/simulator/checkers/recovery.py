@@ -4,6 +4,7 @@ The accuracy and contributor checkers compare the recovered maps' contents.
 """
 
 from collections import defaultdict
+from functools import partial
 
 from spectrum_watch.protocol.ingest import Acknowledgement
 from spectrum_watch.protocol.records import Exclusion, Status
@@ -25,19 +26,20 @@ class RecoveryChecker:
         cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         saved_maps.record_observers.append(self._check_record)
 
-    def wait_for_recovered_maps(self):
+    def wait_for_recovered_maps(self, unavailable=0):
+        """Measurements of the receivers in the bitmap `unavailable` make no frame due."""
         self._world.run_for(RESEND_TIME_S)
-        end_frame = self._saved_maps.end_frame
-        while due := self._list_due_frames(end_frame):
+        list_due_frames = partial(self._list_due_frames, self._saved_maps.end_frame, unavailable)
+        while due := list_due_frames():
             description = f"promise 7: none of {len(due)} frames from {due[0]} was recovered"
-            wait_until(self._world, lambda: self._list_due_frames(end_frame) != due, description)
+            wait_until(self._world, lambda: list_due_frames() != due, description)
 
-    def _list_due_frames(self, end_frame):
+    def _list_due_frames(self, end_frame, unavailable):
         return [
             frame
             for frame, (members, quarantined) in self._unrecovered.items()
             if frame < end_frame
-            and 5 * (self._acknowledged[frame] & members & ~quarantined).bit_count()
+            and 5 * (self._acknowledged[frame] & members & ~(quarantined | unavailable)).bit_count()
             >= 3 * members.bit_count()
         ]
 
