@@ -58,6 +58,7 @@ class AggregatorWithReceivers(Aggregator):
     def __init__(self, configuration, cluster):
         super().__init__(configuration)
         self._cluster = cluster
+        self.link_delay_s = 0
         self._healths, self._requests, self._held = {}, {}, {}
 
     def advance(self, now):
@@ -69,7 +70,8 @@ class AggregatorWithReceivers(Aggregator):
         self.outbox[:] = [item for item in self.outbox if item[0].role is not Role.RECEIVER]
         deadline = math.inf
         for number in self._healths:
-            requests, delay_s = self._requests[number], self._cluster.delays_s.get(number, 0)
+            requests = self._requests[number]
+            delay_s = self.link_delay_s + self._cluster.delays_s.get(number, 0)
             while requests and requests[0][0] + delay_s <= now:
                 answer = self._create_answer(number, requests.popleft()[1])
                 self.handle_message(NodeId(Role.RECEIVER, number), answer, now)

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import NodeId, Role, Timing
 from spectrum_watch.coordinator import solver
 from spectrum_watch.coordinator.machine import Coordinator
+from spectrum_watch.coordinator.routing import DEMOTION_S
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, Status
+from spectrum_watch.protocol.replication import Prepare
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.coordinator.test_scheduler import check_maps
 from tests.peers import COORDINATOR
@@ -225,3 +227,25 @@ def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypat
     assert len(records) > BAND.get_frame(4)
     assert {record.status for record in records} == {Status.OK}
     assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 14
+
+
+def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_fast(cluster):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
+    aggregator.link_delay_s = 1.2
+    cluster.run_for(3)
+    records = cluster.run_for(2 * DEMOTION_S)
+    check_maps(records, ((0, 19),))
+    assert max(map(cluster.get_latency_s, records)) < 0.2
+    assert cluster.observer.status.slow_aggregators == [1]
+    aggregator.link_delay_s = 0
+    cluster.run_for(DEMOTION_S + 1)
+    assert cluster.observer.status.slow_aggregators == []
+
+
+def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster):
+    for number in range(9):
+        cluster.healths[number] = replace(cluster.healths[number], is_radio_sending=False)
+    prepares = []
+    cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))
+    cluster.run_for(1)
+    assert prepares[-1].yields

@@ -36,6 +36,11 @@ class CreditWindow:
         self._samples_s: list[float] = []
         self._slow_since = math.inf
 
+    def discard_samples(self) -> None:
+        """Forget the slow period that may have preceded an idle one."""
+        self.round_trip_s = min(self.round_trip_s, self.path_delay_s)
+        self._samples_s.clear()
+
     def return_credits(self, sequence: int, now: float) -> float | None:
         """Note an answer to the requests up to `sequence`. Return how long it has queued."""
         unanswered, samples_s = self.unanswered, self._samples_s

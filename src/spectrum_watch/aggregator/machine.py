@@ -115,7 +115,7 @@ class Aggregator(StateMachine):
                 raise ProtocolError(f"{peer} sent an answer before its health")
             if (queueing_s := link.window.return_credits(message.sequence, now)) is not None:
                 self._queueing_samples_s.append(queueing_s)
-            if link.window.is_updated:
+            if link.window.is_updated and peer.number in self._assigned:
                 self._record_round_trip(link)
             self._table.add_answer(peer.number, message)
         elif type(message) is Tick:
@@ -185,6 +185,8 @@ class Aggregator(StateMachine):
             self._partly_asked |= changed
             self._unsent |= changed
             self._send_open_frames(changed & assigned)
+            for receiver_id in changed & assigned:
+                self._links[receiver_id].window.discard_samples()
             self._assigned, self._has_new_round_trips = assigned, True
             self._update_pacing()
         for task, bitmap in tick.tasks:
@@ -207,6 +209,10 @@ class Aggregator(StateMachine):
         tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
         skipping = self._pacing.get_skipping(self._request_period, self._forwarded_tick, tick)
         self._unsent |= self._assigned - skipping
+        if self._links and not self._assigned:  # Measure the links, to regain their receivers.
+            probed = list(self._links)[self._sequence % len(self._links)]
+            self._unsent.add(probed)
+            self._partly_asked.add(probed)
         self._forwarded_tick = tick
         groups: defaultdict[int, list[_ReceiverLink]] = defaultdict(list)
         for receiver_id in self._unsent & self._links.keys():
@@ -260,6 +266,11 @@ class Aggregator(StateMachine):
         for unreported in self._unreported.values():
             unreported.changes[receiver_id] = health
 
+    def _get_path_delay_s(self) -> float:
+        receivers = (self._assigned & self._links.keys()) or self._links.keys()
+        delays_s = [self._links[key].window.path_delay_s for key in receivers]
+        return median_low([delay_s for delay_s in delays_s if delay_s < math.inf] or [0.0])
+
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
         news, self._unreported[coordinator] = self._unreported[coordinator], _Unreported()
         stalled, is_leader = 0, coordinator == self._coordinator
@@ -277,5 +288,6 @@ class Aggregator(StateMachine):
             sent_at,
             median_low(samples_s) if is_leader and samples_s and self._assigned else None,
             min(self.peer_refusals.values(), default=None),
+            self._get_path_delay_s() if is_leader else 0.0,
         )
         self.send(coordinator, membership)

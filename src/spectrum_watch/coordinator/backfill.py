@@ -44,7 +44,7 @@ class Backfill:
         self._counters = counters
         self._first_frame = first_frame
         self._unrecovered = FrameSet(record.unrecovered if record else ())
-        self._unrecovered_count = record.count_unrecovered_frames() if record else 0
+        self.unrecovered_count = record.count_unrecovered_frames() if record else 0
         self._by_roster: defaultdict[Roster, FrameSet] = defaultdict(FrameSet)
         """Partitions `_unrecovered`, once `_scan` is complete."""
         self._scan = LogScan(holders, self._unrecovered.list_ranges())
@@ -95,7 +95,7 @@ class Backfill:
             self._extend_search(max(start_frame - len(self._unlisted), self._first_frame))
         else:
             self._unlisted, self._merged_frame = range(0), None
-            self._unrecovered_count = self._unrecovered.count_frames()
+            self.unrecovered_count = self._unrecovered.count_frames()
 
     def list_rosters(self) -> list[Roster]:
         return list(self._by_roster)
@@ -128,7 +128,7 @@ class Backfill:
     def close_range(self, frame: int, end_frame: int) -> None:
         """The frames must be from `take_range`."""
         self._remove_range(frame, end_frame)
-        self._unrecovered_count -= end_frame - frame
+        self.unrecovered_count -= end_frame - frame
 
     def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
@@ -141,7 +141,7 @@ class Backfill:
         if is_recoverable:
             self._unrecovered.add_range(record.frame, record.end_frame)
             self._by_roster[Roster.from_record(record)].add_range(record.frame, record.end_frame)
-            self._unrecovered_count += record.frame_count
+            self.unrecovered_count += record.frame_count
         if self._unrecovered.range_count:
             record = self._list_unrecovered_frames(record)
         self._unsaved.append(record)
@@ -207,4 +207,4 @@ class Backfill:
             merged_frame = min(merged_frame, self._merged_frame)
         exact_ranges = [item for item in ranges if item[0] < merged_frame]
         ranges = *exact_ranges, (merged_frame, self._unrecovered.end_frame)
-        return replace(record, unrecovered=ranges, unrecovered_count=self._unrecovered_count)
+        return replace(record, unrecovered=ranges, unrecovered_count=self.unrecovered_count)

@@ -68,8 +68,8 @@ class Job:
     """Members that have left the roster since. They are asked only if a quorum needs them."""
     waiting_tick: int | None = None
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
-    awaits_minority: bool = False
-    """Whether its last iteration has a quorum, and waits only for overdue answers."""
+    overdue: int = 0
+    """The receivers that it still awaits, well after its last iteration reached a quorum."""
 
     @property
     def is_range(self) -> bool:

@@ -139,7 +139,8 @@ class Coordinator(StateMachine):
             for aggregator, receivers in lost_routes.items():
                 self._scheduler.solver.forget_routes(aggregator, receivers)
         health.update_state(routing.connected, roster, now)
-        self._proposer.eligible = roster.has_quorum(routing.connected & ~health.duplicates)
+        usable = routing.connected & health.sending & ~health.duplicates
+        self._proposer.eligible = roster.has_quorum(usable)
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:

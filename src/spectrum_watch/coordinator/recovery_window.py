@@ -4,12 +4,17 @@ The signal is the live frames' latency, so it covers every shared resource: the 
 links, the aggregators and the coordinator. See journal/unrecovered-frames.md.
 """
 
+import math
+
 from spectrum_watch.configuration import Configuration
 
 MIN_SIZE, INITIAL_SIZE, MAX_SIZE = 8, 32, 128
 DECREASE_FACTOR = 0.9
 DELAYED_BUDGET_FRACTION = 0.85
-"""A live frame is delayed if it leaves for the log after this share of its budget."""
+BASELINE_FACTOR = 1.25
+"""Recovery has delayed a live frame that takes over that share of its budget, and over this
+multiple of the baseline: the highest latency at the minimum window, which has other causes."""
+BASELINE_LIFETIME_S = 30.0
 
 
 class RecoveryWindow:
@@ -19,17 +24,25 @@ class RecoveryWindow:
         self._size: float = INITIAL_SIZE
         self._limit_s = DELAYED_BUDGET_FRACTION * configuration.timing.latency_budget_ms / 1000
         self._log_capacity = configuration.measurement_log_frames
+        self._baseline_s = 0.0
+        self._baseline_expiry_time = self._above_minimum_at = -math.inf
 
-    def get_size(self, unclosed_frame_count: int) -> int:
-        """Eviction loses frames, so a measurement log that is half full opens the whole window."""
-        urgency = min(2 * unclosed_frame_count / self._log_capacity, 1)
+    def get_size(self, unrecovered_count: int) -> int:
+        """A full measurement log acknowledges nothing, so a half-full one opens the window."""
+        urgency = min(2 * unrecovered_count / self._log_capacity, 1)
         return int(max(self._size, urgency * MAX_SIZE))
 
-    def note_live_frame(self, latency_s: float, recovery_count: int) -> None:
-        """`recovery_count` is the number of recovery jobs in flight."""
+    def note_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
+        """`recovery_count` is the number of recovery jobs in the window."""
         if not recovery_count:
             return
-        if latency_s > self._limit_s:
+        if now >= self._baseline_expiry_time:
+            self._baseline_s, self._baseline_expiry_time = 0.0, now + BASELINE_LIFETIME_S
+        if recovery_count > MIN_SIZE:
+            self._above_minimum_at = now
+        elif now - latency_s > self._above_minimum_at and self._size == MIN_SIZE:
+            self._baseline_s = max(self._baseline_s, latency_s)
+        if latency_s > max(self._limit_s, BASELINE_FACTOR * self._baseline_s):
             self._size = max(DECREASE_FACTOR * self._size, MIN_SIZE)
         elif 2 * recovery_count >= self._size:  # An unused window proves no capacity.
             self._size = min(self._size + 1, MAX_SIZE)

@@ -19,6 +19,8 @@ QUEUEING_WEIGHT = 1 / 8
 SLOW_FACTOR = 3
 SLOW_BUDGET_FRACTION = 1 / 25
 """An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
+DISTANT_BUDGET_FRACTION = 1 / 2
+"""The same for its round trip to the receivers without queueing."""
 OVERLOAD_BUDGET_FRACTION = 1 / 5
 """Peers whose polls wait this long have no capacity for its receivers."""
 SILENCE_BUDGET_FRACTION = 0.4
@@ -40,6 +42,8 @@ class _AggregatorView:
     is_responsive: bool = True
     min_round_trip_s: float = math.inf
     queueing_s: float = 0.0
+    path_delay_s: float = 0.0
+    """The round trip through it to its median receiver, without queueing."""
     receiver_queueing_s: float | None = None
     demoted_until: float | None = None
 
@@ -81,6 +85,8 @@ class Routing:
         delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
         delay_s = median_low(delays_s or [0])
         limit_s = SLOW_FACTOR * delay_s + SLOW_BUDGET_FRACTION * self._budget_s
+        path_delay_s = median_low([v.path_delay_s for v in self._views.values()] or [0])
+        path_limit_s = SLOW_FACTOR * path_delay_s + DISTANT_BUDGET_FRACTION * self._budget_s
         # Silence proves more, and sooner, while the peers answer.
         silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
         timeout_s = min(self._timeout_s + 2 * usual_s, silence_s)
@@ -91,7 +97,8 @@ class Routing:
             if view.is_responsive and now - view.unanswered_since > timeout_s:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
-            if view.queueing_s > limit_s and (free_count > 0 or view.demoted_until is not None):
+            is_slow = view.queueing_s > limit_s or view.path_delay_s > path_limit_s
+            if is_slow and (free_count > 0 or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1
                 view.demoted_until = now + DEMOTION_S
@@ -121,6 +128,7 @@ class Routing:
         if membership.poll_sent_at is not None and 0 <= membership.poll_sent_at <= now:
             round_trip_s = now - membership.poll_sent_at
             view.min_round_trip_s = min(view.min_round_trip_s, round_trip_s)
+            view.path_delay_s = view.min_round_trip_s + membership.path_delay_s
             queueing_s = round_trip_s - view.min_round_trip_s
             view.queueing_s += QUEUEING_WEIGHT * (queueing_s - view.queueing_s)
         if membership.round_trips_ms:

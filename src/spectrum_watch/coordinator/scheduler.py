@@ -25,7 +25,9 @@ MAX_UNFINISHED_COUNT = 96
 MAX_BULK_COUNT = 192
 """Replaces that limit for an old backlog, whose frames wait for retransmissions, if CPU allows."""
 MAX_IN_FLIGHT_COUNT = 512
-"""Frames that await only a minority use no capacity, and count only toward this limit."""
+"""Frames that await only stragglers use no capacity, and count only toward this limit."""
+MAX_STRAGGLER_FRACTION = 0.1
+"""More overdue receivers than this, apart from the slow ones, indicate an overload."""
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
 
@@ -84,7 +86,7 @@ class Scheduler:
 
     def create_tasks(self, saved_end_frame: int, now: float) -> list[tuple[Task, bytes]]:
         # Splitting a range can exceed the limit under which frames open.
-        live = [job for job in self._jobs if job.record is None and not job.awaits_minority]
+        live = [job for job in self._jobs if job.record is None and self._is_active(job)]
         recovery = [job for job in self._recovery_jobs if job.record is None]
         due = [job for job in live[:MAX_BULK_COUNT] + recovery if job.needs_task]
         del due[MAX_TASK_COUNT:]
@@ -134,7 +136,8 @@ class Scheduler:
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
                 continue
             if (end_time := jobs[0].end_time) is not None and not self._follows_insufficient:
-                self._recovery_window.note_live_frame(now - end_time, len(self._recovery_jobs))
+                recovery_count = self._count_active_jobs(self._recovery_jobs)
+                self._recovery_window.note_live_frame(now - end_time, recovery_count, now)
             record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
             records.append(self._changes.annotate_record(record))
         return records
@@ -159,12 +162,22 @@ class Scheduler:
         live = [job for job in self._jobs if job.record is None][:MAX_IN_FLIGHT_COUNT]
         return live + [job for job in self._recovery_jobs if job.record is None]
 
+    def _is_active(self, job: Job) -> bool:
+        """Return whether `job` uses the fleet's capacity, rather than awaiting a few receivers."""
+        if not job.overdue:
+            return True
+        overdue_count = (job.overdue & ~self._routing.deadlines.slow).bit_count()
+        return overdue_count > MAX_STRAGGLER_FRACTION * job.roster.members.bit_count()
+
+    def _count_active_jobs(self, jobs: list[Job]) -> int:
+        return sum(map(self._is_active, jobs))
+
     def _update_wait_budget(self) -> None:
         budget = self.solver.wait_budget
         oldest = next((job for job in self._list_unfinished_jobs() if job.is_bulk), None)
         if oldest is None:  # A radio that still sends nothing cannot help the next backlog either.
             budget.stragglers &= self._routing.connected & ~self._health.sending
-        elif oldest.awaits_minority:
+        elif oldest.overdue:
             budget.charge_tick()
 
     def _drop_future_jobs(self, limit_frame: int) -> None:
@@ -180,7 +193,7 @@ class Scheduler:
         has_capacity = is_draining and not self._routing.pacing.is_congested
         free_slot_count = min(
             (MAX_BULK_COUNT if has_capacity else MAX_UNFINISHED_COUNT)
-            - _count_active_jobs(unfinished),
+            - self._count_active_jobs(unfinished),
             MAX_IN_FLIGHT_COUNT - len(unfinished),
             MAX_JOB_COUNT - len(self._jobs),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
@@ -216,11 +229,10 @@ class Scheduler:
             self.backfill.start_pass(saved_end_frame, now)
         per_tick = RECOVERY_SPEED * self._frames_per_tick
         self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
-        unclosed_count = end_frame - self.backfill.get_closed_end_frame(saved_end_frame)
-        window_size = self._recovery_window.get_size(unclosed_count)
+        window_size = self._recovery_window.get_size(self.backfill.unrecovered_count)
         jobs = self._recovery_jobs
         free_slot_count = min(
-            window_size - _count_active_jobs(jobs),
+            window_size - self._count_active_jobs(jobs),
             MAX_IN_FLIGHT_COUNT - len(jobs),
             int(self._recovery_allowance),
         )
@@ -305,7 +317,3 @@ class Scheduler:
             self.solver.abandon_attempt(job)
             index = self._jobs.index(job)
             self._jobs[index : index + 1] = [Job(*part, job.roster, is_bulk=True) for part in parts]
-
-
-def _count_active_jobs(jobs: list[Job]) -> int:
-    return sum([not job.awaits_minority for job in jobs])

@@ -132,7 +132,7 @@ class Solver:
             del self._tasks[exchange.task_id]
         self.updated_jobs.discard(job)
         job.exchanges, job.next_query, job.result = [], None, None
-        job.presumed_duplicates, job.awaits_minority = 0, False
+        job.presumed_duplicates = job.overdue = 0
 
     def add_sums(self, message: Sums, now: float) -> None:
         for task_id, bitmap, data in message.sums:
@@ -172,11 +172,11 @@ class Solver:
         count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
         target_time, limit_time = self._get_deadlines(job, awaited)
         is_due = not awaited or now >= limit_time
-        job.awaits_minority = not is_due and now >= deadlines.get_overdue_time(*exchange.times)
+        job.overdue = awaited if now >= deadlines.get_overdue_time(*exchange.times) else 0
         if awaited & ~replies.pending and not is_due:
             if now >= deadlines.get_backlog_time(*exchange.times):
                 self.abandon_attempt(job)  # Receivers answer a recovery task only once.
-                job.awaits_minority = True
+                job.overdue = awaited
             return
         is_nearly_complete = missing_count <= MAX_MISSING_FRACTION * count
         if not (is_due or (is_nearly_complete and now >= target_time)):
@@ -220,7 +220,7 @@ class Solver:
         policy = self._choose_policy(job, contributors | awaited)
         if is_hint or not (is_early and requires_all_replies(self._shape, iterations, policy)):
             job.next_query = plan_query(self._shape, iterations, policy)
-            job.awaits_minority = False
+            job.overdue = 0
             if prediction := get_prediction(job.next_query):  # A hint until the result replaces it.
                 self._histories[job.is_recovery].add_result(job.frame, prediction)
 

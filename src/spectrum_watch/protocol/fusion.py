@@ -153,6 +153,8 @@ class Membership(Message, frozen=True, tag=26):
     """By how much the median recent answer exceeded its link's shortest round trip."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
     """Why the aggregator currently refuses one of its peers."""
+    path_delay_s: Annotated[float, Meta(ge=0)] = 0.0
+    """The median of the receiver links' shortest recent round trips."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):
