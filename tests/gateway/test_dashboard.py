@@ -3,24 +3,18 @@
 import csv
 import io
 import re
-import shutil
 import time
 
-import httpx
 import numpy as np
 import pytest
 from PIL import Image
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.protocol.records import Status
+from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request
 from tests.gateway.mock_cluster import MockCluster, wait_until
-
-CHROMIUM_PATH = next(
-    filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None
-)
-pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="no chromium on PATH")
 
 BAND = Band()
 FIRST_FRAME = BAND.get_frame(time.time() - 7200)
@@ -34,8 +28,6 @@ COLORS = {
     "stale": (0x3A, 0x42, 0x4E),
 }
 PLOT_LEFT, PLOT_TOP, PLOT_RIGHT, PLOT_BOTTOM = 92, 104, 14, 26
-
-expect.set_options(timeout=30_000)
 
 
 @pytest.fixture(scope="module")
@@ -53,47 +45,10 @@ def mock(tmp_path_factory):
         yield mock
 
 
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH)
-
-
-@pytest.fixture
-def page(browser, mock):
-    """Fails the test on a script error, or a request to anything but the gateway."""
-    page = browser.new_page(base_url=mock.urls[0], viewport={"width": 1280, "height": 720})
-    faults = []
-    page.on("pageerror", lambda error: faults.append(error))
-    page.on("request", lambda item: mock.urls[0] in item.url or faults.append(item.url))
-    yield page
-    page.close()
-    assert not faults
-
-
-def refuse_request(route):
-    route.fulfill(status=503, json={"detail": "overloaded"})
-
-
-def enter_token(page, token):
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Continue").click()
-
-
 def download_csv(page, name):
     with page.expect_download() as download:
         page.get_by_role("button", name=f"Save {name} as CSV").click()
     return list(csv.DictReader(download.value.path().read_text("utf-8-sig").splitlines()))
-
-
-def load_licence(mock):
-    httpx.put(
-        f"{mock.urls[0]}/v1/licences",
-        content="id,low MHz,high MHz\nL1,100,101",
-        headers={"authorization": "Bearer admin-token"},
-        trust_env=False,
-        timeout=30,
-    ).raise_for_status()
 
 
 def capture_plot(page):

@@ -8,6 +8,8 @@ const QUERY_TIMEOUT_MS = 60_000;
 
 let pendingToken = null;
 
+class MissingTokenError extends Error {}
+
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 export function signOut() {
@@ -32,7 +34,7 @@ export async function sendRequest(path, parameters, options = {}) {
     if (response.ok) return response;
     if (![401, 403].includes(response.status)) {
       const body = await response.json().catch(() => ({}));
-      throw new Error(body.detail ?? `HTTP status ${response.status}`);
+      throw new Error(body.detail ?? `HTTP status ${response.status}`, { cause: response });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
       await (pendingToken ??= promptForToken(token, Boolean(options.method)));
@@ -40,11 +42,45 @@ export async function sendRequest(path, parameters, options = {}) {
   }
 }
 
-export const postJson = (path, body) =>
-  getJson(path, {}, { method: "POST", body: JSON.stringify(body) });
-
 export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
   return (await sendRequest(path, parameters, options)).json();
+}
+
+/** Sends one form's changes. A change that is repeated after its failure is saved at most once. */
+export class ChangeSender {
+  /** Only the latest change can be repeated: after another, the same body is a new change. */
+  #unconfirmed = null;
+
+  constructor(path) {
+    this.path = path;
+  }
+
+  postJson(body) {
+    const options = { method: "POST", body: JSON.stringify(body), timeoutMs: QUERY_TIMEOUT_MS };
+    return this.sendChange({}, options);
+  }
+
+  async sendChange(parameters, options) {
+    if (this.#unconfirmed?.body !== options.body) {
+      this.#unconfirmed = { body: options.body, id: await createChangeId() };
+    }
+    const headers = { "spectrum-change-id": this.#unconfirmed.id };
+    try {
+      const answer = await getJson(this.path, parameters, { ...options, headers });
+      this.#unconfirmed = null;
+      return answer;
+    } catch (error) {
+      if (error instanceof MissingTokenError || error.cause?.status < 500) throw error;
+      throw new Error(`${error.message}. It may have been saved; repeating it here saves it only once.`);
+    }
+  }
+}
+
+async function createChangeId() {
+  const { headers } = await sendRequest("readyz", {}, { timeoutMs: QUERY_TIMEOUT_MS });
+  // `crypto.randomUUID` is absent from pages served over plain HTTP.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  return `${headers.get("spectrum-from-frame")}-${key}`;
 }
 
 /**
@@ -99,7 +135,7 @@ function promptForToken(rejectedToken, needsAdmin) {
   return new Promise((resolve, reject) => {
     dialog.onclose = () => {
       pendingToken = null;
-      if (!dialog.returnValue) return reject(new Error("no token was given"));
+      if (!dialog.returnValue) return reject(new MissingTokenError("no token was given"));
       sessionStorage.setItem(TOKEN_KEY, form.elements.token.value.trim());
       resolve();
     };

@@ -22,10 +22,17 @@ import * as forms from "./forms.js";
 import { renderLicences } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
 import { loadListPanel } from "./paging.js";
-import { parseBandFrequency, parseDuration, parseFrequency, parseSavedTime } from "./parsing.js";
+import {
+  createDurationParser,
+  parseBandFrequency,
+  parseFrequency,
+  parseLogDuration,
+  parseSavedTime,
+} from "./parsing.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
 const PAGE_SIZE = 200;
+const MAX_TOLERANCE_DAYS = 1157; // The gateway accepts up to 10^8 s.
 const VERDICT_REASONS = {
   active: "A map lists this frequency.",
   idle: "Every frame was observed, and no map lists this frequency.",
@@ -39,13 +46,14 @@ export function showActivity(context) {
       label: "Frequency",
       hint: "such as 433.92 MHz",
       parse: parseBandFrequency,
+      isRequired: forms.isSubmitted(context),
     },
     { ...forms.TIME_FIELD, name: "time", label: "Time (UTC)", value: "now", parse: parseSavedTime },
     {
       name: "tolerance",
       label: "Time tolerance",
       value: "1 s",
-      parse: parseDuration,
+      parse: createDurationParser(MAX_TOLERANCE_DAYS),
       isShort: true,
     },
     {
@@ -129,7 +137,7 @@ export function showEmissions(context) {
       name: "duration",
       label: "Minimum duration",
       hint: "such as 500 ms",
-      parse: parseDuration,
+      parse: parseLogDuration,
       isShort: true,
     },
     createRegionField(context.live),

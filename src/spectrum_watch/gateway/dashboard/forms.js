@@ -1,9 +1,9 @@
 // Forms. A query's values live in the URL's fragment, so every answer has a link.
-// A field is `{name, label, value, hint, parse, after, options, type, isShort, isTime}`, where
-// `after` is the field whose value it must not precede.
+// A field is `{name, label, value, hint, parse, after, options, type, maxLength, isRequired, isShort,
+// isTime}`, where `after` is the field whose value it must not precede.
 
 import { createElement, createError } from "./dom.js";
-import { convertToIso, formatTime } from "./format.js";
+import { convertToIso, formatCount, formatTime } from "./format.js";
 import { parseBandFrequency, parseEndTime, parseStartTime } from "./parsing.js";
 
 export const TIME_FIELD = { hint: "YYYY-MM-DD hh:mm:ss or -15m", isTime: true };
@@ -51,15 +51,35 @@ export function createField(
   return createElement("label", {}, createElement("span", {}, label), control);
 }
 
-/** Return the parsed values by name, or null after marking each field that is refused. */
-export function readFields(form, fields, live) {
+function parseControl(control, { parse = String, maxLength = Infinity, isRequired }, context) {
+  const text = control.value.trim();
+  const { length } = [...text]; // The gateway counts code points.
+  if (control.selectedIndex === -1) throw new Error("the link's value is not one of the options");
+  if (isRequired && !text) throw new Error(`enter a value, ${control.placeholder}`);
+  if (length > maxLength) {
+    throw new Error(`${formatCount(length)} characters exceed the limit of ${formatCount(maxLength)}`);
+  }
+  return parse(text, context);
+}
+
+export function clearErrors(form) {
   for (const message of form.querySelectorAll(".error")) message.remove();
+  for (const control of form.elements) control.ariaInvalid = null;
+}
+
+const focusInvalidField = (form) => form.querySelector("[aria-invalid]").focus();
+
+/**
+ * Return the parsed values by name, or null after marking each field that is refused.
+ * `context` is the second argument of each field's `parse`.
+ */
+export function readFields(form, fields, context) {
+  clearErrors(form);
   const values = {};
-  for (const { name, label, parse = String, after, isTime } of fields) {
+  for (const { name, label, after, isTime, ...rules } of fields) {
     const control = form.elements[name];
-    control.ariaInvalid = null;
     try {
-      const value = (values[name] = parse(control.value.trim(), live));
+      const value = (values[name] = parseControl(control, rules, context));
       if (
         value !== null &&
         values[after] != null &&
@@ -73,10 +93,10 @@ export function readFields(form, fields, live) {
       form.append(createError({ message: `${label}: ${error.message}` }));
     }
   }
-  const firstInvalid = form.querySelector("[aria-invalid]");
-  firstInvalid?.focus();
-  return firstInvalid ? null : values;
+  return form.querySelector("[aria-invalid]") ? null : values;
 }
+
+export const isSubmitted = ({ query }) => Object.keys(query).length > 0;
 
 /**
  * Show a form, and under it the elements that `renderAnswer(values, pinTimes)` resolves to.
@@ -99,7 +119,7 @@ export async function showForm({ name, root, query, live, signal }, fields, rend
   const answer = createElement("div.stack");
   root.append(form, answer);
   const [texts, values] = [getTexts(), readFields(form, fields, live)];
-  if (!values) return;
+  if (!values) return focusInvalidField(form);
   const pinTimes = (times) => {
     if (!signal.aborted) history.replaceState(null, "", buildFragment({ ...texts, ...times }));
   };
@@ -120,34 +140,65 @@ export const formatEdgeFields = ({ low_hz, high_hz }) => ({
 });
 
 /**
- * Return a form with a button for each entry of `actions`. An action gets the parsed values and the
- * form; the form shows what it resolves to, or its error.
+ * Return a form with a button for each entry of `actions`. Only its button starts an action, and
+ * each field's `parse` gets that button's label. An action gets the parsed values, and a function
+ * that clears the fields not edited since. The form shows what it resolves to, or its error.
  */
 export function createActionForm(fields, actions) {
   const output = createElement("output");
+  // Enter in a field activates a form's first button, so that one has no action.
+  const defaultButton = createElement("button", { hidden: true });
   const buttons = Object.keys(actions).map((value) => createElement("button", { value }, value));
-  const controls = fields.map((field) => createField(field));
   const form = createElement(
     "form.actions",
     { key: String(Object.keys(actions)) },
-    controls,
+    fields.map((field) => createField(field)),
+    defaultButton,
     buttons,
     output,
   );
   form.onsubmit = async (event) => {
     event.preventDefault();
-    const values = !form.ariaBusy && readFields(form, fields);
-    if (!values) return;
+    if (form.ariaBusy) return;
+    const label = event.submitter?.value;
+    if (!label) return output.replaceChildren("Choose an action with its button.");
+    output.replaceChildren();
+    const values = readFields(form, fields, label);
+    if (!values) return focusInvalidField(form);
+    const fragment = location.hash;
     form.ariaBusy = true;
-    output.replaceChildren("Working…");
+    for (const button of buttons) button.ariaDisabled = true;
+    output.replaceChildren(`${label}: working…`);
     try {
-      output.replaceChildren((await actions[event.submitter.value](values, form)) ?? "");
+      output.replaceChildren((await actions[label](values, createFieldClearer(form))) ?? "");
     } catch (error) {
-      output.replaceChildren(
-        createError({ message: `${event.submitter.value} failed: ${error.message}` }),
-      );
+      output.replaceChildren(createError({ message: `${label} failed: ${error.message}` }));
     }
     form.ariaBusy = null;
+    for (const button of buttons) button.ariaDisabled = null;
+    if (!form.isConnected && output.textContent) showDetachedOutcome(output, fragment);
   };
   return form;
+}
+
+function createFieldClearer(form) {
+  const entries = [...form.querySelectorAll("input")].map((input) => [input, input.value]);
+  return () => {
+    for (const [input, submittedValue] of entries) {
+      if (input.type === "checkbox") input.checked = false;
+      else if (input.value === submittedValue) input.value = "";
+    }
+  };
+}
+
+/** Show the `output` of an action that ended after the user left the view at `fragment`. */
+function showDetachedOutcome(output, fragment) {
+  const outcome = createElement(
+    "div",
+    {},
+    createElement("button", { onclick: () => outcome.remove() }, "Dismiss"),
+    createElement("a", { href: fragment }, "Return"),
+    output,
+  );
+  document.getElementById("outcomes").append(outcome);
 }

@@ -1,8 +1,15 @@
 // The incidents view: a filtered list, or one incident with its origin, history and actions.
 
-import { getJson, postJson } from "./api.js";
+import { ChangeSender, getJson } from "./api.js";
 import { createRegionField, EXTENT_COLUMNS } from "./columns.js";
-import { createBadge, createElement, createItemTable, createLink, createPanel } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createError,
+  createItemTable,
+  createLink,
+  createPanel,
+} from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
 import * as forms from "./forms.js";
@@ -10,20 +17,22 @@ import { createNoLicencesNote } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
 import { renderOrigin } from "./origin.js";
 import { renderPagedList } from "./paging.js";
-import { parseDuration } from "./parsing.js";
+import { createDurationParser } from "./parsing.js";
 import { refreshPeriodically } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
 const PAGE_SIZE = 200;
 const STATES = ["new", "acknowledged", "suppressed"];
 const SORT_KEYS = ["start", "end", "duration", "frequency", "score", "alerts"];
+const ID_PATTERN = /^\d{1,15}-\d{1,7}$/;
+const MAX_SUPPRESSION_DAYS = 366;
 const ACTION_FIELDS = [
-  { name: "note", label: "Note" },
+  { name: "note", label: "Note", parse: parseNote, maxLength: 4000 },
   {
     name: "duration",
     label: "Suppress its channels for",
     hint: "such as 2 h",
-    parse: parseDuration,
+    parse: parseSuppression,
     isShort: true,
   },
 ];
@@ -33,6 +42,21 @@ const ACTIONS = {
   Suppress: "suppress",
   Reopen: "reopen",
 };
+
+function parseNote(text, actionLabel) {
+  if (!text && ACTIONS[actionLabel] === "annotate") throw new Error("enter the text to add");
+  return text;
+}
+
+function parseSuppression(text, actionLabel) {
+  if (!text || !(actionLabel in ACTIONS)) return null;
+  if (ACTIONS[actionLabel] !== "suppress") {
+    throw new Error(`a duration applies only to Suppress; clear it to use ${actionLabel}`);
+  }
+  const durationMs = createDurationParser(MAX_SUPPRESSION_DAYS)(text);
+  if (!durationMs) throw new Error("must be longer than 0 s");
+  return durationMs;
+}
 
 export function showIncidents(context) {
   if (context.query.id) return showIncident(context);
@@ -116,18 +140,21 @@ function renderIncidents(incidents, emptyText) {
 }
 
 function showIncident({ root, live, query, signal }) {
-  const path = `v1/incidents/${encodeURIComponent(query.id)}`;
+  if (!ID_PATTERN.test(query.id)) {
+    const message = `"${query.id}" is not an incident id, such as 179938080012-17.`;
+    return root.append(createError({ message }));
+  }
+  const path = `v1/incidents/${query.id}`;
   const details = createElement("div.stack");
+  const sender = new ChangeSender(`${path}/actions`);
   const createAction =
     (action) =>
-    async ({ note, duration }, form) => {
-      await postJson(`${path}/actions`, {
-        action,
-        note,
-        duration_s: action === "suppress" && duration ? duration / 1000 : null,
-      });
-      form.reset();
-      await refresh();
+    async ({ note, duration }, clearFields) => {
+      const body = { action, note, duration_s: duration && duration / 1000 };
+      const { state } = await sender.postJson(body);
+      clearFields();
+      refresh();
+      return `Saved: ${action}. The incident's state is ${state}.`;
     };
   const actions = Object.fromEntries(
     Object.entries(ACTIONS).map(([label, action]) => [label, createAction(action)]),

@@ -1,7 +1,7 @@
 // The licences view: searches the table in force, and loads a new one.
 
-import { getJson } from "./api.js";
-import { createElement, createLink, createPanel, createTable } from "./dom.js";
+import { ChangeSender, getJson } from "./api.js";
+import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
 import { createActionForm, showForm } from "./forms.js";
@@ -10,7 +10,7 @@ import { updateChildren } from "./refresh.js";
 
 const MAX_ROW_COUNT = 500;
 const SEARCH_FIELDS = [
-  { name: "search", label: "Licence or holder" },
+  { name: "search", label: "Licence or holder", maxLength: 256 },
   {
     name: "frequency",
     label: "In the channel of",
@@ -50,11 +50,13 @@ export function showLicences(context) {
       updateChildren(list, [panel]);
     };
     await refresh();
+    const sender = new ChangeSender("v1/licences");
     const form = createActionForm(LOAD_FIELDS, {
-      Check: () => uploadFile(form, true),
-      "Replace all licences": async () => {
-        const report = await uploadFile(form, false);
-        await refresh().catch((error) => list.replaceChildren(error.message));
+      Check: () => uploadFile(form, sender, true),
+      "Replace all licences": async (_, clearFields) => {
+        const report = await uploadFile(form, sender, false);
+        clearFields();
+        refresh().catch((error) => list.replaceChildren(createError(error)));
         return report;
       },
     });
@@ -62,11 +64,14 @@ export function showLicences(context) {
   });
 }
 
-async function uploadFile({ elements }, isDryRun) {
+async function uploadFile({ elements }, sender, isDryRun) {
   const [body] = elements.file.files;
   if (!body) throw new Error("choose a CSV file first");
   const parameters = { dry_run: isDryRun, allow_empty: elements.allowEmpty.checked };
-  const report = await getJson("v1/licences", parameters, { method: "PUT", body });
+  const options = { method: "PUT", body };
+  const report = await (isDryRun
+    ? getJson(sender.path, parameters, options)
+    : sender.sendChange(parameters, options));
   const outcome = isDryRun
     ? "would apply. Nothing was saved"
     : `apply from ${formatTime(report.time)}`;

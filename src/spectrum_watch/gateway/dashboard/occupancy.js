@@ -24,7 +24,7 @@ import {
 } from "./format.js";
 import * as forms from "./forms.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
-import { parseDuration } from "./parsing.js";
+import { parseLogDuration } from "./parsing.js";
 
 const PERIODS_MINUTES = [1, 5, 15, 60, 1440];
 const MAX_PERIOD_COUNT = 300;
@@ -48,7 +48,7 @@ export function showOccupancy(context) {
       name: "offset",
       label: "Compare with earlier by",
       hint: "such as 1 d",
-      parse: parseDuration,
+      parse: parseLogDuration,
       isShort: true,
     },
   ];

@@ -21,7 +21,12 @@ const UNKNOWN_REASONS = {
 };
 
 export function showOrigin(context) {
-  const fields = [...forms.listIntervalFields("-1m"), ...forms.EDGE_FIELDS];
+  const [lowField, highField] = forms.EDGE_FIELDS;
+  const fields = [
+    ...forms.listIntervalFields("-1m"),
+    { ...lowField, isRequired: forms.isSubmitted(context) },
+    highField,
+  ];
   forms.showForm(context, fields, async (values, pinTimes) => {
     if (values.low === null)
       return [createElement("p.muted", {}, "Who heard a frequency, and where is its emitter?")];

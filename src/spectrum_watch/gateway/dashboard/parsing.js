@@ -1,9 +1,10 @@
 // Reads the frequencies, durations and times that people type. Empty text gives null.
 
-import { formatMegahertz, formatTime } from "./format.js";
+import { formatDuration, formatMegahertz, formatTime } from "./format.js";
 
 const UNIT_HZ = { hz: 1, khz: 1e3, mhz: 1e6, ghz: 1e9 };
 const UNIT_MS = { ms: 1, s: 1000, m: 60_000, min: 60_000, h: 3_600_000, d: 86_400_000 };
+const MAX_FREQUENCY_HZ = 1e13;
 const TIME_PATTERN =
   /^(\d{4}-\d\d-\d\d)?[T ]*(?:(\d\d?)(:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:Z|UTC|([+-]\d\d:\d\d))?$/;
 
@@ -19,9 +20,25 @@ function parseQuantity(text, units, example) {
   return Number((match[1] * units[match[2]]).toPrecision(15));
 }
 
-export const parseFrequency = (text) => parseQuantity(text, UNIT_HZ, "433.92 MHz");
-export const parseDuration = (text) =>
+export function parseFrequency(text) {
+  const frequencyHz = parseQuantity(text, UNIT_HZ, "433.92 MHz");
+  if (frequencyHz > MAX_FREQUENCY_HZ) {
+    throw new Error(`${text} exceeds the limit of ${MAX_FREQUENCY_HZ / UNIT_HZ.ghz} GHz`);
+  }
+  return frequencyHz;
+}
+
+const parseDuration = (text) =>
   parseQuantity(text, UNIT_MS, "500 ms, 30 s, 15 m, 2 h or 7 d");
+
+export const createDurationParser = (maxDayCount) => (text) => {
+  const [durationMs, limitMs] = [parseDuration(text), maxDayCount * UNIT_MS.d];
+  if (durationMs > limitMs) throw new Error(`${text} exceeds the limit of ${formatDuration(limitMs)}`);
+  return durationMs;
+};
+
+/** Parses a duration within the log. The gateway accepts up to 10^9 s. */
+export const parseLogDuration = createDurationParser(11_574);
 
 export function parseBandFrequency(text, { band }) {
   const frequencyHz = parseFrequency(text);

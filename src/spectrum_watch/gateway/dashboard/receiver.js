@@ -1,6 +1,6 @@
 // One receiver's panel in the fleet view: its state, its location, its measurements and its actions.
 
-import { getJson, postJson } from "./api.js";
+import { ChangeSender, getJson } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -33,11 +33,13 @@ export function describeProblem({ id, problem, radio_fault, state, lagging }, st
 
 export async function renderReceiver(receiver, live) {
   const { id, state, region, latitude, longitude, connected, clock_offset_ms } = receiver;
+  const sender = new ChangeSender("v1/roster");
   const createAction =
     (action) =>
-    async ({ reason }) => {
-      const { time } = await postJson("v1/roster", { action, receiver_ids: [id], reason });
-      return `Saved. It applies from ${formatTime(time)}.`;
+    async ({ reason }, clearFields) => {
+      const { time } = await sender.postJson({ action, receiver_ids: [id], reason });
+      clearFields();
+      return `Saved. The ${action} of receiver ${id} applies from ${formatTime(time)}.`;
     };
   return createPanel(
     `Receiver ${id}`,
@@ -50,7 +52,7 @@ export async function renderReceiver(receiver, live) {
       createMetric("Late", formatPercent(receiver.late_share), "of recent maps"),
       createMetric("Clock offset", formatCount(clock_offset_ms), "ms"),
     ),
-    createActionForm([{ name: "reason", label: "Reason" }], {
+    createActionForm([{ name: "reason", label: "Reason", maxLength: 1000 }], {
       Quarantine: createAction("quarantine"),
       Release: createAction("release"),
     }),

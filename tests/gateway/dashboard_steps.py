@@ -1,0 +1,39 @@
+"""Steps that the dashboard's tests share."""
+
+from contextlib import contextmanager
+
+import httpx
+
+from tests.gateway.mock_cluster import wait_until
+
+
+def refuse_request(route):
+    route.fulfill(status=503, json={"detail": "overloaded"})
+
+
+@contextmanager
+def hold_request(page, pattern):
+    """Yield a list that, after the block, holds the unanswered route of the next such request."""
+    routes = []
+    page.route(pattern, lambda route: route.fallback() if routes else routes.append(route))
+    yield routes
+    wait_until(lambda: page.title() and routes)  # Playwright runs handlers only within its calls.
+
+
+def enter_token(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Continue").click()
+
+
+def load_licence(mock):
+    httpx.put(
+        f"{mock.urls[0]}/v1/licences",
+        content="id,low MHz,high MHz\nL1,100,101",
+        headers={"authorization": "Bearer admin-token"},
+        trust_env=False,
+        timeout=30,
+    ).raise_for_status()
+
+
+def click_button(page, name):
+    page.get_by_role("button", name=name, exact=True).click()

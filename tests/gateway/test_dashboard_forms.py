@@ -1,0 +1,128 @@
+"""A form saves the chosen action once, keeps what was typed, and reports the outcome."""
+
+import httpx
+import pytest
+from playwright.sync_api import expect
+
+from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, refuse_request
+from tests.gateway.mock_cluster import MockCluster, wait_until
+
+DURATION_LABEL = "Suppress its channels for"
+
+
+@pytest.fixture(scope="module")
+def mock(tmp_path_factory):
+    with MockCluster(tmp_path_factory.mktemp("cluster")) as mock:
+        mock.log.append()
+        mock.start_gateways(0)
+        load_licence(mock)
+        mock.log.append([30])
+        yield mock
+
+
+@pytest.fixture(scope="module")
+def view_urls(mock):
+    url = f"{mock.urls[0]}/v1/incidents"
+    (incident,) = wait_until(
+        lambda: httpx.get(url, trust_env=False, timeout=30).json().get("incidents")
+    )
+    return {"incident": f"/#incidents?id={incident['id']}", "receiver": "/#fleet?receiver=7"}
+
+
+@pytest.fixture(autouse=True)
+def store_admin_token(page):
+    page.add_init_script("sessionStorage.setItem('spectrum-watch-token', 'admin-token')")
+
+
+def lose_response(route):
+    assert route.fetch().ok
+    refuse_request(route)
+
+
+@pytest.mark.parametrize(
+    ("view", "label"), [("incident", "Note"), ("incident", DURATION_LABEL), ("receiver", "Reason")]
+)
+def test_enter_in_a_field_saves_nothing(page, mock, view_urls, view, label):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls[view])
+    page.get_by_label(label).fill("2 h")
+    page.get_by_label(label).press("Enter")
+    expect(page.locator("output")).to_have_text("Choose an action with its button.")
+    expect(page.get_by_label(label)).to_have_value("2 h")
+    assert len(mock.coordinator.changes) == change_count
+
+
+def test_saved_action_is_named_and_clears_its_reason(page, view_urls):
+    page.goto(view_urls["receiver"])
+    page.get_by_label("Reason").fill("repaired")
+    page.get_by_role("button", name="Release").press("Enter")
+    expect(page.locator("output")).to_contain_text("Saved. The release of receiver 7")
+    expect(page.get_by_label("Reason")).to_have_value("")
+
+
+def test_note_repeated_after_a_lost_response_is_saved_once(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["incident"])
+    page.route("**/actions", lose_response, times=1)
+    page.get_by_label("Note").fill("called the operator")
+    for expected in ("may have been saved", "Saved: annotate"):
+        click_button(page, "Add note")
+        expect(page.locator("output")).to_contain_text(expected)
+    assert len(mock.coordinator.changes) == change_count + 1
+
+
+def test_action_repeated_after_another_is_a_new_change(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["receiver"])
+    page.route("**/v1/roster", lose_response)
+    names = ["Quarantine", "Release", "Quarantine"]
+    for name in names:
+        click_button(page, name)
+        expect(page.locator("output")).to_contain_text(f"{name} failed")
+    assert [item.action.name.title() for item in mock.coordinator.changes[change_count:]] == names
+
+
+def test_outcome_shows_after_leaving_the_view(page, view_urls):
+    page.goto(view_urls["receiver"])
+    with hold_request(page, "**/v1/roster") as routes:
+        click_button(page, "Quarantine")
+    page.get_by_role("link", name="Activity").click()
+    expect(page.get_by_label("Frequency")).to_be_visible()
+    refuse_request(routes[0])
+    expect(page.locator("#outcomes")).to_contain_text("Quarantine failed: overloaded")
+
+
+@pytest.mark.parametrize(
+    ("view", "label", "text", "action", "expected"),
+    [
+        ("incident", DURATION_LABEL, "730 d", "Suppress", "exceeds the limit of 366 d"),
+        ("incident", DURATION_LABEL, "0 s", "Suppress", "must be longer than 0 s"),
+        ("incident", DURATION_LABEL, "2 h", "Acknowledge", "applies only to Suppress"),
+        ("incident", "Note", " ", "Add note", "Note: enter the text"),
+        ("incident", "Note", "x" * 5000, "Add note", "exceed the limit of 4,000"),
+        ("receiver", "Reason", "x" * 1001, "Quarantine", "exceed the limit of 1,000"),
+    ],
+    ids=lambda value: value[:12],
+)
+def test_refused_action_names_its_field(page, view_urls, view, label, text, action, expected):
+    page.goto(view_urls[view])
+    page.get_by_label(label).fill(text)
+    click_button(page, action)
+    expect(page.locator("form.actions")).to_contain_text(expected)
+    expect(page.get_by_label(label)).to_be_focused()
+    expect(page.get_by_label(label)).to_have_value(text)
+
+
+@pytest.mark.parametrize(
+    ("fragment", "expected"),
+    [
+        ("incidents?id=abc", '"abc" is not an incident id'),
+        ("incidents?region=west", "not one of the options"),
+        ("activity?frequency=&time=now", "Frequency: enter a value"),
+        ("activity?frequency=130MHz&tolerance=900d", "Time tolerance: 900d exceeds the limit"),
+        ("locate?from=&high=130MHz", "Low frequency: enter a value"),
+    ],
+)
+def test_refused_query_names_the_cause(page, fragment, expected):
+    page.goto(f"/#{fragment}")
+    expect(page.locator("main")).to_contain_text(expected)
