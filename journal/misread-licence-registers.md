@@ -12,6 +12,7 @@ Found by independent testers (models). Most of these hid an unlicensed emitter. 
 | A file cut in mid-row replaced the table | Short rows were padded | An incomplete last row without a line end is refused |
 | 40 of 43 rows vanished above a second header | Every row above the best header was a title | A licence or header there is refused |
 | A row commented out with `#` loaded | Ids may start with `#` | A mixture of both forms is refused |
+| Ditto marks (`"`) swallowed rows | Two of them quote the text between them | A cell that starts with a delimiter and holds a whole row is refused |
 | A second emission designator was dropped | Only some separators were known | Any punctuation separates |
 | An expiry at `00:00:00` UTC lasted another day | Midnight always meant a date | It is an instant in a column with other times |
 | A radius of `80.000` m became 80 m beside decimal commas | Each quantity chose its decimal mark alone | A decimal comma in any numeric column makes it ambiguous |

@@ -193,6 +193,7 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,low MHz,high MHz,expiry\nA,1,2,2099-12-31\nB,3,4,", "line 3 .* cut"),
         ("id,low MHz,high MHz\nA,1,2\nid,low MHz,high MHz,expiry\nB,3,4,\n", "line 1 .* above"),
         ("A,1,2\nid,low MHz,high MHz\nL,3,4\n", "line 1 .* above"),
+        ('id\tholder\tf MHz\nA\tFirm\t1\nB\t"\t2\nC\t"\t3\n', "line 3.* several rows"),
         ("id,f MHz\nA,1\n#B,2\n", "line 3 .* comment"),
         ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
         ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),

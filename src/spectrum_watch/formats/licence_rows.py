@@ -198,6 +198,12 @@ def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[tuple[int, 
     line = 1
     try:
         for row in reader:
+            is_multiline = strict and reader.line_num > line
+            if is_multiline and any(
+                cell.count(delimiter) >= len(row) - 1 > 0 and cell[0] in f"{delimiter}\r\n"
+                for cell in row
+            ):
+                raise csv.Error("a quoted cell holds several rows")  # Two ditto marks cause that.
             yield line, row
             line = reader.line_num + 1
     except csv.Error as error:
