@@ -90,3 +90,10 @@ def test_frame_continues_if_late_answers_refute_that_the_band_is_overfull(large_
     last = collect_iteration(large_band, frame, plan_query(shape, overfull, policy))
     assert verify_frame(shape, [*overfull, last]).saturated
     assert verify_frame(shape, [*refuted, last]) is None
+
+
+def test_measured_term_overrules_a_low_vote(large_band):
+    frame, truth = large_band.create_frame(0, 1, (15, 15))
+    iteration = collect_iteration(large_band, frame, create_query((), truth))
+    iteration.total.votes[truth[0]] = 0
+    assert verify_frame(large_band.shape, [iteration]) is None

@@ -82,6 +82,9 @@ def _rule_out_others(
     criterion: Criterion, table: TermTable, votes: _Votes, row: int, ceiling: float
 ) -> bool:
     """Return whether only the ordered candidates that state `row` reports can reach `ceiling`."""
+    for column, term in enumerate(table.terms[row]):  # A measured term overrules a vote.
+        if not (math.isnan(term) or _is_accounted_for(criterion, table, row, ceiling, column)):
+            return False
     for index in range(len(votes.scans) - 1, -1, -1):
         scan = votes.scans[index]
         floor = compute_vote_floor(

@@ -31,6 +31,10 @@ from spectrum_watch.recovery.statistics import MAX_PROJECTION_COUNT
 LAW_POINT_COUNT = 48
 _MAX_LISTED_COUNT = 384
 _MIN_LISTED_DEVIATION = 2.0
+_MAX_IDLE_DEVIATION = 5.0
+_MAX_EXTRA_MARGIN = 4.0
+"""Half of a floor's excess over the idle votes, up to this, covers terms that follow no tabulated
+law. It costs little, since the planner lists channels with such votes anyway."""
 
 LAW_TYPE = np.dtype(
     [
@@ -187,7 +191,8 @@ def compute_vote_floor(
     excess = (interpolate(term, law.terms, law.min_means) - law.means[0]) * count
     if criterion.is_coherent:  # The other voters' terms may be under an idle channel's.
         excess -= max(scan.voter_count - count, 0) * law.means[0]
-    return float(excess / compute_idle_deviation(scan, count))
+    floor = excess / compute_idle_deviation(scan, count)
+    return float(floor - min(max(floor - _MAX_IDLE_DEVIATION, 0) / 2, _MAX_EXTRA_MARGIN))
 
 
 @compile_leaf
