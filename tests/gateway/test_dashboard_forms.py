@@ -119,7 +119,7 @@ def test_refused_action_names_its_field(page, view_urls, view, label, text, acti
         ("incidents?id=abc", '"abc" is not an incident id'),
         ("incidents?region=west", "not one of the options"),
         ("activity?frequency=&time=now", "Frequency: enter a value"),
-        ("activity?frequency=130MHz&tolerance=900d", "Time tolerance: 900d exceeds the limit"),
+        ("activity?frequency=130MHz&tolerance=9000d", "Time tolerance: 9000d exceeds the limit"),
         ("locate?from=&high=130MHz", "Low frequency: enter a value"),
     ],
 )
