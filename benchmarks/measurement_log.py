@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Configuration
@@ -89,5 +90,6 @@ def run_benchmark(directory: Path) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
+    threadpool_limits(1)  # As in a receiver.
     with tempfile.TemporaryDirectory(dir=parser.parse_args().directory) as temporary:
         run_benchmark(Path(temporary))

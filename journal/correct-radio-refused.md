@@ -3,6 +3,8 @@
 **Found by.** An independent tester (a model). Its receiver had booted with a late clock before the
 servers, or restarted behind a tunnel with 400 ms each way.
 
+A pause of the receiver just as its first request arrived had the same effect.
+
 **Cause.** Neither the wall clock nor TCP's round trip, which ends at the tunnel, is an upper bound
 of the cluster's time.
 

@@ -13,3 +13,8 @@ methods convert their frame.
 
 **Tests.** `test_frame_that_recurs_after_a_clock_step_is_a_conflict_and_keeps_the_first_values`,
 `test_backlog_of_many_bursts_is_resent_in_order`.
+
+Another tester found two more by reading. The client kept a reference to a float32 matrix, which the
+caller could change; it now copies it (`test_caller_may_reuse_the_matrix_array`). Polls over a second
+apart were taken for pauses, so a silent link never timed out; `poll` now checks the timeout after
+reading (`test_radio_that_is_rarely_polled_detects_a_silent_link`).

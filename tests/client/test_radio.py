@@ -1,5 +1,7 @@
 """The `Radio` client against a real receiver process."""
 
+import select
+import socket
 import time
 
 import numpy as np
@@ -7,13 +9,17 @@ import pytest
 
 from spectrum_watch.client.radio import MAX_BURST_COUNT, Radio, RadioMachine
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.ingest import Refusal, RefusalReason
+from spectrum_watch.protocol.ingest import Matrix, Refusal, RefusalReason, Setup
+from tests.live_cluster import wait_until
 from tests.peers import (
     BAND,
+    RADIO,
     RECEIVER,
+    Peer,
     create_tiny_cluster,
     generate_matrix,
     generate_values,
+    get_address,
     run_node,
 )
 from tests.receiver.ingest_driver import IngestDriver, create_measurement
@@ -108,3 +114,28 @@ def test_frame_that_recurs_after_a_clock_step_is_a_conflict_and_keeps_the_first_
     assert results == [Refusal(5, RefusalReason.CONFLICT)]
     assert machine.unacknowledged == {5: create_measurement(5)}
     assert machine.counters == {"sent": 2, "conflict": 1}
+
+
+def test_caller_may_reuse_the_matrix_array():
+    matrix = generate_matrix().copy()
+    machine = RadioMachine(BAND, RECEIVER, matrix, None)
+    matrix[:] = 0
+    machine.handle_message(RECEIVER, Setup(*matrix.shape, BAND.frame_period_ms, None), 0)
+    assert machine.outbox == [(RECEIVER, Matrix(generate_matrix().tobytes()))]
+
+
+def test_radio_that_is_rarely_polled_detects_a_silent_link(tmp_path, monkeypatch):
+    cluster, matrix = create_tiny_cluster(tmp_path, link_timeout_ms=60_000), generate_matrix()
+    with (
+        socket.create_server(get_address(cluster, RECEIVER)) as listener,
+        Radio(cluster, 0, matrix) as radio,
+    ):
+        wait_until(lambda: radio.poll() or select.select([listener], [], [], 0)[0])
+        with Peer(cluster, listener.accept()[0]) as receiver:
+            receiver.send_hello(RECEIVER, peer_role=RADIO.role)
+            receiver.send(IngestDriver().ingest.describe_setup())
+            wait_until(lambda: radio.poll() or radio.is_ready)
+            later = time.monotonic() + 61
+            monkeypatch.setattr(time, "monotonic", lambda: later)
+            radio.poll()
+            assert not radio.is_ready

@@ -226,9 +226,12 @@ def test_radio_is_read_without_delay_while_no_requests_arrive():
 def test_hung_write_is_reported_until_it_ends():
     driver = Driver()
     writes = driver.start_commit()
+    driver.deliver(RADIO, create_constant(5, np.nan))
     driver.now += STALLED_WRITE_S
     driver.start_commit()
-    assert "write to the measurement log has taken" in take_health(driver).problem
+    health = take_health(driver)
+    assert "write to the measurement log has taken" in health.problem
+    assert health.radio_condition == "invalid_values"
     driver.machine.finish_commit(writes, None)
     driver.commit()
     assert take_health(driver).problem is None

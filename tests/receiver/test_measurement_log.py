@@ -170,6 +170,15 @@ def test_repeated_buffer_is_invalid_after_a_restart_and_a_gap(capacity, damage):
     assert driver.get_outcome(6000) is Outcome.INVALID
 
 
+def test_resend_that_leaves_out_acknowledged_frames_is_no_repetition():
+    driver = IngestDriver()
+    driver.send_frames(6)
+    driver.commit()
+    driver.restart()
+    driver.send_messages(create_measurement(5), create_measurement(7, seed=5))
+    assert driver.ingest.classify_span(5, 8) is Outcome.STORED
+
+
 def test_repetition_of_a_closed_frame_is_invalid():
     driver = IngestDriver()
     driver.observe_cluster(50)
@@ -479,7 +488,7 @@ def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(w
     files = {path.name: path.read_bytes() for path in paths}
     expected = storage.read_version_1_log(files, 64)
     assert len(expected) > 50
-    driver = IngestDriver(files, **asdict(configuration))
+    driver = IngestDriver(files, **asdict(configuration) | {"measurement_log_frames": 50})
     driver.observe_cluster(0, max(expected) + 1)
     assert driver.commit("No space left on device") == []
     driver.apply_writes(driver.start_commit()[:write_count])
@@ -488,3 +497,6 @@ def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(w
         assert {frame: driver.ingest.get_measurement(frame) for frame in expected} == expected
         assert driver.commit() == []
     assert files["matrix"].startswith(b'{"format_version":2')
+    driver.observe_cluster(frame := max(expected) + 1)
+    driver.now = 1000
+    assert driver.send_frames(frame) + driver.commit() == [Acknowledgement([frame])]

@@ -67,8 +67,8 @@ class RadioMachine(StateMachine):
         self._receiver = receiver
         self._on_result = on_result
         shape = (band.projection_count, band.channel_count)
-        self._matrix = _convert_array("matrix", matrix, shape)
-        digest = hashlib.sha256(self._matrix.tobytes()).digest()
+        self._matrix = _convert_array("matrix", matrix, shape).tobytes()
+        digest = hashlib.sha256(self._matrix).digest()
         self._setup = Setup(*shape, band.frame_period_ms, digest)
 
     def submit(self, measurement: Measurement) -> None:
@@ -109,7 +109,7 @@ class RadioMachine(StateMachine):
             self._discard_closed_frames(setup.saved_end_frame)
             self.unsent.extend(self.unacknowledged.values())
         elif setup.matrix_digest != self._setup.matrix_digest:
-            self.send(self._receiver, Matrix(self._matrix.tobytes()))
+            self.send(self._receiver, Matrix(self._matrix))
         else:
             raise ProtocolError(f"the receiver has another band: {setup}")
 
@@ -190,6 +190,10 @@ class Radio:
         if link := self._server.peers.get(self._receiver):
             self._server.drain_link(link, time.monotonic())
         self._server.step()
+        if (now := time.monotonic()) > self._poll_time + POLL_PERIOD_S:
+            # That step took the caller's delay for a pause, and so checked no timeout.
+            self._server.maintenance_time = now
+            self._server.step()
         self._poll_time = time.monotonic() + POLL_PERIOD_S
 
     def wait_until_ready(self, timeout_s: float = 30) -> None:

@@ -89,6 +89,9 @@ class Ingest:
         self._absent_end_frame = 0
         self._previous = self._store.find_preceding(FRAME_LIMIT)
         """The frame and values of the radio's last measurement, whether stored or refused."""
+        self._highest_frame = self._previous[0]
+        """No stored frame is higher. A resend leaves out the stored ones that were acknowledged."""
+        self._uninspected: dict[int, bytes] = {}
         self._skipped_end_frame = 0
         self._reported_skip_end_frame = 0
         """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
@@ -279,17 +282,23 @@ class Ingest:
         self._reported_skip_end_frame = max(self._reported_skip_end_frame, end)
         return Outcome.SKIPPED
 
+    def inspect_radio(self, now: float) -> None:
+        """Update the clock estimates and the diagnosis. `start_commit` includes this."""
+        self._update_clock(now)
+        if current := self._store.current:
+            batch, self._uninspected = self._uninspected, {}
+            self._diagnostics.inspect_batch(current.pursuit.matrix, batch, current.valid, now)
+
     def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
-        self._update_clock(now)
-        if (current := self._store.current) is None:
+        self.inspect_radio(now)
+        if self._store.current is None:
             return []
         self._arrivals.remove_frames(0, self.closed_end_frame)
         writes = self._store.discard_frames(self._closed)
         # The arrival times must be on disk before their measurements.
         writes += self._state_file.prepare_writes(self._arrivals.runs)
         writes += self._commit.prepare_writes(self._closed, self._arrivals.early, now)
-        self._diagnostics.inspect_batch(current.pursuit.matrix, current.writing, current.valid, now)
         return writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -338,18 +347,19 @@ class Ingest:
         assert current is not None
         preceding = self._find_preceding_values(first_frame)
         for frame, values in enumerate(measurements, first_frame):
-            current.unwritten[frame] = values
+            current.unwritten[frame] = self._uninspected[frame] = values
             if values != preceding and is_valid_measurement(values):
                 current.valid[frame] = values
             preceding = values
         self._previous = frame, values
         self.newest_frame = max(self.newest_frame, frame)
+        self._highest_frame = max(self._highest_frame, frame)
         self._last_refusal = None
 
     def _find_preceding_values(self, frame: int) -> bytes:
         """A radio that repeats its buffer does so across gaps, refusals and restarts too."""
         previous_frame, values = self._previous
-        if previous_frame == frame - 1 or self.newest_frame <= previous_frame < frame:
+        if previous_frame == frame - 1 or self._highest_frame <= previous_frame < frame:
             return values
         stored_frame, stored_values = self._store.find_preceding(frame)
         is_after_step = previous_frame > frame and not stored_values  # The radio's clock went back.
@@ -415,5 +425,7 @@ class Ingest:
             self._store.select_matrix(values)
         except InputError as error:
             raise ProtocolError(str(error)) from None
+        self._uninspected = {}
         if current is None:  # The log could not be read while the matrix's file was damaged.
             self._previous = self._store.find_preceding(FRAME_LIMIT)
+            self._highest_frame = self._previous[0]

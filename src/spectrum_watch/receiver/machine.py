@@ -99,6 +99,7 @@ class Receiver(StateMachine):
         self.commit_time = 0.0
         """When the next group commit is due."""
         self.is_committing = self._is_write_stalled = False
+        self._maintained_at = 0.0
         self._tasks: list[_OpenTask] = []
         """New tasks, and those of frames that had not ended."""
         self._held: list[_OpenTask] = []
@@ -277,17 +278,20 @@ class Receiver(StateMachine):
             period = self._commit_period_s
             elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
             self.commit_time = now + period - elapsed_s
-            saved_end_frame = self.ingest.saved_end_frame
-            held = self._held[-MAX_HELD_COUNT:]
-            self._held = [item for item in held if item[1] >= saved_end_frame]
-            self._report_health()
+            self._run_maintenance(now)
             self.writes = self.ingest.start_commit(now)
             self.is_committing = bool(self.writes)
-        elif now >= self.commit_time + STALLED_WRITE_S and not self._is_write_stalled:
-            self._is_write_stalled = True
-            self._report_health()
+        elif self.is_committing and now >= self._maintained_at + self._commit_period_s:
+            self._is_write_stalled = now >= self.commit_time + STALLED_WRITE_S
+            self.ingest.inspect_radio(now)
+            self._run_maintenance(now)
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
+
+    def _run_maintenance(self, now: float) -> None:
+        self._maintained_at, saved_end_frame = now, self.ingest.saved_end_frame
+        self._held = [item for item in self._held[-MAX_HELD_COUNT:] if item[1] >= saved_end_frame]
+        self._report_health()
 
     def _add_level_sample(self, frame: int) -> None:
         if values := self.ingest.get_measurement(frame):
