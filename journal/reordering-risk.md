@@ -1,5 +1,7 @@
 # Accepting a reordering by its risk
 
+The rule below was removed: see `reordering-accepted-wrong-state.md`.
+
 **Problem.** The margins of skips and reorderings (`path-rule.md`) fell to zero by iteration 6, and a
 frame ended unverified at iteration 8, or at iteration 3 while maps were overdue. `weak-hopping` with
 100 receivers matched in 98.4% of frames, and in 33.5% under a backlog. The cut for overdue maps was

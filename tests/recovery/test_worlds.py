@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.fusion import Fleet, Schedule
+from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from benchmarks.worlds import (
     MATRIX_FAMILIES,
     World,
@@ -16,7 +16,14 @@ from benchmarks.worlds import (
 )
 from spectrum_watch.recovery import planner
 from spectrum_watch.recovery.iteration import Iteration
-from spectrum_watch.recovery.query import MAX_SKETCH_COUNT, Query
+from spectrum_watch.recovery.query import (
+    MAX_SKETCH_COUNT,
+    REPORT_MEMBERS,
+    REPORT_UNORDERED,
+    Query,
+    State,
+)
+from spectrum_watch.recovery.verifier import is_coherent, is_overfull
 
 HOPPING = World(0, wide_area_count=20, wide_area_db=(20, 30), hop_period=1)
 COHERENT_FAMILIES = {
@@ -40,6 +47,24 @@ def test_carrier_that_does_not_fade():
 def test_correlated_columns_do_not_make_a_band_overfull(family):
     result = compare_world(replace(HOPPING, matrix_family=family), 15)
     assert (result.mismatch_count, result.saturated_count) == (0, 0)
+
+
+def test_leakage_too_weak_for_the_sketches_does_not_make_a_band_overfull():
+    """The 20 channels' neighbours stand out until those are fitted."""
+    world = World(
+        2, 300, "filtered", wide_area_count=0, mast_count=20, mast_width=1, mast_spacing=4,
+        near_count=300, channel_count=1024,
+    )  # fmt: skip
+    matrices = np.array([create_matrix(world, receiver) for receiver in range(300)])
+    (frame,), (occupied,) = create_frames(world, matrices, 1)
+    neighbours = tuple((channel + offset) % 1024 for channel in occupied for offset in (-1, 1))
+    states = tuple(
+        State(2**20 - 1 & ~(1 << index), REPORT_UNORDERED | REPORT_MEMBERS) for index in range(21)
+    )
+    fleet, query = Fleet(matrices), Query(tuple(occupied), neighbours, states)
+    iterations = [Iteration(query, fleet.collect(query, encode_measurements(frame)))] * 2
+    assert not is_coherent(fleet.shape, iterations)
+    assert not is_overfull(fleet.shape, iterations)
 
 
 def test_idle_channel_that_wins_only_in_an_early_state():

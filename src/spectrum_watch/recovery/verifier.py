@@ -27,6 +27,7 @@ from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.path import verify_path
 from spectrum_watch.recovery.kernels.results import describe_others
 from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA
+from spectrum_watch.recovery.kernels.terms import list_decisive_terms
 from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, Votes
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
 from spectrum_watch.recovery.progress import Progress
@@ -106,28 +107,34 @@ def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
     """
     if len(iterations) < 2 or is_coherent(shape, iterations):
         return False
-    peaks = _find_peak_fractions(shape, iterations, _OCCUPIED_FRACTION)
-    return len(peaks) > shape.max_support_size
+    return len(_find_occupied_channels(shape, iterations)) > shape.max_support_size
 
 
 def list_confirmed_channels(shape: Shape, iterations: Sequence[Iteration]) -> list[int]:
-    """Return the channels whose exact score passed the threshold in any state, the best first."""
-    peaks = _find_peak_fractions(shape, iterations, 1.0)
-    return sorted(peaks, key=lambda channel: (-peaks[channel], channel))
+    """Return the occupied channels that passed the threshold in any state, the best first."""
+    peaks = _find_occupied_channels(shape, iterations)
+    confirmed = [channel for channel, peak in peaks.items() if peak >= 1]
+    return sorted(confirmed, key=lambda channel: (-peaks[channel], channel))
 
 
-def _find_peak_fractions(
-    shape: Shape, iterations: Sequence[Iteration], min_fraction: float
-) -> dict[int, float]:
-    """Return by channel the best excess over an idle term, as a fraction of the threshold's."""
+def _find_occupied_channels(shape: Shape, iterations: Sequence[Iteration]) -> dict[int, float]:
+    """Return the channels that stand out in the largest state of their latest planned query, and
+    their best excess over an idle term in any state, as a fraction of the threshold's.
+
+    In a smaller state, the leakage of an unfitted channel can make an idle one stand out.
+    """
     peaks: dict[int, float] = {}
+    is_occupied: dict[int, bool] = {}
     for iteration in iterations[-USED_ITERATION_COUNT:]:
+        if iteration.query.is_last or iteration.query.is_elimination:
+            continue
         count, table, *_ = iteration.decode_evidence(shape)
         unit = create_criterion(shape, count).threshold - 1
-        for channel, term in zip(table.channels.tolist(), table.peak_terms.tolist(), strict=True):
-            if term - 1 >= unit * peaks.get(channel, min_fraction):
-                peaks[channel] = (term - 1) / unit
-    return peaks
+        columns = table.channels, table.peak_terms, list_decisive_terms(table, 1.0)
+        for channel, peak, term in zip(*[column.tolist() for column in columns], strict=True):
+            is_occupied[channel] = term - 1 >= unit * _OCCUPIED_FRACTION
+            peaks[channel] = max((peak - 1) / unit, peaks.get(channel, 0.0))
+    return {channel: peak for channel, peak in peaks.items() if is_occupied[channel]}
 
 
 def _ends_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:

@@ -1,0 +1,16 @@
+# Copies of a matrix passed, and tiny independent ones did not
+
+**Found by** an independent tester (a model): at 16 × 128, matrices correlated by 0.75 contributed, and independent ones
+of tiny bands were excluded. Copies with permuted rows or other column signs were a recorded limit.
+
+**Cause.** A small matrix had a hash of only 128 bits, and one of under 128 entries a constant hash. The hash also
+depended on each entry's position and sign, which no term does.
+
+**Fix.** The entry hash always has 512 bits, and its limit allows for the chance correlation of small matrices. A
+second hash covers the squared correlations between columns. Its first version took the sketches' signs, which
+independent matrices behind the same filter largely share; it takes a low-order bit instead.
+
+**Cost.** A fingerprint has 98 bytes instead of 64. A copy that is both transformed and changed by more than a few
+percent still passes, as does a transformed one with N < 4M.
+
+**Tests.** `tests/coordinator/test_similarity.py`.

@@ -1,0 +1,17 @@
+# One radio's spur can create a channel in a small roster (open)
+
+**Found by** an independent tester (a model): 16 of 2,500 maps with 20 of 32 receivers, and 41 of 600 with all 56 at M = 96.
+
+**Cause.** The minimum roster compared one term of M plus the others' *mean* with the threshold. Their variance
+takes the score over it. The reference lists the same channel.
+
+**Partly fixed.** `init` now refuses a roster in which that happens in over 5% of the frames at 60% participation.
+Above M = 64 it had been up to half. Existing clusters keep the old minimum. A limit of 1e-6 would need 257 receivers
+at 64 × 4,096, and rosters of 32 must keep working.
+
+**Failed attempt.** Removing channels that rest on one receiver also removes emitters next to one. Even with every
+receiver's term known, that made up to 4.7% of fault-free maps differ from SOMP
+(`experiments/single_receiver_filter.py`), against the promised 1%.
+
+**Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`; the
+expected failure `test_one_spur_creates_no_channel_among_20_contributors` in `tests/recovery/test_fusion.py`.
