@@ -44,6 +44,9 @@ class Signer:
         self._mac_key = HKDF(hashes.SHA256(), 32, None, b"spectrum-watch mac").derive(
             str(key.private_numbers().private_value).encode()
         )
+        validity = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+        self.valid_times = range(*(int(time.timestamp()) for time in validity))
+        """The Unix times at which the certificate is valid."""
         self.identity = _get_identity(certificate)
         self.certificate = certificate.public_bytes(serialization.Encoding.DER)
 

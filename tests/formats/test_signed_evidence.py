@@ -73,10 +73,12 @@ class SigningCluster(SimulatedCluster):
             self.configuration, segment, frames, checkpoint, node and self.load_signer(node)
         )
 
-    def verify_bytes(self, data):
+    def verify_bytes(self, data, allow_unsigned=False):
         path = self.files.directory / "bundle"
         path.write_bytes(data)
-        report_bundle(path, self.files.authority_path, None, as_json=False)
+        report_bundle(
+            path, self.files.authority_path, None, as_json=False, allow_unsigned=allow_unsigned
+        )
 
 
 @pytest.fixture
@@ -171,6 +173,31 @@ def test_edited_location_fails_with_a_recomputed_checksum(cluster):
 def test_bundle_needs_a_gateway_signature(cluster, node, cause):
     with pytest.raises(InputError, match=cause):
         cluster.verify_bytes(cluster.export_records(cluster.read_records(), node))
+
+
+def test_holders_alone_vouch_for_the_records_of_an_archive_without_keys(cluster, capsys):
+    records = cluster.read_records()
+    cluster.verify_bytes(cluster.export_records(records, None), allow_unsigned=True)
+    assert "but no gateway signed the file" in capsys.readouterr().out
+    records[3] = replace(records[3], channels=(17,))
+    with pytest.raises(InputError, match="not those that were signed"):
+        cluster.verify_bytes(cluster.export_records(records, None), allow_unsigned=True)
+
+
+def test_holder_whose_clock_is_outside_its_certificate_signs_validly(cluster):
+    cluster.holders[0].clock_step_s -= 2 * 86_400
+    for process in cluster.holders[3:]:
+        process.stop()
+    cluster.world.run_for(1)
+    cluster.verify_bytes(cluster.export_records(cluster.read_records()))
+
+
+def test_later_checkpoint_covers_the_frames_of_an_invalid_one(cluster, monkeypatch):
+    monkeypatch.setattr(Signer, "sign_text", lambda *_: b"invalid")
+    cluster.world.run_for(1)
+    monkeypatch.undo()
+    cluster.world.run_for(1)
+    cluster.verify_bytes(cluster.export_records(cluster.read_records()))
 
 
 def test_bundle_of_another_authority_fails(cluster, tmp_path):

@@ -168,3 +168,17 @@ def test_restore_names_the_changes_that_it_discards(directory, capsys):
 def test_holder_with_a_map_log_is_not_replaced(directory):
     with pytest.raises(InputError, match="has a map log"):
         replace_holder(directory, 0)
+
+
+def test_refused_host_leaves_the_configuration_unchanged(directory):
+    expected = (directory / "cluster.toml").read_bytes()
+    with pytest.raises(InputError, match="tls = false"):
+        replace_holder(directory, 1, "server.example")
+    assert (directory / "cluster.toml").read_bytes() == expected
+
+
+def test_restore_deletes_the_copy_of_a_killed_one(directory):
+    back_up_log(directory, directory / "maps.backup", 0)
+    (directory / "data/holder-1/.partial-1").mkdir(parents=True)
+    restore_log(directory, directory / "maps.backup", 1)
+    assert [path.name for path in (directory / "data/holder-1").iterdir()] == [DATABASE_NAME]

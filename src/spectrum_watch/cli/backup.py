@@ -8,13 +8,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
+from msgspec.structs import asdict
 
 from spectrum_watch.cli.cluster import check_hosts
 from spectrum_watch.cli.options import ClusterArgument, console, show_progress
 from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.cluster.files import lock_directory, write_file
 from spectrum_watch.cluster.nodes import run_named_node
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, Configuration, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.records import Exclusion
@@ -84,15 +85,20 @@ def replace_holder(
             f"{data_directory} has a map log: start it with `spectrum-watch node`, or move it away"
         )
     if host not in (None, cluster.configuration.holders[holder].host):
-        _move_holder(directory / "cluster.toml", holder, str(host))
+        _move_holder(cluster, holder, str(host))
     console.print(f"Starting holder-{holder}. It copies the log from the other holders.")
     run_named_node(directory, f"holder-{holder}")
 
 
-def _move_holder(path: Path, holder: int, host: str) -> None:
+def _move_holder(cluster: Cluster, holder: int, host: str) -> None:
     import tomlkit
 
     check_hosts([host])
+    holders = list(cluster.configuration.holders)
+    holders[holder] = Endpoint(host, holders[holder].port)
+    fields: dict[str, Any] = asdict(cluster.configuration) | {"holders": tuple(holders)}
+    Configuration(**fields)  # Refuses an invalid endpoint before anything is written.
+    path = cluster.directory / "cluster.toml"
     document: Any = tomlkit.parse(path.read_text("utf-8-sig"))
     document["holders"][holder]["host"] = host
     write_file(path, document.as_string().encode())
@@ -110,7 +116,7 @@ def _report_undone_changes(cluster: Cluster, log_end: "LogEnd") -> None:
     for frame, description in sorted(changes):
         print(f"Discarded: {cluster.configuration.band.format_time(frame)} {description}")
     if not changes:
-        print("No gateway index on this machine has a later change; check /v1/changes elsewhere.")
+        print("No readable gateway index here has a later change; check /v1/changes elsewhere.")
 
 
 def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int, str]]:

@@ -25,19 +25,22 @@ def report_bundle(
             raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
     with error_console.status("Verifying"):
         bundle = verify_bundle(path, Authority(authority_path) if authority_path else None)
-    if allow_unsigned and not subscriber:
+    if allow_unsigned and bundle.unsigned_frames and not subscriber:
         raise InputError("--allow-unsigned needs --url or -C, to compare with the service")
     if bundle.signed_by and bundle.unsigned_frames and not allow_unsigned:
         raise InputError(
             f"{path} is not proven authentic: {_describe_unsigned(bundle)}. They were edited on "
-            "disk, or saved by version 0.1.0 or just before the holders restarted. "
+            "disk, or saved by an earlier version or without signing keys. "
             "--allow-unsigned only compares them with the service"
         )
     manifest, summary = bundle.manifest, bundle.summary
-    may_lack_signature = subscriber and (allow_unsigned or manifest.format_version == 1)
+    may_lack_signature = allow_unsigned or (subscriber and manifest.format_version == 1)
     if authority_path and not (bundle.signed_by or may_lack_signature):
         options = "--url or -C" if manifest.format_version == 1 else "--allow-unsigned"
-        raise InputError(f"{path} has no signature; {options} only compares it with the service")
+        raise InputError(f"{path} has no signature; {options} checks only its records")
+    has_incident = manifest.incident or manifest.licences or manifest.description
+    if has_incident and (authority_path or subscriber) and not bundle.signed_by:
+        raise InputError("only its signature can verify an incident's bundle, with --authority")
     if subscriber:
         _compare_with_service(bundle, subscriber)
     if as_json:
@@ -80,6 +83,9 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
         )
         for line in manifest.description:
             print(f"  {replace_unprintable(line)}")
+    elif not bundle.unsigned_frames:
+        print("A majority of the holders signed every record, but no gateway signed the file.")
+        print("NOT verified: the locations, the exporter, and that no recovered map is omitted.")
     elif is_compared:
         print("The receivers' locations match too. No signature was checked.")
         print(
@@ -105,8 +111,6 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
             )
     if bundle.signed_by:
         return  # The signature covers the locations, which the operator may have corrected since.
-    if manifest.incident or manifest.licences or manifest.description:
-        raise InputError("only its signature can verify an incident's bundle; give --authority")
     sites = [
         Site(item.latitude, item.longitude, item.region)
         for item in subscriber.get_fleet().receivers

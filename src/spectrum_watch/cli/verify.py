@@ -49,7 +49,10 @@ def verify_path(
     sample_count: SampleOption = 500,
     allow_unsigned: Annotated[
         bool,
-        typer.Option("--allow-unsigned", help="Accept unsigned frames that the service also has."),
+        typer.Option(
+            "--allow-unsigned",
+            help="Accept a file without a signature, and unsigned frames that the service has.",
+        ),
     ] = False,
     cluster_directory: ClusterOption = None,
     url: UrlOption = None,

@@ -60,15 +60,21 @@ class CheckpointAudit:
 
     def add_entry(self, entry: Entry) -> None:
         self._positions.appendleft((entry.record.end_frame, entry.hash))
-        self.add_checkpoint(entry.record.checkpoint)
+        self.add_checkpoint(entry.record.checkpoint, is_required=False)
 
-    def add_checkpoint(self, data: bytes) -> None:
+    def add_checkpoint(self, data: bytes, *, is_required: bool = True) -> None:
+        """Unless it `is_required`, one with invalid signatures merely covers no frame."""
         if not data or self._authority is None:
             return
         checkpoint = decode_checkpoint(data)
         if checkpoint.to_frame <= self._audited_end_frame:
             return
-        verify_checkpoint(self._authority, self._genesis_hash, checkpoint)
+        try:
+            verify_checkpoint(self._authority, self._genesis_hash, checkpoint)
+        except InputError:
+            if is_required:
+                raise
+            return
         if (checkpoint.to_frame, checkpoint.hash) not in self._positions:
             raise InputError(
                 f"the records before frame {checkpoint.to_frame} are not those that were signed"

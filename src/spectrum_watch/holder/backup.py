@@ -3,6 +3,7 @@
 A restored database is an old disk, which a holder treats like any other start.
 """
 
+import shutil
 import sqlite3
 import tempfile
 from collections.abc import Callable
@@ -21,6 +22,8 @@ from spectrum_watch.holder.store import (
 )
 from spectrum_watch.protocol.records import MapRecord, decode_record
 from spectrum_watch.protocol.replication import Position
+
+_PARTIAL_PREFIX = ".partial-"
 
 ReportProgress = Callable[[int, int], None]
 """Called with the verified and the total frame count."""
@@ -45,7 +48,12 @@ def create_backup(
 def restore_backup(
     genesis: Position, backup_path: Path, data_directory: Path, report_progress: ReportProgress
 ) -> LogEnd:
-    """Copy a backup into a data directory without a database, and return its commit index."""
+    """Copy a backup into a data directory without a database, and return its commit index.
+
+    The caller holds the directory's lock.
+    """
+    for directory in data_directory.glob(f"{_PARTIAL_PREFIX}*"):  # From a killed restore.
+        shutil.rmtree(directory)
     return _copy_database(genesis, backup_path, data_directory / DATABASE_NAME, report_progress)
 
 
@@ -58,7 +66,7 @@ def _copy_database(
         if path.exists() and (path == target or path.stat().st_size):
             raise InputError(f"{path} already exists; move it away first")
     target.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".partial-", dir=target.parent) as directory:
+    with tempfile.TemporaryDirectory(prefix=_PARTIAL_PREFIX, dir=target.parent) as directory:
         copy = Path(directory) / DATABASE_NAME
         try:
             with closing(SqliteStore(copy, genesis)) as store:

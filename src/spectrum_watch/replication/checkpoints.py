@@ -34,6 +34,7 @@ class CheckpointSigner:
 
     def __init__(self, configuration: Configuration, signer: "Signer") -> None:
         self._signer = signer
+        self._band = configuration.band
         self._genesis_hash = compute_genesis_hash(configuration)
         self._period_frames = max(CHECKPOINT_PERIOD_MS // configuration.band.frame_period_ms, 1)
         self._next_frame = 0
@@ -56,9 +57,12 @@ class CheckpointSigner:
             return None
         position = window.positions[window.find_record(frame - 1) + 1]
         self._next_frame = position.frame + 1
-        frames, seconds = range(from_frame, position.frame), int(unix_time)
+        frames, signer, seconds = range(from_frame, position.frame), self._signer, int(unix_time)
+        if seconds not in signer.valid_times:  # The frame's time does not depend on this clock.
+            seconds = int(self._band.get_start_time(position.frame))
+        if seconds not in signer.valid_times:
+            return None  # An invalid signature would displace a valid one from the checkpoint.
         text = format_statement(self._genesis_hash, frames, position.hash, seconds)
-        signer = self._signer
         signature = HolderSignature(
             frames.start, seconds, signer.certificate, signer.sign_text(text)
         )
