@@ -1,10 +1,10 @@
 """Every history query equals a brute-force pass over the maps, at any interval edges."""
 
+import asyncio
 import random
-import re
 from collections import Counter
 from datetime import UTC, datetime
-from itertools import chain, combinations, groupby
+from itertools import combinations, groupby
 
 import msgspec
 import numpy as np
@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from spectrum_watch import api
 from spectrum_watch.api import Licence
 from spectrum_watch.gateway.errors import CorruptIndexError
-from spectrum_watch.gateway.exports import generate_sigmf_part, split_frames
+from spectrum_watch.gateway.exports import Exporter
 from spectrum_watch.gateway.history import (
     alerts,
     blocks,
@@ -58,6 +58,22 @@ def build_index(log, directory, seed=0):
             target = min(position.end_frame + generator.choice([1, 70, 5000]), log.end_frame)
             end_frame = indexer.index_batch(reader, database, position, target).end_frame
     return reader
+
+
+def export_annotations(get_reader, frames):
+    """`get_reader` is called with each part's frames, before that part is read."""
+
+    class Pool:
+        async def iterate(self, job, frames, part):
+            for chunk in job(get_reader(part), frames, part):
+                yield chunk
+
+    async def download_file():
+        return b"".join(
+            [item async for item in Exporter(Pool()).generate_file("sigmf", frames, True)]
+        )
+
+    return msgspec.json.decode(asyncio.run(download_file()))["annotations"]
 
 
 class History:
@@ -253,7 +269,7 @@ def test_emission_pages_equal_one_pass(history, data):
             found += page.emissions
             if page.next_cursor is None:
                 break
-            cursor = parse_key(page.next_cursor)
+            cursor = emissions.parse_cursor(page.next_cursor)
     expected = [
         item
         for item in history.emissions
@@ -274,9 +290,7 @@ def test_emission_pages_equal_one_pass(history, data):
 @given(data=st.data())
 def test_sigmf_export_equals_one_pass(history, data):
     frames, _ = history.draw_query(data)
-    parts = (generate_sigmf_part(history.reader, frames, part) for part in split_frames(frames))
-    text = re.sub(rb"\[ *,", b"[", b"".join(chain.from_iterable(parts)))
-    annotations = msgspec.json.decode(text)["annotations"]
+    annotations = export_annotations(lambda _: history.reader, frames)
     starts = [item["core:sample_start"] for item in annotations]
     assert starts == sorted(starts)
     frame_samples = history.band.width_hz * history.band.frame_period_ms / 1000

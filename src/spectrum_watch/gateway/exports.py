@@ -10,9 +10,13 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, nullcontext
 from functools import partial
 from itertools import islice
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from spectrum_watch.api import ExportFormat
 from spectrum_watch.formats import maps_csv, sigmf
+from spectrum_watch.formats.emissions import Emission
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history import recovered
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
@@ -28,7 +32,34 @@ PARALLEL_PART_COUNT = 3
 WORKER_COUNT = MAX_EXPORT_COUNT - 1 + PARALLEL_PART_COUNT
 PART_FRAMES = 4 * BLOCK_FRAMES
 
-PartJob = Callable[[LogReader, range, range], Iterator[bytes]]
+
+class PartBoundary(NamedTuple):
+    """The emissions that cross a SigMF part's edges, in that part's snapshot of the index."""
+
+    entering: list[tuple[Emission, bytes]]
+    """Each with its annotation from the part's first frame."""
+    leaving: list[Emission]
+
+    def list_missing(self, end_frames: dict[int, int]) -> list[bytes]:
+        """Return the annotations that earlier parts lack, because maps were recovered since.
+
+        `end_frames` has each channel's last annotated end, and is updated.
+        """
+        missing = [
+            data
+            for item, data in self.entering
+            if any(end_frames.get(channel, 0) < item.end_frame for channel in _get_channels(item))
+        ]
+        for item in [item for item, _ in self.entering] + self.leaving:
+            end_frames |= dict.fromkeys(_get_channels(item), item.end_frame)
+        return missing
+
+
+def _get_channels(item: Emission) -> range:
+    return range(item.first_channel, item.last_channel + 1)
+
+
+PartJob = Callable[[LogReader, range, range], Iterator[bytes | PartBoundary]]
 """Takes the export's frames, and those of one part."""
 
 
@@ -65,17 +96,21 @@ class Exporter:
         return self._slots
 
     async def _generate_parts(self, job: PartJob, frames: range) -> AsyncGenerator[bytes]:
-        async def encode_part(part: range) -> list[bytes]:
+        async def encode_part(part: range) -> list[bytes | PartBoundary]:
             return [chunk async for chunk in self._pool.iterate(job, frames, part)]
 
         tasks = (asyncio.create_task(encode_part(part)) for part in split_frames(frames))
         pending = deque(islice(tasks, PARALLEL_PART_COUNT))
+        end_frames: dict[int, int] = {}
         try:
             while pending:
                 chunks = await pending.popleft()
                 pending += islice(tasks, 1)
                 for chunk in chunks:
-                    yield chunk
+                    if isinstance(chunk, PartBoundary):
+                        chunk = b"".join(chunk.list_missing(end_frames))
+                    if chunk:
+                        yield chunk
                     await asyncio.sleep(0)  # Sending does not yield to the live stream by itself.
         finally:
             for task in pending:
@@ -104,18 +139,38 @@ def generate_maps_part(
         yield from maps_csv.generate_rows(band, saved)
 
 
-def generate_sigmf_part(reader: LogReader, frames: range, part: range) -> Iterator[bytes]:
+def generate_sigmf_part(
+    reader: LogReader, frames: range, part: range
+) -> Iterator[bytes | PartBoundary]:
     band, is_first = reader.configuration.band, part.start == frames.start
     # The space keeps the download of an idle band from timing out.
     yield sigmf.encode_header(band, frames) if is_first else b" "
     with open_snapshot(reader, part.stop) as database:
         search, maps = EmissionSearch(reader, database), []
-        emissions = search.list_open(get_block_start(part.start)) if is_first else []
+        earlier = search.list_open(get_block_start(part.start))
+        emissions = list(earlier) if is_first else []
         for block_maps, block_emissions in search.replay_blocks(part):
             maps += [record for record in block_maps if record.frame in part]
             emissions += block_emissions
         recovered_maps = (item.record for item in recovered.read_maps(database, part))
         spans = sigmf.list_spans(read_regions(database), part, maps, recovered_maps)
+    entering = [
+        replace(
+            item,
+            start_frame=part.start,
+            end_frame=min(item.end_frame, frames.stop),
+            start_uncertain=True,
+        )
+        for item in ([] if is_first else earlier)
+        if item.end_frame > part.start
+    ]
+    yield PartBoundary(
+        [
+            (item, b"".join(sigmf.generate_annotations(band, frames, [], [item])))
+            for item in entering
+        ],
+        [item for item in emissions if item.end_frame > part.stop],
+    )
     yield from sigmf.generate_annotations(band, frames, spans, emissions)
     if part.stop == frames.stop:
         yield sigmf.FOOTER

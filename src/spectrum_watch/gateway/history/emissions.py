@@ -4,6 +4,7 @@ import sqlite3
 from collections.abc import Container, Iterator
 from heapq import merge
 from itertools import chain, groupby, islice
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,7 +21,7 @@ from spectrum_watch.gateway.history.database import (
 )
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
-from spectrum_watch.gateway.history.recovered import iterate_maps
+from spectrum_watch.gateway.history.recovered import iterate_maps, iterate_recovered_before
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.history.timeline import read_state
 from spectrum_watch.gateway.maps import encode_json
@@ -28,7 +29,24 @@ from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, decode_bitmap
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
+CURSOR_PATTERN = r"^[0-9]{1,15}-[0-9]{1,7}(-[0-9]{1,15}-[0-9]{1,7})?$"
+
 _decode_emission = msgspec.msgpack.Decoder(Emission).decode
+
+
+class EmissionCursor(NamedTuple):
+    """The first key not yet listed. Recovery can move an unlisted emission's start before it."""
+
+    frame: int
+    channel: int
+    log_frame: int = 0
+    """The first log position whose recovered maps the previous page lacked, or 0 if none can."""
+    moved_channel: int = 0
+    """The moved emissions below this channel have been listed."""
+
+
+def parse_cursor(text: str) -> EmissionCursor:
+    return EmissionCursor(*map(int, text.split("-")))
 
 
 def read_emissions(
@@ -36,7 +54,7 @@ def read_emissions(
     frames: range,
     channels: range,
     min_frame_count: int,
-    cursor: Key | None,
+    cursor: EmissionCursor | None,
     limit: int,
     stale_s: float | None = None,
     origin: OriginQuery = ANY_ORIGIN,
@@ -58,7 +76,7 @@ def find_emissions(
     frames: range,
     channels: range,
     min_frame_count: int,
-    cursor: Key | None,
+    cursor: EmissionCursor | None,
     limit: int,
     origin: OriginQuery = ANY_ORIGIN,
 ) -> tuple[list[api.Emission], str | None]:
@@ -66,7 +84,7 @@ def find_emissions(
     band, search = reader.configuration.band, EmissionSearch(reader, database)
     origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
     origins.check_region(origin.region)
-    cursor = cursor or (0, 0)
+    cursor = cursor or EmissionCursor(0, 0)
     block_frame = blocks.get_block_start(max(frames.start, cursor[0]))
     remaining = range(block_frame, frames.stop)
     candidates = chain(
@@ -75,7 +93,7 @@ def find_emissions(
         if min_frame_count > BLOCK_FRAMES
         else search.iterate_replayed(remaining, channels),
     )
-    matches = (
+    matches: Iterator[Emission] = (
         item
         for item in candidates
         if item.end_frame - item.start_frame >= min_frame_count
@@ -83,16 +101,23 @@ def find_emissions(
         and item.last_channel >= channels.start
         and item.start_frame < frames.stop
         and item.end_frame > frames.start
-        and get_key(item) >= cursor
+        and (get_key(item) >= cursor[:2] or search.has_moved(item, cursor))
         and (origin.region is None or origins.find_region(*_get_extent(item)) == origin.region)
     )
-    found = list(islice(matches, limit + 1))
+    moved = []
+    for item in matches:
+        if get_key(item) >= cursor[:2]:
+            matches = chain([item], matches)
+            break
+        moved.append(item)
+    moved.sort(key=lambda item: item.first_channel)
+    found = list(islice(chain(moved, matches), limit + 1))
     next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
     emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
     search.check_complete(found)
     for emission in emissions if origin.locate else ():
         emission.origin = origins.find_origin(*_get_extent(emission))
-    return emissions, format_key(next_key) if next_key else None
+    return emissions, search.format_cursor(cursor, next_key) if next_key else None
 
 
 def _get_extent(item: Emission | api.Emission) -> tuple[range, range]:
@@ -106,10 +131,31 @@ class EmissionSearch:
         self._reader, self._database = reader, database
         position = read_position(database)
         assert position is not None
-        self._end_frame = position.end_frame
+        self._end_frame, self._unrecovered = position.end_frame, position.unrecovered
         self._all_channels = range(reader.configuration.band.channel_count)
         self.ongoing = merge_runs(read_state(database, FRAME_LIMIT).runs)
         self.unsearched_key: Key | None = None
+
+    def has_moved(self, item: Emission, cursor: EmissionCursor) -> bool:
+        """Return whether only maps recovered since the previous page put `item` before `cursor`."""
+        channel = item.first_channel
+        if not cursor.log_frame or item.end_frame <= cursor.frame or channel < cursor.moved_channel:
+            return False
+        frames = range(item.start_frame, cursor.frame + (channel < cursor.channel))
+        maps = chain(
+            self._reader.iterate_records(frames.start, frames.stop),
+            iterate_recovered_before(self._database, frames, cursor.log_frame),
+        )
+        return not any(channel in record.channels for record in maps)
+
+    def format_cursor(self, previous: EmissionCursor, key: Key) -> str:
+        """Return the cursor of the page that starts with the emission at `key`."""
+        fields: tuple[int, ...] = key
+        if key < previous[:2]:
+            fields = previous._replace(moved_channel=key[1])
+        elif self._unrecovered and self._unrecovered[0][0] <= key[0]:
+            fields = EmissionCursor(*key, self._end_frame)
+        return "-".join(map(str, fields))
 
     def check_complete(self, emissions: list[Emission]) -> None:
         """Fail if one of `emissions` is open only because the index lags behind the log."""

@@ -74,6 +74,15 @@ def read_maps(database: sqlite3.Connection, frames: range, limit: int = -1) -> I
     return (_decode_row(*row) for row in rows)
 
 
+def iterate_recovered_before(
+    database: sqlite3.Connection, frames: range, log_frame: int
+) -> Iterator[MapRecord]:
+    """Yield the recovered maps of `frames` that records before `log_frame` carry."""
+    query = "SELECT data FROM recovered_maps WHERE frame >= ? AND frame < ? AND log_frame < ?"
+    for (data,) in database.execute(query, (frames.start, frames.stop, log_frame)):
+        yield decode_record(decompress(data))
+
+
 def list_log_frames(database: sqlite3.Connection, frames: range) -> list[int]:
     """Return the frames of the records that carry the recovered maps of `frames`."""
     query = "SELECT DISTINCT log_frame FROM recovered_maps WHERE frame >= ? AND frame < ?"

@@ -79,7 +79,9 @@ class OriginParameters(Parameters):
 
 class EmissionParameters(SpectrumParameters, OriginParameters):
     min_duration_s: float = Field(0, ge=0, le=1e9)
-    cursor: Cursor = None
+    cursor: str | None = Field(
+        None, pattern=emissions.CURSOR_PATTERN, description="The previous page's next_cursor."
+    )
     limit: int = Field(1000, ge=1, le=api.MAX_LIST_SIZE)
 
 
@@ -144,7 +146,7 @@ async def get_emissions(
     """List the emissions that overlap an interval and a channel range, each in full."""
     channels = query.get_channels(gateway.log.configuration.band)
     frames, stale_s = await select_frames(gateway, query)
-    cursor = parse_key(query.cursor) if query.cursor else None
+    cursor = emissions.parse_cursor(query.cursor) if query.cursor else None
     min_frame_count = count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
     return await run_query(
