@@ -301,3 +301,18 @@ def test_cluster_time_ignores_one_wrong_clock_and_slow_replies(step_s, down_coun
         world.run_for(0.05)
         error_s = proposer.get_cluster_time(world.now) - UNIX_OFFSET_S - world.now
         assert abs(error_s) < 0.001
+
+
+@pytest.mark.xfail(strict=True, reason="nothing compares the coordinators' round trips")
+def test_leader_whose_links_slow_down_is_replaced():
+    cluster = LogCluster()
+    world, leader = cluster.world, cluster.get_leader()
+    handle_message, started_at = leader.machine.handle_message, world.now
+
+    def delay_message(peer, message, now):
+        arrival_time = now + min((now - started_at) / 5, 1.2)
+        world.schedule(arrival_time, handle_message, peer, message, arrival_time)
+
+    leader.machine.handle_message = delay_message
+    world.run_for(20)
+    assert cluster.get_leader() is not leader
