@@ -1,19 +1,24 @@
 """A lasting defect of some receivers, together with a passing fault, at 100 frames per second."""
 
+import gc
 import math
 from random import Random
+from types import FunctionType, ModuleType
 
 import pytest
 from msgspec.structs import replace
 
+from spectrum_watch.aggregator.tasks import OpenTask
 from spectrum_watch.configuration import NodeId, Role, Timing
 from spectrum_watch.coordinator import solver
+from spectrum_watch.coordinator.job import Exchange, Job
 from spectrum_watch.coordinator.machine import Coordinator
 from spectrum_watch.coordinator.routing import DEMOTION_S
+from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.records import Exclusion, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.replication import Prepare
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.coordinator.test_scheduler import check_maps
@@ -54,6 +59,16 @@ def run_outage(cluster, duration_s):
     cluster.set_connected(range(10))
     cluster.run_for(duration_s)
     return range(start_frame, cluster.current_frame - 30)
+
+
+def count_reachable_objects(roots, counted_types, excluded):
+    visited, pending = {id(excluded): excluded}, list(roots)
+    while pending:
+        item = pending.pop()
+        if id(item) not in visited and not isinstance(item, type | ModuleType | FunctionType):
+            visited[id(item)] = item
+            pending += gc.get_referents(item)
+    return sum(isinstance(item, counted_types) for item in visited.values())
 
 
 def inject_defect(cluster, defect, numbers):
@@ -249,3 +264,50 @@ def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster):
     cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))
     cluster.run_for(1)
     assert prepares[-1].yields
+
+
+def test_maps_keep_pace_although_the_quorum_needs_a_slow_receiver():
+    cluster = create_cluster(insufficient_timeout_ms=5000)
+    cluster.set_connected(range(12))
+    cluster.delays_s[11] = 2.5
+    cluster.run_for(25)
+    assert get_backlog_s(cluster) < 5.5
+
+
+def test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled(cluster):
+    def run_throttled(duration_s):
+        for _ in range(round(duration_s / 0.3)):
+            cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), math.inf)
+            cluster.run_for(0.29)
+            cluster.delays_s = {}
+            cluster.run_for(0.01)
+
+    restart_coordinator(cluster, 5)
+    run_throttled(5)
+    assert get_backlog_s(cluster) < 1
+    run_outage(cluster, 10)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    run_throttled(10)
+    assert cluster.observer.records[-1].unrecovered == ()
+    assert get_backlog_s(cluster) < 1
+
+
+def test_backlogs_outages_and_elections_leave_no_state_behind():
+    cluster, sizes = ScriptedCluster(RECEIVER_COUNT), []
+    roles = Role.COORDINATOR, Role.AGGREGATOR
+    machines = [
+        item.machine for node, item in cluster.world.processes.items() if node.role in roles
+    ]
+    for _ in range(8):
+        cluster.world.stall(HOLDER, COORDINATOR, 2)
+        cluster.run_for(3)
+        run_outage(cluster, 1.5)
+        cluster.set_connected(range(RECEIVER_COUNT))
+        cluster.run_for(2.5)
+        sizes.append(
+            count_reachable_objects(
+                machines, (Job, Exchange, OpenTask, MapRecord, Scheduler), cluster
+            )
+        )
+    assert cluster.observer.status.counters["coordinator_elections"] > 8
+    assert max(sizes) < 20

@@ -1,5 +1,6 @@
 """When a coordinator publishes, waits, retries or gives up, as the saved log shows it."""
 
+import dataclasses
 import math
 
 import pytest
@@ -11,6 +12,8 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome, Tick
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
+from spectrum_watch.recovery.crowding import CrowdingMonitor
+from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import decode_query
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, HOLDER, TIMING, ScriptedCluster
@@ -518,3 +521,38 @@ def test_unconfirmed_clock_closes_frames_only_up_to_the_earlier_holders_time(mon
     cluster.world.processes[HOLDER].clock_step_s = 30
     cluster.world.processes[COORDINATOR].start()
     assert abs(cluster.run_for(4)[-1].end_frame - cluster.current_frame) < BAND.get_frame(1)
+
+
+@pytest.mark.parametrize(("delay_s", "is_healthy"), [(0.8 * BUDGET_S, True), (3 * BUDGET_S, False)])
+def test_map_that_may_change_waits_for_healthy_receivers_only(
+    monkeypatch, cluster, delay_s, is_healthy
+):
+    monkeypatch.setattr(Occupancy, "estimate_change_probability", lambda _, count: min(count, 1))
+    cluster.delays_s = dict.fromkeys(range(36, 40), delay_s)
+    cluster.run_for(3)
+    records = cluster.run_for(10)
+    if is_healthy:
+        assert sum(not record.excluded for record in records) >= 0.95 * len(records)
+    assert max(map(cluster.get_latency_s, records)) < (1 + is_healthy) * BUDGET_S
+
+
+def test_new_coordinator_continues_a_saturated_band(monkeypatch, cluster):
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            CrowdingMonitor,
+            "classify_frame",
+            lambda _, item: dataclasses.replace(item, saturated=True),
+        )
+        cluster.run_for(0.5)
+    cluster.world.processes[COORDINATOR].stop()
+    cluster.run_for(0.1)
+    classify_frame = CrowdingMonitor.classify_frame
+    monkeypatch.setattr(
+        CrowdingMonitor,
+        "classify_frame",
+        lambda self, item: classify_frame(self, dataclasses.replace(item, crowding_evidence=0)),
+    )
+    count = len(cluster.observer.records)
+    cluster.world.processes[COORDINATOR].start()
+    cluster.run_for(1)
+    assert cluster.observer.records[count].status is Status.SATURATED

@@ -28,6 +28,8 @@ class Deadlines:
         """The round trip within which nearly all receivers that are not `slow` typically answer."""
         self.slow = 0
         """Receivers too slow for two iterations in the budget, and much slower than a quorum."""
+        self.unhealthy = 0
+        """Those of `slow` whose one round trip exceeds the budget."""
 
     @property
     def lead_s(self) -> float:
@@ -43,9 +45,12 @@ class Deadlines:
         limit_s = max(self._budget_s / 2, 2 * ordered_s[int(QUORUM_QUANTILE * len(ids))])
         timely_count = np.count_nonzero(ordered_s <= limit_s)
         self.iteration_s = float(ordered_s[int(DEADLINE_QUANTILE * timely_count)])
-        is_slow = np.zeros(ids.max() + 1, bool)
-        is_slow[ids] = values_s > limit_s
-        self.slow = decode_bitmap(np.packbits(is_slow, bitorder="little").tobytes())
+        by_id_s = np.zeros(ids.max() + 1)
+        by_id_s[ids] = values_s
+        self.slow, self.unhealthy = (
+            decode_bitmap(np.packbits(by_id_s > threshold_s, bitorder="little").tobytes())
+            for threshold_s in (limit_s, max(limit_s, self._budget_s))
+        )
 
     def get_target_time(self, budget_start: float, asked_at: float) -> float:
         """Return when a last iteration ends if excluding the missing receivers is cheap."""
@@ -59,6 +64,10 @@ class Deadlines:
     def get_overdue_time(self, asked_at: float, quorum_at: float) -> float:
         """Return from when a missing answer is slower than the fleet's."""
         return asked_at + 1.5 * max(self.iteration_s, quorum_at - asked_at)
+
+    def get_extended_time(self, asked_at: float) -> float:
+        """Return when a healthy receiver has answered, even after a retransmission timeout."""
+        return asked_at + 2 * (self._budget_s + self.iteration_s)
 
     def get_backlog_time(self, asked_at: float, quorum_at: float) -> float:
         """Return when a frame without a budget stops waiting for receivers that are not lagging."""

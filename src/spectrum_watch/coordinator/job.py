@@ -68,6 +68,8 @@ class Job:
     """Members that have left the roster since. They are asked only if a quorum needs them."""
     waiting_tick: int | None = None
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
+    is_extended: bool = False
+    """Whether it awaits every healthy receiver past its deadline, because the map may change."""
     overdue: int = 0
     """The receivers that it still awaits, well after its last iteration reached a quorum."""
 

@@ -132,7 +132,7 @@ class Coordinator(StateMachine):
         if now >= self._poll_time:
             self._poll_time, poll = now + self._poll_period_s, Poll(now)
             self.outbox += [(aggregator, poll) for aggregator in routing.start_poll(now)]
-        lost_routes = routing.update_assignments()
+        lost_routes = routing.update_assignments(now)
         roster = self._saved_roster.roster
         if self._scheduler:
             roster = self._changes.get_roster(self._scheduler.next_frame)

@@ -8,7 +8,7 @@ import math
 
 from spectrum_watch.configuration import Configuration
 
-MIN_SIZE, INITIAL_SIZE, MAX_SIZE = 8, 32, 128
+MIN_SIZE, INITIAL_SIZE, MAX_SIZE = 8, 32, 192
 DECREASE_FACTOR = 0.9
 DELAYED_BUDGET_FRACTION = 0.85
 BASELINE_FACTOR = 1.25
@@ -31,6 +31,10 @@ class RecoveryWindow:
         """A full measurement log acknowledges nothing, so a half-full one opens the window."""
         urgency = min(2 * unrecovered_count / self._log_capacity, 1)
         return int(max(self._size, urgency * MAX_SIZE))
+
+    def note_backlog(self) -> None:
+        """Live frames have fallen behind, so their latency was no baseline."""
+        self._size, self._baseline_s = MIN_SIZE, 0.0
 
     def note_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
         """`recovery_count` is the number of recovery jobs in the window."""

@@ -29,6 +29,9 @@ MAX_DEMOTED_FRACTION = 1 / 4
 """Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
 """Receivers return to an aggregator once it has not been slow for this long."""
+MAX_STALLED_FRACTION = 0.4
+FLEET_STALL_PERIOD_S = 2.0
+"""For this long after a larger share was stalled at once, a stall singles no receiver out."""
 
 
 @dataclass(slots=True)
@@ -65,6 +68,9 @@ class Routing:
         self.lagging = 0
         """The receivers that no live frame waits for. Their answers count if they are in time."""
         self.stalled = 0
+        self.unhealthy = 0
+        """The lagging receivers that a frame does not await even if they may change its map."""
+        self._fleet_stalled_at = -math.inf
         self.pacing = FleetPacing(configuration.timing.tick_period_ms / 1000)
         self.round_trips_ms: dict[int, int] = {}
         self.deadlines = Deadlines(self._budget_s)
@@ -145,7 +151,7 @@ class Routing:
                 if self._configuration.get_aggregators(receiver_id)[0] == aggregator:
                     view.primaries |= bit
 
-    def update_assignments(self) -> dict[NodeId, int]:
+    def update_assignments(self, now: float) -> dict[NodeId, int]:
         """Return by aggregator the receivers whose requests in flight may never be answered."""
         if self._is_stale:
             self._is_stale = False
@@ -153,7 +159,11 @@ class Routing:
         self.stalled = 0
         for node, assigned in self.assignments.items():
             self.stalled |= self._views[node].stalled & assigned
-        self.lagging = self.stalled | self.deadlines.slow
+        if self.stalled.bit_count() > MAX_STALLED_FRACTION * self.connected.bit_count():
+            self._fleet_stalled_at = now
+        stalled = self.stalled if now >= self._fleet_stalled_at + FLEET_STALL_PERIOD_S else 0
+        self.lagging = stalled | self.deadlines.slow
+        self.unhealthy = stalled | self.deadlines.unhealthy
         lost_routes, self._lost_routes = self._lost_routes, {}
         return lost_routes
 

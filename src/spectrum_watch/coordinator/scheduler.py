@@ -22,8 +22,8 @@ from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
 MAX_UNFINISHED_COUNT = 96
-MAX_BULK_COUNT = 192
-"""Replaces that limit for an old backlog, whose frames wait for retransmissions, if CPU allows."""
+MAX_UNCONGESTED_COUNT = 192
+"""Replaces that limit if CPU allows. More would overflow the receivers' caches of measurements."""
 MAX_IN_FLIGHT_COUNT = 512
 """Frames that await only stragglers use no capacity, and count only toward this limit."""
 MAX_STRAGGLER_FRACTION = 0.1
@@ -88,7 +88,7 @@ class Scheduler:
         # Splitting a range can exceed the limit under which frames open.
         live = [job for job in self._jobs if job.record is None and self._is_active(job)]
         recovery = [job for job in self._recovery_jobs if job.record is None]
-        due = [job for job in live[:MAX_BULK_COUNT] + recovery if job.needs_task]
+        due = [job for job in live[:MAX_UNCONGESTED_COUNT] + recovery if job.needs_task]
         del due[MAX_TASK_COUNT:]
         for job in due:
             if job.waiting_tick is None:
@@ -138,6 +138,8 @@ class Scheduler:
             if (end_time := jobs[0].end_time) is not None and not self._follows_insufficient:
                 recovery_count = self._count_active_jobs(self._recovery_jobs)
                 self._recovery_window.note_live_frame(now - end_time, recovery_count, now)
+            elif jobs[0].is_bulk and self._recovery_jobs:
+                self._recovery_window.note_backlog()
             record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
             records.append(self._changes.annotate_record(record))
         return records
@@ -164,9 +166,12 @@ class Scheduler:
 
     def _is_active(self, job: Job) -> bool:
         """Return whether `job` uses the fleet's capacity, rather than awaiting a few receivers."""
+        slow = self._routing.deadlines.slow
+        if slow and not job.needs_task and job.exchanges[-1].quorum_at is None:
+            return bool(job.replies.silent & ~slow)
         if not job.overdue:
             return True
-        overdue_count = (job.overdue & ~self._routing.deadlines.slow).bit_count()
+        overdue_count = (job.overdue & ~slow).bit_count()
         return overdue_count > MAX_STRAGGLER_FRACTION * job.roster.members.bit_count()
 
     def _count_active_jobs(self, jobs: list[Job]) -> int:
@@ -189,10 +194,9 @@ class Scheduler:
 
     def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
         unfinished = [job for job in self._jobs if job.record is None]
-        is_draining = unfinished and unfinished[-1].is_bulk
-        has_capacity = is_draining and not self._routing.pacing.is_congested
+        has_capacity = not self._routing.pacing.is_congested
         free_slot_count = min(
-            (MAX_BULK_COUNT if has_capacity else MAX_UNFINISHED_COUNT)
+            (MAX_UNCONGESTED_COUNT if has_capacity else MAX_UNFINISHED_COUNT)
             - self._count_active_jobs(unfinished),
             MAX_IN_FLIGHT_COUNT - len(unfinished),
             MAX_JOB_COUNT - len(self._jobs),

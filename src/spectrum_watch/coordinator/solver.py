@@ -16,11 +16,12 @@ from spectrum_watch.coordinator.job import (
     Job,
     convert_to_occupancy,
 )
+from spectrum_watch.coordinator.mismatch_budget import MAX_CHANGE_PROBABILITY, MismatchBudget
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.wait_budget import WaitBudget
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -41,8 +42,7 @@ MIN_PLANNING_FRACTION = 0.7
 tick. The first is what all aggregators report together; the second lets one in eight be behind."""
 
 MAX_MISSING_FRACTION = 0.015
-MAX_CHANGE_PROBABILITY = 0.03
-"""Excluding the missing receivers is cheap if they are this few, and this unlikely to matter."""
+"""Excluding the missing receivers is cheap if they are this few, and unlikely to matter."""
 
 
 class _History:
@@ -82,9 +82,13 @@ class Solver:
         self._histories = _History(), _History()
         if last_record and last_record.channels:
             self._histories[0].add_result(last_record.frame, convert_to_occupancy(last_record))
+        if last_record and last_record.status is Status.SATURATED:
+            for history in self._histories:
+                history.crowding.resume_saturation()
         self._path_delay_s = math.inf
         """The shortest time in which a quorum has answered."""
         self.wait_budget = WaitBudget(configuration)
+        self._mismatch_budget = MismatchBudget()
         self.evaluation_count = 0
         self.updated_jobs: set[Job] = set()
         """The jobs with replies that the scheduler has not acted on."""
@@ -122,6 +126,7 @@ class Solver:
         if job.is_pinned:
             return asked & job.replies.contributors
         if len(job.exchanges) == MAX_UNPINNED_ITERATION_COUNT:
+            job.is_extended |= not self._mismatch_budget.can_afford(1)  # None can join later.
             awaited = self.get_awaited_receivers(job) & ~self.wait_budget.stragglers
             return asked & (job.replies.contributors | awaited)
         return asked
@@ -196,10 +201,30 @@ class Solver:
         if may_end() and (count != exchange.evaluated_count or job.result is None):
             self._evaluate_answers(job, awaited, is_early=False)
         if job.result and may_end():
-            occupancy = self._histories[job.is_recovery].crowding.classify_frame(job.result)
-            job.record = job.create_map(occupancy, replies.contributors, self._routing.connected)
-            self.wait_budget.note_map(replies.contributors)
-            self.abandon_attempt(job)
+            self._finish_job(job, job.result)
+
+    def _finish_job(self, job: Job, result: Occupancy) -> None:
+        """Set `job.record`, unless the healthy receivers that it lacks must be awaited."""
+        budget, healthy = self._mismatch_budget, self._get_healthy_receivers()
+        first, contributors = job.exchanges[0].replies, job.replies.contributors
+        missing = (first.contributors | first.silent) & healthy & ~contributors
+        probability = result.estimate_change_probability(missing.bit_count())
+        if silent := job.replies.silent & healthy:
+            if job.is_extended:
+                budget.unresponsive |= silent
+            elif not budget.can_afford(probability):
+                job.is_extended = True
+                return
+        budget.note_map(contributors, probability)
+        self.wait_budget.note_map(contributors)
+        occupancy = self._histories[job.is_recovery].crowding.classify_frame(result)
+        job.record = job.create_map(occupancy, contributors, self._routing.connected)
+        self.abandon_attempt(job)
+
+    def _get_healthy_receivers(self) -> int:
+        routing = self._routing
+        late = self.wait_budget.stragglers | self._mismatch_budget.unresponsive
+        return routing.connected & ~(routing.unhealthy | late)
 
     def _evaluate_answers(self, job: Job, awaited: int, *, is_early: bool) -> None:
         """Set the result or the next query, or neither if the awaited answers will probably do."""
@@ -235,6 +260,8 @@ class Solver:
         if job.is_bulk:  # A backlog makes answers overdue, so `stalled` proves nothing.
             return awaited & ~(stragglers & (routing.deadlines.slow | delayed))
         awaited &= ~(routing.deadlines.slow if job.is_pinned else routing.lagging)
+        if job.is_extended:
+            awaited |= replies.silent & self._get_healthy_receivers()
         return awaited if job.end_time is None else awaited & ~delayed
 
     def _get_deadlines(self, job: Job, awaited: int) -> tuple[float, float]:
@@ -254,6 +281,8 @@ class Solver:
             # Losing a contributor repeats the work so far, so waiting as long again is worthwhile.
             timeout_s = min(asked_at - job.exchanges[0].asked_at, self._link_timeout_s)
             target_time = limit_time = max(limit_time, asked_at + timeout_s)
+        if job.is_extended and job.replies.silent & self._get_healthy_receivers():
+            target_time = limit_time = max(limit_time, deadlines.get_extended_time(asked_at))
         return target_time, limit_time
 
     def _get_bulk_deadline(self, exchange: Exchange) -> float:
