@@ -15,6 +15,7 @@ BASELINE_FACTOR = 1.25
 """Recovery has delayed a live frame that takes over that share of its budget, and over this
 multiple of the baseline: the highest latency at the minimum window, which has other causes."""
 BASELINE_LIFETIME_S = 30.0
+PROBE_DURATION_S = 0.5
 
 
 class RecoveryWindow:
@@ -25,7 +26,9 @@ class RecoveryWindow:
         self._limit_s = DELAYED_BUDGET_FRACTION * configuration.timing.latency_budget_ms / 1000
         self._log_capacity = configuration.measurement_log_frames
         self._baseline_s = 0.0
-        self._baseline_expiry_time = self._above_minimum_at = -math.inf
+        self._baseline_expiry_time = -math.inf
+        self._probe_start_time: float | None = None
+        """While the baseline is measured: when the window drained to its minimum, or infinity."""
 
     def get_size(self, unrecovered_count: int) -> int:
         """A full measurement log acknowledges nothing, so a half-full one opens the window."""
@@ -35,18 +38,22 @@ class RecoveryWindow:
     def note_backlog(self) -> None:
         """Live frames have fallen behind, so their latency was no baseline."""
         self._size, self._baseline_s = MIN_SIZE, 0.0
+        self._baseline_expiry_time, self._probe_start_time = -math.inf, None
 
     def note_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
         """`recovery_count` is the number of recovery jobs in the window."""
         if not recovery_count:
             return
-        if now >= self._baseline_expiry_time:
-            self._baseline_s, self._baseline_expiry_time = 0.0, now + BASELINE_LIFETIME_S
-        if recovery_count > MIN_SIZE:
-            self._above_minimum_at = now
-        elif now - latency_s > self._above_minimum_at and self._size == MIN_SIZE:
-            self._baseline_s = max(self._baseline_s, latency_s)
-        if latency_s > max(self._limit_s, BASELINE_FACTOR * self._baseline_s):
+        if self._probe_start_time is not None:
+            if recovery_count <= MIN_SIZE:
+                self._probe_start_time = min(self._probe_start_time, now)
+            if (elapsed_s := now - latency_s - self._probe_start_time) > PROBE_DURATION_S:
+                self._baseline_expiry_time, self._probe_start_time = now + BASELINE_LIFETIME_S, None
+            elif elapsed_s > 0:
+                self._baseline_s = max(self._baseline_s, latency_s)
+        elif latency_s > self._limit_s and now >= self._baseline_expiry_time:
+            self._size, self._baseline_s, self._probe_start_time = MIN_SIZE, 0.0, math.inf
+        elif latency_s > max(self._limit_s, BASELINE_FACTOR * self._baseline_s):
             self._size = max(DECREASE_FACTOR * self._size, MIN_SIZE)
         elif 2 * recovery_count >= self._size:  # An unused window proves no capacity.
             self._size = min(self._size + 1, MAX_SIZE)
