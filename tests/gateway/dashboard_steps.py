@@ -37,3 +37,8 @@ def load_licence(mock):
 
 def click_button(page, name):
     page.get_by_role("button", name=name, exact=True).click()
+
+
+def stop_clock(page):
+    """Keep the latest map and the pointer's last movement recent, however slowly a test runs."""
+    page.evaluate("() => { const now = performance.now(); performance.now = () => now; }")

@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.protocol.records import Status
-from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request
+from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request, stop_clock
 from tests.gateway.mock_cluster import MockCluster, wait_until
 
 BAND = Band()
@@ -230,6 +230,7 @@ def test_report_is_saved_and_printed_whole(page):
 def test_fleet_refresh_keeps_the_focus_and_the_row_under_the_pointer(page, mock):
     page.goto("/#fleet")
     link = page.get_by_role("link", name="5", exact=True)
+    stop_clock(page)
     link.hover()
     link.focus()
     position = link.bounding_box()
@@ -237,6 +238,7 @@ def test_fleet_refresh_keeps_the_focus_and_the_row_under_the_pointer(page, mock)
     expect(page.get_by_role("row", name="4 north")).to_contain_text("not connected")
     expect(link).to_be_focused()
     assert link.bounding_box() == position
+    expect(page.locator("tbody.held")).to_have_count(1)
 
 
 def test_quarantine_asks_for_an_admin_token(page, mock):

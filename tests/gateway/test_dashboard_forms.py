@@ -65,7 +65,7 @@ def test_note_repeated_after_a_lost_response_is_saved_once(page, mock, view_urls
     page.goto(view_urls["incident"])
     page.route("**/actions", lose_response, times=1)
     page.get_by_label("Note").fill("called the operator")
-    for expected in ("may have been saved", "Saved: annotate"):
+    for expected in ("If it was saved", "Saved: annotate"):
         click_button(page, "Add note")
         expect(page.locator("output")).to_contain_text(expected)
     assert len(mock.coordinator.changes) == change_count + 1
@@ -80,6 +80,28 @@ def test_action_repeated_after_another_is_a_new_change(page, mock, view_urls):
         click_button(page, name)
         expect(page.locator("output")).to_contain_text(f"{name} failed")
     assert [item.action.name.title() for item in mock.coordinator.changes[change_count:]] == names
+
+
+@pytest.mark.parametrize(
+    ("view", "label", "action", "change_url"),
+    [
+        ("incident", "Note", "Add note", "**/actions"),
+        ("receiver", "Reason", "Quarantine", "**/v1/roster"),
+    ],
+)
+def test_failed_refresh_keeps_a_form_in_use(page, view_urls, view, label, action, change_url):
+    page.goto(view_urls[view])
+    page.get_by_label(label).fill("spur")
+    with hold_request(page, change_url) as routes:
+        click_button(page, action)
+    page.route("**/v1/fleet", refuse_request)
+    expect(page.get_by_text("Not live: overloaded").first).to_be_visible()
+    page.get_by_label(label).fill("the next text")
+    routes[0].continue_()
+    page.unroute("**/v1/fleet")
+    expect(page.get_by_text("overloaded")).to_have_count(0)
+    expect(page.locator("main output")).to_contain_text("Saved")
+    expect(page.get_by_label(label)).to_have_value("the next text")
 
 
 def test_outcome_shows_after_leaving_the_view(page, view_urls):

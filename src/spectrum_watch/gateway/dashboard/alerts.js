@@ -1,14 +1,15 @@
 // The alerts view: unlicensed emissions, live or in an interval.
 
-import { followEvents, getJson } from "./api.js";
+import { followEvents } from "./api.js";
 import { createOriginLink, createRegionField, FREQUENCY_COLUMNS } from "./columns.js";
 import { createBadge, createElement, createError, createItemTable, createPanel } from "./dom.js";
 import { convertToIso, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { followIncidents } from "./incidents.js";
-import { createNoLicencesNote } from "./licences.js";
-import { loadListPanel } from "./paging.js";
-import { updateChildren } from "./refresh.js";
+import { loadEnforcementPage } from "./licence-history.js";
+import { renderListPanel } from "./paging.js";
+import { isNow } from "./parsing.js";
+import { createStalenessNote, updateChildren } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
 const MAX_ROW_COUNT = 200;
@@ -17,22 +18,24 @@ const LIVE_LOOKBACK_MS = 10_000;
 const ORIGIN_DURATION_MS = 1000;
 
 export function showAlerts(context) {
-  const { live, signal } = context;
+  const { live } = context;
   const fields = [...forms.listIntervalFields(""), createRegionField(live)];
   fields[0].hint = "empty for live alerts";
   forms.showForm(context, fields, async (values, pinTimes) => {
-    const { frame } = await getJson("v1/licences", { limit: 0 });
-    if (frame === null) return [createNoLicencesNote()];
-    if (values.from === null && values.to === null && !values.region) {
+    const startsNow = values.from === null || isNow(context.query.from.trim());
+    if (startsNow && values.to === null && !values.region) {
       const fromFrame = Math.max(live.endFrame - 1 - live.band.getFrame(LIVE_LOOKBACK_MS), 0);
+      let hasLicences = false;
       const ongoing = followIncidents(
         { from_frame: fromFrame, ongoing: true, sort: "duration" },
         {},
-        signal,
+        context,
+        (page) => (hasLicences = page.licences_loaded),
       );
+      const feed = followAlerts(fromFrame, context, () => hasLicences);
       const panels = [
         createPanel("Ongoing incidents, longest first", ongoing),
-        createPanel(`New alerts, latest ${MAX_ROW_COUNT}`, followAlerts(fromFrame, context)),
+        createPanel(`New alerts, latest ${MAX_ROW_COUNT}`, feed),
       ];
       return [createElement("div.columns.wide", {}, panels)];
     }
@@ -42,31 +45,34 @@ export function showAlerts(context) {
       limit: MAX_ROW_COUNT,
     };
     const renderItems = renderAlerts.bind(null, live.band);
-    return [await loadListPanel("Alerts", "alerts", parameters, pinTimes, renderItems)];
+    const page = await loadEnforcementPage("alerts", parameters);
+    return [renderListPanel("Alerts", "alerts", parameters, page, pinTimes, renderItems)];
   });
 }
 
-function followAlerts(fromFrame, { live, signal }) {
+function followAlerts(fromFrame, { live, signal }, hasLicences) {
   const container = createElement("div", {}, "Connecting…");
   const alerts = [];
-  let [failure, hasChanged] = [null, false];
+  let [failure, isConnecting] = [null, true];
   const handleEvent = (alert) => alerts.unshift(alert) > MAX_ROW_COUNT && alerts.pop();
-  const handleState = (cause) => ([failure, hasChanged] = [cause, true]);
+  const handleState = (cause) => ([failure, isConnecting] = [cause, false]);
   followEvents("v1/alerts/stream", { from_frame: fromFrame }, { handleEvent, handleState, signal });
   const timer = setInterval(() => {
     if (signal.aborted) clearInterval(timer);
-    if (!hasChanged) return;
-    const emptyText = failure
-      ? "Unknown"
-      : `No new alert since ${formatTime(live.band.getTime(fromFrame))}.`;
+    if (isConnecting) return;
+    const staleness = live.describeStaleness();
+    const emptyText =
+      failure || staleness || !hasLicences()
+        ? "Unknown"
+        : `No new alert since ${formatTime(live.band.getTime(fromFrame))}.`;
     updateChildren(container, [
+      staleness && createStalenessNote(staleness),
       failure &&
         createError({
           message: `The alert stream failed (${failure}), so alerts may be missing. Retrying.`,
         }),
       renderAlerts(live.band, alerts, emptyText),
     ]);
-    hasChanged = false;
   }, RENDER_PERIOD_MS);
   return container;
 }

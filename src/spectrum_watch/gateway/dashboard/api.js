@@ -71,7 +71,7 @@ export class ChangeSender {
       return answer;
     } catch (error) {
       if (error instanceof MissingTokenError || error.cause?.status < 500) throw error;
-      throw new Error(`${error.message}. It may have been saved; repeating it here saves it only once.`);
+      throw new Error(`${error.message}. If it was saved, repeating it here does not save it twice.`);
     }
   }
 }

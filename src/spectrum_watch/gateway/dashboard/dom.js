@@ -43,12 +43,10 @@ export function createTable(headings, rows, emptyText = "None", keys = []) {
 /** Return a table of API objects. `columns` maps each heading to a function that gives its cell. */
 export function createItemTable(columns, items, emptyText) {
   const rows = items.map((item) => Object.values(columns).map((getCell) => getCell(item)));
-  return createTable(
-    Object.keys(columns),
-    rows,
-    emptyText,
-    items.map((item) => item.id),
-  );
+  const keys = items.map((item) => item.id);
+  const table = createTable(Object.keys(columns), rows, emptyText, keys);
+  table.classList.add("items");
+  return table;
 }
 
 export const createError = (error) => createElement("p.error", { role: "alert" }, error.message);

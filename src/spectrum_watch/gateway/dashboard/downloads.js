@@ -4,6 +4,8 @@ import { sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
 import { createActionForm } from "./forms.js";
 
+export const MAX_PRINTED_ROW_COUNT = 20_000;
+
 function saveBlob(blob, fileName) {
   const href = URL.createObjectURL(blob);
   createElement("a", { href, download: fileName }).click();
@@ -31,12 +33,20 @@ function saveCsv(items, fileName) {
   saveBlob(new Blob(["\ufeff", lines.join("")], { type: "text/csv" }), fileName);
 }
 
-/** Return a print button, and a CSV button for each function in `tables` that lists API objects. */
-export function createReportActions(tables, interval = null) {
+/**
+ * Return a print button, and a CSV button for each function in `tables` that lists API objects.
+ * A report that shows only some of its rows gives `showAllRows`, which runs before printing.
+ */
+export function createReportActions(tables, interval = null, showAllRows = null) {
   const suffix = interval ? `-${interval.from_time.slice(0, 19).replace(/[-:]/g, "")}Z` : "";
   const entries = Object.entries(tables).map(([name, listItems]) => [
     `Save ${name} as CSV`,
     async () => saveCsv(await listItems(), `${name}${suffix}.csv`),
   ]);
-  return createActionForm([], { ...Object.fromEntries(entries), Print: () => print() });
+  const printReport = async () => {
+    await showAllRows?.();
+    if (form.isConnected) print();
+  };
+  const form = createActionForm([], { ...Object.fromEntries(entries), Print: printReport });
+  return form;
 }

@@ -19,9 +19,10 @@ import {
   formatTime,
 } from "./format.js";
 import * as forms from "./forms.js";
+import { loadFirstLicenceFrame } from "./licence-history.js";
 import { renderLicences } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
-import { loadListPanel } from "./paging.js";
+import { renderListPanel } from "./paging.js";
 import {
   createDurationParser,
   parseBandFrequency,
@@ -85,6 +86,8 @@ export function showActivity(context) {
           }
         : { time: formatTime(convertToIso(values.time)) },
     );
+    const frame = values.time === null ? to_frame - 1 : band.getFrame(values.time);
+    const hasTable = answer.licences.length > 0 || frame >= (await loadFirstLicenceFrame());
     const { low_hz, high_hz } = answer.channel_range;
     const selection = {
       ...forms.formatIntervalFields(answer.interval),
@@ -111,7 +114,7 @@ export function showActivity(context) {
           createMetric("Occupancy", formatPercent(answer.samples.occupancy)),
           createMetric("Coverage", formatPercent(answer.samples.coverage)),
         ),
-        renderObservation(answer.observation),
+        renderObservation(answer),
       ),
       createPanel(
         "Emissions",
@@ -122,9 +125,14 @@ export function showActivity(context) {
             `Only the first ${answer.emissions.length} are shown. `,
             createLink("emissions", selection, "List all"),
           ),
-        renderEmissions(band, answer.emissions, describeEmptyList(answer.observation)),
+        renderEmissions(band, answer.emissions, describeEmptyList(answer)),
       ),
-      createPanel("Licences at that time", renderLicences(answer.licences)),
+      createPanel(
+        "Licences at that time",
+        hasTable
+          ? renderLicences(answer.licences)
+          : createElement("p.warning", {}, "Unknown: no licence table had been loaded."),
+      ),
     ];
   });
 }
@@ -150,7 +158,8 @@ export function showEmissions(context) {
       limit: PAGE_SIZE,
     };
     const renderItems = renderEmissions.bind(null, context.live.band);
-    return [await loadListPanel("Emissions", "emissions", parameters, pinTimes, renderItems)];
+    const page = await getJson("v1/emissions", parameters);
+    return [renderListPanel("Emissions", "emissions", parameters, page, pinTimes, renderItems)];
   });
 }
 

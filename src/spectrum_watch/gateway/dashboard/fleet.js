@@ -16,7 +16,7 @@ import {
 import { formatBytes, formatCount, formatPercent } from "./format.js";
 import { showForm } from "./forms.js";
 import { describeProblem, renderReceiver } from "./receiver.js";
-import { refreshPeriodically } from "./refresh.js";
+import { createRefreshedElement } from "./refresh.js";
 
 const MAX_LISTED_RECEIVER_COUNT = 200;
 const DELAY_COLUMNS = {
@@ -25,21 +25,40 @@ const DELAY_COLUMNS = {
 };
 
 export function showFleet(context) {
-  const { live, signal } = context;
+  const { live } = context;
   showForm(context, [{ name: "receiver", label: "Receiver id", isShort: true }], async (values) => {
-    const [panel, overview] = [createElement("div"), createElement("div.stack")];
-    const getFleet = () => getJson("v1/fleet", {}, { timeoutMs: 5000 });
-    refreshPeriodically(overview, async () => renderFleet(await getFleet(), live), signal);
+    const renderOverview = async () => renderFleet(await loadFleet(live), live);
+    const overview = createRefreshedElement(renderOverview, context).element;
     if (!values.receiver) return [overview];
     const renderPanel = async () => {
-      const { receivers } = await getFleet();
+      const { receivers } = await loadFleet(live);
       const receiver = receivers[Number(values.receiver)];
       if (!receiver) throw new Error(`Receiver ids run from 0 to ${receivers.length - 1}.`);
       return [await renderReceiver(receiver, live)];
     };
-    refreshPeriodically(panel, renderPanel, signal);
-    return [panel, overview];
+    return [createRefreshedElement(renderPanel, context).element, overview];
   });
+}
+
+/**
+ * Return the fleet, with null or "unknown" for what the gateway cannot know: connections without a
+ * coordinator's report, present contributors without a recent map, counts without a current log.
+ */
+async function loadFleet(live) {
+  const fleet = await getJson("v1/fleet", {}, { timeoutMs: 5000 });
+  const { serving, regions, receivers } = fleet;
+  if (live.status.active_coordinator === null) {
+    for (const item of receivers) item.connected = item.late_share = null;
+    for (const item of regions) item.late_share = null;
+  }
+  if (!serving || live.getStaleAge()) {
+    for (const item of receivers) if (item.state === "contributing") item.state = "unknown";
+  }
+  if (!serving) {
+    fleet.contributor_count = fleet.quorum_margin = null;
+    for (const item of regions) item.contributor_count = item.coverage = null;
+  }
+  return fleet;
 }
 
 function renderFleet(fleet, live) {
@@ -97,7 +116,7 @@ function renderRegions({ regions }) {
   const getState = (coverage) => (coverage < 0.6 ? "insufficient" : coverage < 0.9 ? "late" : "ok");
   const columns = {
     Region: (item) => item.region,
-    ">Contributing": (item) => `${item.contributor_count}/${item.roster_size}`,
+    ">Contributing": (item) => `${formatCount(item.contributor_count)}/${item.roster_size}`,
     ">Coverage": (item) => formatPercent(item.coverage),
     "": ({ coverage }) => createMeter(coverage ?? 0, getState(coverage)),
     ...DELAY_COLUMNS,
@@ -115,7 +134,8 @@ function renderFaultyReceivers({ receivers }, status) {
     ...DELAY_COLUMNS,
     Problem: (item) => createElement("span.text", {}, getProblem(item)),
   };
-  const table = createItemTable(columns, faulty.slice(0, MAX_LISTED_RECEIVER_COUNT));
+  const emptyText = receivers.some((item) => item.state === "unknown") ? "Unknown" : "None";
+  const table = createItemTable(columns, faulty.slice(0, MAX_LISTED_RECEIVER_COUNT), emptyText);
   const omittedCount = faulty.length - MAX_LISTED_RECEIVER_COUNT;
   const note = omittedCount > 0 && createElement("p.muted", {}, `and ${omittedCount} more`);
   return createElement("div", {}, table, note);

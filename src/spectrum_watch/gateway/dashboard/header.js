@@ -8,7 +8,7 @@ const LOW_MARGIN_SHARE = 0.05;
 
 export function renderHeader(live) {
   const { status, error, streamError } = live;
-  const problems = error ? [error] : [...status.problems];
+  const problems = error ? [error] : [...(status?.problems ?? [])];
   if (streamError && !error) problems.unshift(`The map stream failed (${streamError}). Retrying.`);
   const banner = document.getElementById("problems");
   banner.hidden = !problems.length;
@@ -16,7 +16,7 @@ export function renderHeader(live) {
   Object.assign(document.getElementById("sign-out"), { hidden: !hasToken(), onclick: signOut });
   if (!status) return;
   const { latency, contributor_count, roster_size, quorum_margin, uncovered_regions } = status;
-  const formatCurrent = (text) => (live.getStaleAge() || !status.last_map_status ? "–" : text);
+  const formatCurrent = (text) => (live.describeStaleness() || !status.last_map_status ? "–" : text);
   updateChildren(document.getElementById("summary"), [
     createMetric("Receivers", formatCurrent(`${contributor_count}/${roster_size}`)),
     createMetric("Margin", formatCurrent(`${quorum_margin > 0 ? "+" : ""}${quorum_margin}`)),
@@ -32,7 +32,7 @@ export function renderHeader(live) {
 
 function createStateBadge(live) {
   const { last_map_status, uncovered_regions, quorum_margin, roster_size } = live.status;
-  if (live.getStaleAge() || !last_map_status) return createBadge("stale");
+  if (live.describeStaleness() || !last_map_status) return createBadge("stale");
   if (last_map_status !== "ok") return createBadge(last_map_status);
   if (uncovered_regions.length) return createBadge("degraded", "partial");
   if (quorum_margin < LOW_MARGIN_SHARE * roster_size) return createBadge("degraded", "low margin");

@@ -13,12 +13,13 @@ import {
 import { downloadFile } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
 import * as forms from "./forms.js";
+import { loadEnforcementPage } from "./licence-history.js";
 import { createNoLicencesNote } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
 import { renderOrigin } from "./origin.js";
 import { renderPagedList } from "./paging.js";
 import { createDurationParser } from "./parsing.js";
-import { refreshPeriodically } from "./refresh.js";
+import { createRefreshedElement } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 
 const PAGE_SIZE = 200;
@@ -86,22 +87,25 @@ export function showIncidents(context) {
       order,
       limit: PAGE_SIZE,
     };
-    const page = await getJson("v1/incidents", parameters);
+    const page = await loadEnforcementPage("incidents", parameters);
     const times = forms.formatIntervalFields(page.interval);
     const isLive = values.to === null;
     pinTimes(isLive ? { from: times.from } : times);
     const elements = isLive
-      ? [followIncidents(parameters, context.query, context.signal)]
+      ? [followIncidents(parameters, context.query, context)]
       : renderPagedList("incidents", parameters, page, renderIncidents);
     return [createPanel(isLive ? "Incidents, live" : "Incidents", ...elements)];
   });
 }
 
-/** Return an element that keeps showing the first page. `query` holds the same filters for a link. */
-export function followIncidents(parameters, query, signal) {
-  const container = createElement("div");
+/**
+ * Return an element that keeps showing the first page, and passes each one to `handlePage`.
+ * `query` holds the same filters for a link.
+ */
+export function followIncidents(parameters, query, context, handlePage = null) {
   const render = async () => {
-    const page = await getJson("v1/incidents", { limit: PAGE_SIZE, ...parameters });
+    const page = await loadEnforcementPage("incidents", { limit: PAGE_SIZE, ...parameters });
+    handlePage?.(page);
     if (!page.licences_loaded) return [createNoLicencesNote()];
     const link = createLink(
       "incidents",
@@ -109,18 +113,17 @@ export function followIncidents(parameters, query, signal) {
       "List, save or print all",
     );
     return [
-      renderIncidents(page.incidents, describeEmptyList(page.observation)),
+      renderIncidents(page.incidents, describeEmptyList(page)),
       createElement(
         "p.muted",
         { key: "count" },
         `${page.incidents.length} of ${formatCount(page.total_count)}. `,
         link,
       ),
-      renderObservation(page.observation),
+      renderObservation(page),
     ];
   };
-  refreshPeriodically(container, render, signal);
-  return container;
+  return createRefreshedElement(render, context).element;
 }
 
 function renderIncidents(incidents, emptyText) {
@@ -145,7 +148,6 @@ function showIncident({ root, live, query, signal }) {
     return root.append(createError({ message }));
   }
   const path = `v1/incidents/${query.id}`;
-  const details = createElement("div.stack");
   const sender = new ChangeSender(`${path}/actions`);
   const createAction =
     (action) =>
@@ -168,17 +170,16 @@ function showIncident({ root, live, query, signal }) {
   };
   const renderDetails = async () => {
     const incident = await getJson(path);
-    return [
-      createPanel(
-        `Incident ${incident.id}`,
-        renderIncidents([incident]),
-        createElement("p", {}, createSpectrumLink(live.band, incident, "Show in the waterfall")),
-        forms.createActionForm(ACTION_FIELDS, actions),
-        createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
-      ),
-      await renderOrigin(incident.origin),
-    ];
+    const panel = createPanel(
+      `Incident ${incident.id}`,
+      renderIncidents([incident]),
+      createElement("p", {}, createSpectrumLink(live.band, incident, "Show in the waterfall")),
+      forms.createActionForm(ACTION_FIELDS, actions),
+      createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
+    );
+    panel.key = path; // A merge can change `incident.id`, and must not replace the form.
+    return [panel, await renderOrigin(incident.origin)];
   };
-  const refresh = refreshPeriodically(details, renderDetails, signal);
-  root.append(details);
+  const { element, refresh } = createRefreshedElement(renderDetails, { live, signal });
+  root.append(element);
 }

@@ -2,7 +2,7 @@
 
 import { ChangeSender, getJson } from "./api.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
-import { createReportActions } from "./downloads.js";
+import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
 import { createActionForm, showForm } from "./forms.js";
 import { parseFrequency } from "./parsing.js";
@@ -37,16 +37,24 @@ export function showLicences(context) {
     const getLicences = (limit) =>
       getJson("v1/licences", { search, frequency_hz: frequency, limit });
     const list = createElement("div");
-    const refresh = async () => {
-      const { frame, licences, total_count } = await getLicences(MAX_ROW_COUNT);
+    const listAllLicences = async () => (await getLicences(null)).licences;
+    const showAllRows = async () => {
+      if ((await getLicences(0)).total_count > MAX_PRINTED_ROW_COUNT) {
+        throw new Error(`for over ${formatCount(MAX_PRINTED_ROW_COUNT)} rows, save them as CSV`);
+      }
+      await refresh(MAX_PRINTED_ROW_COUNT);
+    };
+    const refresh = async (limit = MAX_ROW_COUNT) => {
+      const { frame, licences, total_count } = await getLicences(limit);
       if (frame === null) return updateChildren(list, [createNoLicencesNote()]);
       const panel = createPanel(
         `${formatCount(total_count)} licences, loaded ${formatTime(context.live.band.getTime(frame))} UTC`,
-        createReportActions({ licences: async () => (await getLicences(null)).licences }),
+        createReportActions({ licences: listAllLicences }, null, showAllRows),
         total_count > licences.length &&
-          createElement("p.muted", {}, `Only the first ${MAX_ROW_COUNT} are shown.`),
+          createElement("p.muted", {}, `Only the first ${formatCount(limit)} are shown.`),
         renderLicences(licences),
       );
+      panel.key = "licences"; // Another title must not replace the form of a running action.
       updateChildren(list, [panel]);
     };
     await refresh();

@@ -1,15 +1,16 @@
 // The present: the gateway's status, its map stream, and how old the latest map is.
 
 import { followEvents, getJson, sendRequest, sleep } from "./api.js";
-import { Band } from "./format.js";
+import { Band, formatTime } from "./format.js";
 import { Regions } from "./regions.js";
 
 const STATUS_PERIOD_MS = 1000;
+const TICK_PERIOD_MS = 250;
 const STATUS_TIMEOUT_MS = 3000;
 const MAX_STREAM_LAG_FRAMES = 1000;
 const MIN_STALE_AGE_MS = 1500;
 
-/** Dispatches "status" after each poll, and "map" for each new `latestMap`. */
+/** Dispatches "map" for each new `latestMap`, and "tick" periodically, even while requests hang. */
 export class LiveState extends EventTarget {
   band = null;
   regions = null;
@@ -26,6 +27,7 @@ export class LiveState extends EventTarget {
 
   /** Resolve once the gateway has answered. */
   async start() {
+    setInterval(() => this.dispatchEvent(new Event("tick")), TICK_PERIOD_MS);
     while (!(await this.#pollStatus())) await sleep(STATUS_PERIOD_MS);
     (async () => {
       for (;;) await sleep(STATUS_PERIOD_MS).then(() => this.#pollStatus());
@@ -45,6 +47,15 @@ export class LiveState extends EventTarget {
       this.getTime() - this.endFrame * periodMs,
     );
     return ageMs > Math.max(MIN_STALE_AGE_MS, 3 * periodMs) ? ageMs : 0;
+  }
+
+  /** Return why the gateway's answers do not describe the present, or null if they do. */
+  describeStaleness() {
+    const { serving, last_saved_time } = this.status;
+    if (!serving) return "the gateway's log is not current";
+    if (!last_saved_time) return "no map is saved yet";
+    const time = formatTime(this.band.getTime(this.endFrame - 1));
+    return this.getStaleAge() ? `the latest map is from ${time}` : null;
   }
 
   /** Return whether `latestMap` shows the present. The log can advance while the stream fails. */
@@ -86,14 +97,15 @@ export class LiveState extends EventTarget {
       if (gatewayTime) this.#clockOffsetMs = gatewayTime - performance.now();
       this.status = await response.json();
       this.band ??= new Band(this.status.band);
-      this.regions ??= new Regions((await getJson("v1/fleet")).receivers);
+      if (!this.regions || (this.latestMap && !this.regions.includesRoster(this.latestMap))) {
+        this.regions = new Regions((await getJson("v1/fleet")).receivers);
+      }
       this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
       this.#updateStream();
       this.error = null;
     } catch (error) {
       this.error = `The gateway does not answer (${error.message}). Retrying.`;
     }
-    this.dispatchEvent(new Event("status"));
     return !this.error;
   }
 }

@@ -43,7 +43,7 @@ function showView() {
   VIEWS.get(name)({ name, root, live, query, signal: viewController.signal });
 }
 
-live.addEventListener("status", () => renderHeader(live));
+live.addEventListener("tick", () => renderHeader(live));
 await live.start();
 addEventListener("hashchange", showView);
 showView();

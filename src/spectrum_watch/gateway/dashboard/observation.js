@@ -1,10 +1,12 @@
-// What an answer's maps did not show, from the API's `observation`.
+// What an answer's maps did not show, from its `observation` and `uncheckedFrameCount`.
 
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 
-function listGaps({ frame_counts, awaiting_recovery_count, uncovered_regions, stale_s }) {
+function listGaps({ observation, uncheckedFrameCount }) {
+  const { frame_counts, awaiting_recovery_count, uncovered_regions, stale_s } = observation;
   const counts = [
+    [uncheckedFrameCount, "have no known licence table, and nothing alerts without one"],
     [frame_counts.insufficient, "were not observed"],
     [awaiting_recovery_count, "may still be recovered"],
     [frame_counts.saturated, "were saturated"],
@@ -19,8 +21,8 @@ function listGaps({ frame_counts, awaiting_recovery_count, uncovered_regions, st
   ].filter(Boolean);
 }
 
-export function renderObservation(observation) {
-  const [gaps, count] = [listGaps(observation), observation.recovered_count];
+export function renderObservation(answer) {
+  const [gaps, count] = [listGaps(answer), answer.observation.recovered_count];
   const notes = count
     ? [...gaps, `Includes ${formatCount(count)} maps recovered after an outage.`]
     : gaps;
@@ -29,7 +31,9 @@ export function renderObservation(observation) {
   );
 }
 
-export const describeEmptyList = (observation) =>
-  listGaps(observation).length
+export function describeEmptyList(answer) {
+  if (answer.uncheckedFrameCount) return "Unknown: no licence table is known for part of that time.";
+  return listGaps(answer).length
     ? "Unknown: nothing was seen, but not everything was observed."
     : "None";
+}

@@ -78,7 +78,7 @@ export function showOccupancy(context) {
         createPanel(
           index ? "Comparison" : "Interval",
           renderTotals(item),
-          renderObservation(item.observation),
+          renderObservation(item),
         ),
       ),
       comparisonError,
@@ -215,6 +215,6 @@ function renderBusiestChannels(reports, { from, to }) {
       4 + reports.length,
     ),
     rows,
-    describeEmptyList(reports[0].observation),
+    describeEmptyList(reports[0]),
   );
 }

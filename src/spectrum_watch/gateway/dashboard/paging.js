@@ -2,7 +2,7 @@
 
 import { getJson } from "./api.js";
 import { createElement, createPanel } from "./dom.js";
-import { createReportActions } from "./downloads.js";
+import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatInterval } from "./format.js";
 import { createActionForm, formatIntervalFields } from "./forms.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
@@ -18,9 +18,8 @@ function getNextPage(name, parameters, { interval, next_cursor }) {
   return getJson(`v1/${name}`, { ...parameters, ...position });
 }
 
-/** Request the list `v1/NAME`, put its absolute times in the URL, and return its panel. */
-export async function loadListPanel(title, name, parameters, pinTimes, renderItems) {
-  const page = await getJson(`v1/${name}`, parameters);
+/** Return the panel of the list `v1/NAME` from its first `page`, and put its times in the URL. */
+export function renderListPanel(title, name, parameters, page, pinTimes, renderItems) {
   pinTimes(formatIntervalFields(page.interval));
   const elements = renderPagedList(name, parameters, page, renderItems);
   return createPanel(`${title}, ${formatInterval(page.interval)}`, ...elements);
@@ -28,35 +27,35 @@ export async function loadListPanel(title, name, parameters, pinTimes, renderIte
 
 /** Return the elements of the list `v1/NAME` from its first `page`, with a button for the next. */
 export function renderPagedList(name, parameters, page, renderItems) {
-  const items = [...page[name]];
   const container = createElement("div");
-  const loadMore = async () => {
-    page = await getNextPage(name, parameters, page);
-    items.push(...page[name]);
-    renderList();
+  const extendPage = async (previous, limit) => {
+    const next = await getNextPage(name, { ...parameters, limit }, previous);
+    return { ...previous, next_cursor: next.next_cursor, [name]: previous[name].concat(next[name]) };
   };
-  const renderList = () => {
-    const hasMore = page.next_cursor !== null;
+  const loadAllPages = async (maxRowCount) => {
+    let extended = page;
+    while (extended.next_cursor !== null) {
+      if (extended[name].length > maxRowCount) {
+        throw new Error(`for over ${formatCount(maxRowCount)} rows, use: spectrum-watch ${name}`);
+      }
+      extended = await extendPage(extended, CSV_PAGE_SIZE);
+    }
+    return extended;
+  };
+  const loadMore = async () => renderList(await extendPage(page, parameters.limit));
+  const renderList = (extended) => {
+    page = extended;
+    const [items, hasMore] = [page[name], page.next_cursor !== null];
     updateChildren(container, [
-      renderItems(items, hasMore ? "" : describeEmptyList(page.observation)),
+      renderItems(items, hasMore ? "" : describeEmptyList(page)),
       hasMore &&
         createElement("p.muted", {}, `Only the first ${formatCount(items.length)} are shown.`),
       hasMore && createActionForm([], { "Load more": loadMore }),
     ]);
   };
-  const listAllItems = async () => {
-    const allItems = [...items];
-    for (let last = page; last.next_cursor !== null; allItems.push(...last[name])) {
-      if (allItems.length > MAX_CSV_ROW_COUNT) {
-        throw new Error(
-          `for over ${formatCount(MAX_CSV_ROW_COUNT)} rows, use: spectrum-watch ${name}`,
-        );
-      }
-      last = await getNextPage(name, { ...parameters, limit: CSV_PAGE_SIZE }, last);
-    }
-    return allItems;
-  };
-  renderList();
-  const actions = createReportActions({ [name]: listAllItems }, page.interval);
-  return [actions, renderObservation(page.observation), container];
+  const listAllItems = async () => (await loadAllPages(MAX_CSV_ROW_COUNT))[name];
+  const showAllRows = async () => renderList(await loadAllPages(MAX_PRINTED_ROW_COUNT));
+  renderList(page);
+  const actions = createReportActions({ [name]: listAllItems }, page.interval, showAllRows);
+  return [actions, renderObservation(page), container];
 }

@@ -51,9 +51,11 @@ export function parseBandFrequency(text, { band }) {
   return frequencyHz;
 }
 
+export const isNow = (text) => text.toLowerCase() === "now";
+
 /** Return Unix milliseconds, or null for "now". A time without a date is its latest occurrence. */
 export function parseTime(text, live) {
-  if (!text || text.toLowerCase() === "now") return null;
+  if (!text || isNow(text)) return null;
   if (/^[-−–]/.test(text))
     return Math.max(Math.floor(live.getTime() - parseDuration(text.slice(1).trim())), 0);
   const [, date, hour, rest, zone = "Z"] = TIME_PATTERN.exec(text.toUpperCase()) ?? [];
@@ -77,7 +79,16 @@ const createLogTimeParser = (isAllowed) => (text, live) => {
   throw new Error(`No map is saved for that time. The log runs from ${start} to ${end}.`);
 };
 
-export const parseStartTime = createLogTimeParser((time, _, end) => time < end);
+const parseTimeBeforeEnd = createLogTimeParser((time, _, end) => time < end);
+
+/** Empty text gives null, the log's start. "now" is the latest map's time, unless that is stale. */
+export function parseStartTime(text, live) {
+  if (!isNow(text)) return parseTimeBeforeEnd(text, live);
+  const cause = live.describeStaleness();
+  if (cause) throw new Error(`No map is known for now: ${cause}`);
+  return (live.endFrame - 1) * live.band.framePeriodMs;
+}
+
 export const parseEndTime = createLogTimeParser((time, start) => time > start);
 export const parseSavedTime = createLogTimeParser(
   (time, start, end) => time >= start && time < end,

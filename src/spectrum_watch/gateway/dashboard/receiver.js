@@ -23,11 +23,12 @@ const STATE_PROBLEMS = {
   quarantined: "An administrator excluded it",
 };
 
-export function describeProblem({ id, problem, radio_fault, state, lagging }, status) {
+export function describeProblem({ id, problem, radio_fault, state, connected, lagging }, status) {
+  const knownState = state === "unknown" && connected === false ? "offline" : state;
   const isOftenLate = status.often_late_receivers.some(([first, last]) => first <= id && id <= last);
   return (
     [...new Set([problem, radio_fault])].filter(Boolean).join("; ") ||
-    (STATE_PROBLEMS[state] ?? (lagging || isOftenLate ? "It often answers late" : ""))
+    (STATE_PROBLEMS[knownState] ?? (lagging || isOftenLate ? "It often answers late" : ""))
   );
 }
 
@@ -47,7 +48,7 @@ export async function renderReceiver(receiver, live) {
       createMetric("State", createBadge(state)),
       createMetric("Region", region),
       createMetric("Latitude, longitude", `${latitude.toFixed(4)}°, ${longitude.toFixed(4)}°`),
-      createMetric("Connected", connected ? "yes" : "no"),
+      createMetric("Connected", connected === null ? "unknown" : connected ? "yes" : "no"),
       createMetric("Round trip", formatCount(receiver.round_trip_ms), "ms"),
       createMetric("Late", formatPercent(receiver.late_share), "of recent maps"),
       createMetric("Clock offset", formatCount(clock_offset_ms), "ms"),

@@ -8,6 +8,12 @@ export class Regions {
     this.#indexes = receivers.map((item) => this.names.indexOf(item.region));
   }
 
+  /** Return whether the region of every receiver on the map's roster is known. */
+  includesRoster({ contributors, excluded }) {
+    const ranges = [contributors, ...Object.values(excluded)].flat();
+    return ranges.every(([, last]) => last < this.#indexes.length);
+  }
+
   /** Return the regions in which under half of the roster contributed, as the gateway defines it. */
   listUncovered({ contributors, excluded }) {
     const balances = new Int32Array(this.names.length);

@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { formatDuration } from "./format.js";
-import { createField, EDGE_FIELDS, readFields, TIME_FIELD } from "./forms.js";
+import { clearErrors, createField, EDGE_FIELDS, readFields, TIME_FIELD } from "./forms.js";
 import { parseSavedTime } from "./parsing.js";
 import { formatEdge, SPANS_S } from "./spectrum-link.js";
 
@@ -26,7 +26,7 @@ export function createToolbar(spectrum) {
   const createForm = (fields, apply) => {
     const onsubmit = (event) => {
       event.preventDefault();
-      const values = readFields(event.target, fields, live);
+      const values = readFields(event.currentTarget, fields, live);
       if (values) apply(values);
     };
     const controls = fields.map((field) => createField(field));
@@ -39,7 +39,22 @@ export function createToolbar(spectrum) {
     const lowChannel = low === null ? 0 : live.band.getChannel(low);
     const highChannel = high === null ? live.band.channelCount : live.band.getChannel(high);
     spectrum.setChannels(lowChannel, highChannel - lowChannel);
+    showEdges();
   });
+  edgeForm.onchange = edgeForm.onsubmit; // Leaving a field applies it too.
+  const edgeInputs = [edgeForm.elements.low, edgeForm.elements.high];
+  const formatEdges = () =>
+    [view.lowChannel, view.highChannel].map((channel) => `${formatEdge(live.band, channel)} MHz`);
+  const showEdges = () => {
+    clearErrors(edgeForm);
+    for (const [index, text] of formatEdges().entries()) {
+      edgeInputs[index].value = edgeInputs[index].defaultValue = text;
+    }
+  };
+  const showFullBand = () => {
+    spectrum.setChannels(0, Infinity);
+    showEdges();
+  };
   const element = createElement(
     "div.toolbar",
     {},
@@ -53,19 +68,12 @@ export function createToolbar(spectrum) {
     edgeForm,
     createButton("+", () => spectrum.zoomFrequency(0.5), "Zoom in"),
     createButton("−", () => spectrum.zoomFrequency(2), "Zoom out"),
-    createButton("Full band", () => spectrum.setChannels(0, Infinity)),
+    createButton("Full band", showFullBand),
   );
   const update = () => {
     pauseButton.firstChild.data = view.isLive ? "Pause" : "Go live";
     spanLabel.control.value = view.spanS;
-    const { low, high } = edgeForm.elements;
-    for (const [input, channel] of [
-      [low, view.lowChannel],
-      [high, view.highChannel],
-    ]) {
-      const text = `${formatEdge(live.band, channel)} MHz`;
-      if (text !== input.defaultValue) input.value = input.defaultValue = text;
-    }
+    if (formatEdges().some((text, index) => text !== edgeInputs[index].defaultValue)) showEdges();
   };
   return { element, update };
 }

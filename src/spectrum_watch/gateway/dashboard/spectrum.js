@@ -48,6 +48,8 @@ class SpectrumView {
   legend = createElement("div");
   pausedBadge = createBadge("paused");
   selection = null;
+  /** The click whose nearest emission is being requested. A later choice cancels it. */
+  pendingClick = null;
   link = null;
   needsDraw = true;
 
@@ -117,7 +119,7 @@ class SpectrumView {
 
   setLive(isLive) {
     this.view.isLive = isLive;
-    if (isLive) this.selection = null;
+    if (isLive) this.selection = this.pendingClick = null;
     this.needsDraw = true;
   }
 
@@ -176,6 +178,7 @@ class SpectrumView {
   /** A pixel can hold many frames, so prefer one that lists a channel near the pointer. */
   async selectNear({ frame, channel }) {
     const { plot, view, live } = this;
+    const click = (this.pendingClick = { frame, channel });
     this.setLive(false);
     const [firstFrame, endFrame] = this.data.getSavedRange(view);
     const frameRadius = SNAP_DISTANCE_PX * plot.framesPerPixel;
@@ -188,6 +191,7 @@ class SpectrumView {
     };
     const isSaved = area.from_frame < area.to_frame;
     const page = isSaved && (await getJson("v1/emissions", area).catch(() => null));
+    if (click !== this.pendingClick) return;
     const candidates = (page?.emissions ?? []).map((emission) => ({
       frame: clamp(Math.floor(frame), emission.start_frame, emission.end_frame - 1),
       channel: clamp(Math.floor(channel), emission.first_channel, emission.last_channel),
@@ -206,6 +210,7 @@ class SpectrumView {
   }
 
   async selectFrame(frame, channel) {
+    this.pendingClick = null;
     const selection = (this.selection = { frame, channel, map: null, error: null });
     try {
       selection.map = await this.data.loadMap(frame);
@@ -231,6 +236,7 @@ class SpectrumView {
       ? "No map has arrived yet."
       : "Click the waterfall to inspect a map.";
     const fallback = error ? createError(error) : createElement("p.muted", {}, note);
+    this.inspector.classList.toggle("not-current", this.view.isLive && !this.live.hasCurrentMap());
     updateChildren(this.inspectorTitle, [new Text(title)]);
     updateChildren(
       this.inspector,

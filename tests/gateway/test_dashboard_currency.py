@@ -1,0 +1,139 @@
+"""The dashboard shows neither unknown answers as facts, nor old rows as live ones."""
+
+import re
+import time
+
+import pytest
+from playwright.sync_api import expect
+
+from spectrum_watch.protocol.records import Status
+from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, stop_clock
+from tests.gateway.mock_cluster import BAND, MockCluster, wait_until
+
+FIRST_FRAME = BAND.get_frame(time.time() - 600)
+HOP_COUNT = 250
+
+
+@pytest.fixture(scope="module")
+def mock(tmp_path_factory):
+    """A hopper before the first licence table. The log ends ahead of the clock."""
+    with MockCluster(tmp_path_factory.mktemp("cluster"), first_frame=FIRST_FRAME) as mock:
+        for index in range(HOP_COUNT):
+            mock.log.append([10 + 2 * (index % 10)])
+        frame_count = BAND.get_frame(time.time() + 600) - mock.log.end_frame
+        mock.log.append(status=Status.INSUFFICIENT, frame_count=frame_count)
+        mock.start_gateways(0)
+        load_licence(mock)
+        yield mock
+
+
+def wait_until_live(page, mock):
+    state = page.locator("#state")
+    wait_until(lambda: mock.log.append() and state.text_content() == "live")
+
+
+@pytest.mark.parametrize(
+    ("fragment", "expected"),
+    [
+        ("activity?frequency=110MHz&time=", "Licences at that timeUnknown"),
+        ("alerts?to=", "100 frames have no known licence table.*Unknown"),
+        ("incidents?to=", "100 frames have no known licence table.*Unknown"),
+    ],
+)
+def test_answers_before_the_first_licence_table_are_unknown(page, fragment, expected):
+    page.goto(f"/#{fragment}{BAND.format_time(FIRST_FRAME + 100)}")
+    expect(page.locator("main")).to_contain_text(re.compile(expected))
+
+
+def test_licences_after_the_first_table_are_known(page, mock):
+    frame = mock.log.append().frame
+    page.goto("/#activity")
+    wait_until_live(page, mock)
+    page.goto(f"/#activity?frequency=110MHz&time={BAND.format_time(frame - 1)}")
+    expect(page.locator("main")).to_contain_text("Licences at that timeNone")
+
+
+@pytest.mark.parametrize("view", ["emissions", "alerts"])
+def test_interval_from_now_cannot_end_earlier(page, mock, view):
+    page.goto("/#activity")
+    stop_clock(page)
+    wait_until_live(page, mock)
+    page.goto(f"/#{view}?from=now&to=-1m")
+    expect(page.locator("main")).to_contain_text("To (UTC): must be later than From")
+
+
+def test_header_and_lists_turn_stale_while_requests_hang(page, mock):
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.goto("/#alerts")
+    wait_until_live(page, mock)
+    with hold_request(page, "**/v1/status"):
+        mock.log.append()
+    wait_until_live(page, mock)
+    expect(page.locator("#state")).to_have_text("stale")
+    expect(page.get_by_text("Not live: the latest map is from")).to_have_count(2)
+
+
+def test_fleet_is_unknown_while_holders_are_paused(page, mock, monkeypatch):
+    page.goto("/#fleet?receiver=39")
+    expect(page.get_by_role("row", name="north 10/10")).to_contain_text("100.0%")
+    with monkeypatch.context() as patch:
+        for holder in mock.holders:
+            patch.setattr(holder, "is_frozen", True)
+        row = page.get_by_role("row", name="north \N{EN DASH}/10")
+        expect(row).not_to_contain_text("100.0%")
+        expect(page.locator(".contributing")).to_have_count(0)
+        expect(page.get_by_role("row", name="39 south unknown")).to_contain_text("not connected")
+    wait_until_live(page, mock)
+
+
+def test_resting_pointer_does_not_hold_the_alert_feed(page, mock):
+    mock.log.append([40])
+    page.goto("/#alerts")
+    rows = page.locator("section", has_text="New alerts").locator("tbody tr")
+    rows.first.hover()
+    mock.log.append([44])
+    expect(rows.first).to_contain_text("144.500")
+
+
+def test_inspector_under_the_pointer_lists_only_the_shown_map(page, mock):
+    mock.log.append([48])
+    page.goto("/")
+    stop_clock(page)
+    page.get_by_role("link", name="148.500").hover()
+    mock.log.append([52])
+    expect(page.locator("aside tbody a")).to_have_text(["152.500"])
+
+
+def test_go_live_cancels_a_pending_selection(page):
+    page.goto(f"/#spectrum?end={BAND.format_time(FIRST_FRAME + 1000)}")
+    with hold_request(page, "**/v1/emissions*") as routes:
+        page.locator("canvas").click()
+    click_button(page, "Go live")
+    with page.expect_request_finished(lambda request: "emissions" in request.url):
+        routes[0].continue_()
+    click_button(page, "Zoom in")
+    expect(page).to_have_url(re.compile(r"span=10&low=116&high=148$"))
+    expect(page.locator("aside")).to_contain_text("Latest map")
+
+
+def test_toolbar_shows_the_applied_frequencies(page):
+    page.goto("/")
+    field = page.get_by_label("Low frequency")
+    field.fill("3 GHz")
+    click_button(page, "Full band")
+    expect(field).to_have_value("100 MHz")
+    for text in ("162 MHz", "163 MHz"):  # The view spans at least 8 channels.
+        field.fill(text)
+        field.blur()
+        expect(field).to_have_value("156 MHz")
+    expect(page).to_have_url(re.compile("low=156&high=164"))
+
+
+def test_print_includes_every_page(page):
+    page.add_init_script(
+        "print = () => (document.title = document.querySelectorAll('td:first-child').length)"
+    )
+    page.goto(f"/#emissions?from=&to={BAND.format_time(FIRST_FRAME + HOP_COUNT)}")
+    expect(page.locator("main")).to_contain_text("Only the first 200")
+    click_button(page, "Print")
+    expect(page).to_have_title(str(HOP_COUNT))
