@@ -482,7 +482,10 @@ def test_data_directory_of_another_receiver_is_refused():
 
 
 @pytest.mark.parametrize("write_count", range(8))
-def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(write_count):
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(
+    write_count, restart_count
+):
     configuration = Cluster.load(VERSION_1_DIRECTORY).configuration
     paths = (VERSION_1_DIRECTORY / "data" / "receiver-0").iterdir()
     files = {path.name: path.read_bytes() for path in paths}
@@ -492,7 +495,7 @@ def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(w
     driver.observe_cluster(0, max(expected) + 1)
     assert driver.commit("No space left on device") == []
     driver.apply_writes(driver.start_commit()[:write_count])
-    for _ in range(2):
+    for _ in range(restart_count):
         driver.restart()
         assert {frame: driver.ingest.get_measurement(frame) for frame in expected} == expected
         assert driver.commit() == []
