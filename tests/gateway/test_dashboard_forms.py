@@ -142,6 +142,7 @@ def test_refused_action_names_its_field(page, view_urls, view, label, text, acti
         ("incidents?region=west", "not one of the options"),
         ("activity?frequency=&time=now", "Frequency: enter a value"),
         ("activity?frequency=130MHz&tolerance=9000d", "Time tolerance: 9000d exceeds the limit"),
+        ("emissions?to=9999-12-31T23:59-10:00", "is not a time such as"),
         ("locate?from=&high=130MHz", "Low frequency: enter a value"),
     ],
 )

@@ -5,6 +5,7 @@ import { formatDuration, formatMegahertz, formatTime } from "./format.js";
 const UNIT_HZ = { hz: 1, khz: 1e3, mhz: 1e6, ghz: 1e9 };
 const UNIT_MS = { ms: 1, s: 1000, m: 60_000, min: 60_000, h: 3_600_000, d: 86_400_000 };
 const MAX_FREQUENCY_HZ = 1e13;
+const TIME_LIMIT_MS = Date.UTC(10_000, 0); // RFC 3339 years have four digits.
 const TIME_PATTERN =
   /^(\d{4}-\d\d-\d\d)?[T ]*(?:(\d\d?)(:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:Z|UTC|([+-]\d\d:\d\d))?$/;
 
@@ -61,8 +62,9 @@ export function parseTime(text, live) {
   const [, date, hour, rest, zone = "Z"] = TIME_PATTERN.exec(text.toUpperCase()) ?? [];
   const day = date ?? new Date(live.getTime()).toISOString().slice(0, 10);
   const timeMs = Date.parse(`${day}T${hour ? hour.padStart(2, "0") + rest : "00:00"}${zone}`);
+  const isInRange = timeMs >= 0 && timeMs < TIME_LIMIT_MS;
   // `Date` turns 30 February into a day of March.
-  if (!(date || hour) || !(timeMs >= 0) || !new Date(day).toISOString().startsWith(day)) {
+  if (!(date || hour) || !isInRange || !new Date(day).toISOString().startsWith(day)) {
     throw new Error(`"${text}" is not a time such as 2027-01-08 14:30:00, 14:30, -15m or now`);
   }
   const dayCount = date ? 0 : Math.ceil((timeMs - live.getTime() - UNIT_MS.min) / UNIT_MS.d);
