@@ -97,6 +97,13 @@ def test_single_burst_is_visible_and_clickable_at_every_zoom(page, span):
     expect(inspector.get_by_role("row", name="offline")).to_contain_text("0\N{EN DASH}1")
 
 
+def test_problems_are_laid_out_before_the_first_view(page):
+    page.add_init_script("setInterval = () => 0")  # A later banner would resize the plot.
+    page.goto("/")
+    expect(page.locator("canvas")).to_be_visible()
+    assert page.locator("#problems").is_visible()
+
+
 def test_wheel_zooms_around_the_pointer(page):
     page.goto("/")
     page.locator("canvas").hover(position=wait_until(lambda: find_burst(page)))

@@ -10,7 +10,7 @@ const STATUS_TIMEOUT_MS = 3000;
 const MAX_STREAM_LAG_FRAMES = 1000;
 const MIN_STALE_AGE_MS = 1500;
 
-/** Dispatches "map" for each new `latestMap`, and "tick" periodically, even while requests hang. */
+/** Dispatches "map" for each new `latestMap`, and "tick" after each poll and while one hangs. */
 export class LiveState extends EventTarget {
   band = null;
   regions = null;
@@ -106,6 +106,7 @@ export class LiveState extends EventTarget {
     } catch (error) {
       this.error = `The gateway does not answer (${error.message}). Retrying.`;
     }
+    this.dispatchEvent(new Event("tick"));
     return !this.error;
   }
 }
