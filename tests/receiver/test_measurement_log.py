@@ -1,5 +1,6 @@
 """A measurement is acknowledged only once it is on disk, and is kept until its frame is closed."""
 
+import gc
 import hashlib
 import tracemalloc
 from functools import cache
@@ -115,6 +116,7 @@ def test_outage_is_not_held_in_memory():
         if frame % 200 == 199:
             driver.commit()
     driver.files.clear()
+    gc.collect()  # Empties the interpreter's free lists, whose size depends on earlier tests.
     memory_bytes, _ = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert memory_bytes < values.nbytes / 8
