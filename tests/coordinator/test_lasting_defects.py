@@ -71,6 +71,19 @@ def count_reachable_objects(roots, counted_types, excluded):
     return sum(isinstance(item, counted_types) for item in visited.values())
 
 
+def require_iterations(monkeypatch, count):
+    """Make each frame need `count` consecutive iterations over the same contributors."""
+    verify_frame, evaluated = solver.verify_frame, {}
+
+    def verify_hard_frame(shape, iterations):
+        evaluated[id(iterations[-1].query)] = iterations[-1]  # Later answers carry no progress.
+        recent = [evaluated.get(id(item.query), item) for item in iterations[-count:]]
+        is_fixed = len({item.total.contributors for item in recent}) == 1
+        return verify_frame(shape, iterations) if is_fixed and len(iterations) >= count else None
+
+    monkeypatch.setattr(solver, "verify_frame", verify_hard_frame)
+
+
 def inject_defect(cluster, defect, numbers):
     if defect in ("slow_link", "silent"):
         cluster.delays_s |= dict.fromkeys(numbers, 1.2 if defect == "slow_link" else math.inf)
@@ -92,6 +105,14 @@ def test_backlog_drains_with_a_straggler_and_uses_every_receiver_that_keeps_pace
     assert get_backlog_s(cluster) < 0.2
     for record in cluster.observer.records:
         assert record.frame not in frames or record.contributors[0] >= (0, 18)
+
+
+def test_backlog_of_hard_frames_drains_with_a_slow_link(monkeypatch, cluster):
+    require_iterations(monkeypatch, 4)
+    inject_defect(cluster, "slow_link", [19])
+    restart_coordinator(cluster, 4)
+    cluster.run_for(8)
+    assert get_backlog_s(cluster) < 0.2
 
 
 def test_backlog_drains_although_receivers_are_late_in_turns(cluster):
@@ -217,8 +238,7 @@ def test_frames_that_too_many_duplicates_measured_are_closed(cluster):
 
 
 def test_receivers_of_a_lost_aggregator_are_never_offline(cluster):
-    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.03)
-    cluster.delays_s |= dict.fromkeys(range(15, RECEIVER_COUNT), 0.09)
+    cluster.delays_s = {18: 0.09, 19: 0.09}
     cluster.run_for(0.3)
     cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].stop()
     cluster.run_for(1)
@@ -226,22 +246,16 @@ def test_receivers_of_a_lost_aggregator_are_never_offline(cluster):
 
 
 def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypatch):
-    """Each frame needs six iterations in a row over the same contributors."""
-    cluster, random, verify_frame = ScriptedCluster(RECEIVER_COUNT), Random(0), solver.verify_frame
-
-    def verify_hard_frame(shape, iterations):
-        is_fixed = len({item.total.contributors for item in iterations[-6:]}) == 1
-        return verify_frame(shape, iterations) if is_fixed and len(iterations) >= 6 else None
-
-    monkeypatch.setattr(solver, "verify_frame", verify_hard_frame)
+    cluster = ScriptedCluster(RECEIVER_COUNT)
+    require_iterations(monkeypatch, 10)
     start_frame = cluster.current_frame
-    for _ in range(100):
-        cluster.delays_s = dict.fromkeys(random.sample(range(14, RECEIVER_COUNT), 3), math.inf)
-        cluster.run_for(0.06)
+    for step in range(100):
+        cluster.delays_s = {step % RECEIVER_COUNT: math.inf}
+        cluster.run_for(0.08)
     records = [record for record in cluster.observer.records if record.frame > start_frame]
-    assert len(records) > BAND.get_frame(4)
+    assert len(records) > BAND.get_frame(6)
     assert {record.status for record in records} == {Status.OK}
-    assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 14
+    assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 18
 
 
 def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_fast(cluster):
