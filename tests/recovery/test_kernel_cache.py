@@ -71,3 +71,21 @@ def test_only_an_edit_to_a_dependency_invalidates_the_cache(tmp_path, package):
     assert run_kernel(tmp_path) == (11, 1)
     (package / "limits.py").write_text("STEP = 2\n")
     assert run_kernel(tmp_path) == (12, 0)
+
+
+def test_flipped_bit_in_machine_code_is_not_loaded(tmp_path):
+    run_kernel(tmp_path)
+    (path,) = tmp_path.rglob("*.nbc")
+    data = bytearray(path.read_bytes())
+    data[data.index(b"\x7fELF") + 66] ^= 1
+    path.write_bytes(data)
+    assert run_kernel(tmp_path) == (11, 0)
+    assert run_kernel(tmp_path) == (11, 1)
+
+
+def test_code_of_another_signature_is_not_loaded(tmp_path):
+    run_kernel(tmp_path)
+    run_kernel(tmp_path, "from sample.caller import run; run(0.5); ")
+    integer_path, float_path = sorted(tmp_path.rglob("*.nbc"))
+    integer_path.write_bytes(float_path.read_bytes())
+    assert run_kernel(tmp_path) == (11, 0)

@@ -9,6 +9,7 @@ See journal/kernel-cache.md.
 import ast
 import hashlib
 import inspect
+import pickle
 import sys
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,12 +17,44 @@ from functools import cache
 from typing import Any
 
 from numba import njit
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, IndexDataCacheFile
 from numba.core.runtime import rtsys
+from numba.core.serialize import dumps
+
+
+class _ChecksummedFile:
+    """Stores each entry with its key and a checksum, because Numba runs whatever code it reads.
+
+    The key detects an index that names another signature's file, after damage or concurrent saves.
+    """
+
+    def __init__(self, file: IndexDataCacheFile) -> None:
+        self._file = file
+
+    def flush(self) -> None:
+        self._file.flush()
+
+    def save(self, key: Any, data: Any) -> None:
+        payload = dumps((key, data))
+        self._file.save(key, (hashlib.sha256(payload).digest(), payload))
+
+    def load(self, key: Any) -> Any:
+        match self._file.load(key):
+            case (checksum, payload) if checksum == hashlib.sha256(payload).digest():
+                saved_key, data = pickle.loads(payload)
+                if saved_key == key:
+                    return data
+        return None
 
 
 class _KernelCache(FunctionCache):  # type: ignore[misc]
     """A damaged or unwritable cache only costs a compilation."""
+
+    _cache_file: Any
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self._cache_file = _ChecksummedFile(self._cache_file)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Load without importing the compiler, which delays a restart. A miss imports it."""
