@@ -83,6 +83,18 @@ def test_killed_node_restarts_after_one_second_and_a_second_copy_is_refused(clus
         assert is_listening(get_address(cluster, RECEIVER))
 
 
+def test_killed_monitor_is_replaced_while_other_nodes_keep_running(cluster):
+    with run_supervisor(cluster) as process:
+        holder_path = cluster.directory / "run" / "holder-0.pid"
+        pid, holder_pid = read_pid(cluster), int(wait_until(holder_path.read_text))
+        monitor_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+        os.kill(monitor_pid, signal.SIGKILL)
+        wait_until(lambda: process.poll() is not None or read_pid(cluster) != pid)
+        assert process.poll() is None
+        wait_until(lambda: is_listening(get_address(cluster, RECEIVER)))
+        assert holder_pid in list_session(process.pid)
+
+
 def test_restart_takes_up_an_edit_and_survives_a_malformed_one(cluster):
     path, (host, port) = cluster.directory / "cluster.toml", get_address(cluster, RECEIVER)
     new_port = port + 20  # Unused, and within the reserved block.

@@ -58,7 +58,8 @@ class Supervisor:
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
-        self._monitors: list[int] = []
+        self._monitors: dict[int, Sequence[NodeId]] = {}
+        self._next_restart_time = 0.0
         self._loaded_data: bytes | None = None
         self._url_path = cluster.directory / "run" / "api_url"
 
@@ -77,7 +78,7 @@ class Supervisor:
                 monitor_count = math.ceil(len(nodes) / NODES_PER_MONITOR)
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
-                    self._monitors.append(fork_child(partial(self._monitor, share)))
+                    self._start_monitor(share)
             _write_run_file(self._url_path, self._cluster.get_api_urls()[0])
         except BaseException:
             self.__exit__()
@@ -90,8 +91,27 @@ class Supervisor:
         os.close(self._lock)
 
     def check_health(self) -> None:
-        if any(map(has_exited, self._monitors)):
+        """Replace the monitors that have exited, or raise with `requires_all_nodes`."""
+        exited_pids = list(filter(has_exited, self._monitors))
+        if exited_pids and self._requires_all_nodes:
             raise InputError("a node could not start; the log gives the cause")
+        if not exited_pids or time.monotonic() < self._next_restart_time:
+            return
+        self._next_restart_time = time.monotonic() + RESTART_DELAY_S
+        self._reload_configuration()
+        for pid in exited_pids:
+            nodes = self._monitors[pid]
+            logger.warning("a monitor of %ss exited; restarting its nodes", nodes[0].role)
+            try:
+                self._start_monitor(nodes)
+            except OSError as error:  # The machine is out of memory or processes.
+                logger.error("cannot start a monitor: %s", error)
+            else:
+                del self._monitors[pid]
+                os.waitpid(pid, 0)
+
+    def _start_monitor(self, nodes: Sequence[NodeId]) -> None:
+        self._monitors[fork_child(partial(self._monitor, nodes))] = nodes
 
     def _remove_run_files(self) -> None:
         for path in (self._url_path, *map(self._cluster.get_pid_path, self._nodes)):
