@@ -1,10 +1,13 @@
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.configuration import Role
+from spectrum_watch.cluster.provisioning import add_receiver
+from spectrum_watch.configuration import Cluster, Role
+from tests.live_cluster import run_command
 from tests.peers import create_tiny_cluster
 
 
@@ -20,3 +23,32 @@ def test_expiring_gateway_certificates_are_renewed_within_apples_limits(tmp_path
     assert (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days < 825
     usage = certificate.extensions.get_extension_for_class(x509.ExtendedKeyUsage).value
     assert ExtendedKeyUsageOID.SERVER_AUTH in usage
+
+
+def test_provisioning_leaves_renewals_to_certify(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "GATEWAY_VALIDITY", timedelta(days=80))
+        cluster = create_tiny_cluster(tmp_path, tls=True)
+    cluster = add_receiver(cluster, "127.0.0.1", (0, 0, "east"))
+    gateways = cluster.configuration.list_nodes(Role.GATEWAY)
+    assert certificates.issue_certificates(cluster) == gateways
+
+
+def test_concurrent_provisioning_keeps_every_receiver(tmp_path):
+    cluster, regions = create_tiny_cluster(tmp_path, tls=True), list("abcdef")
+    with ThreadPoolExecutor(len(regions)) as pool:
+        list(pool.map(lambda region: add_receiver(cluster, "127.0.0.1", (0, 0, region)), regions))
+    extended = Cluster.load(tmp_path)
+    added = extended.configuration.receivers[len(cluster.configuration.receivers) :]
+    assert sorted(site.region for site in added) == regions
+    assert certificates.issue_certificates(extended) == []
+
+
+def test_certify_fails_under_an_expiring_authority(tmp_path, monkeypatch):
+    monkeypatch.setattr(certificates, "VALIDITY", timedelta(days=30))
+    create_tiny_cluster(tmp_path, tls=True)
+    for _ in range(2):
+        result = run_command("certify", tmp_path, check=False)
+        assert result.returncode == 2
+        assert "the authority expires" in result.stderr
+        assert "is current" not in result.stdout

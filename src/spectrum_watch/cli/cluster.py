@@ -126,13 +126,17 @@ def provision_receiver(
 
 def certify_nodes(directory: ClusterArgument, names: NodeNames = None) -> None:
     """Issue missing and outdated certificates, and new ones for the named nodes or radios."""
-    from spectrum_watch.cluster.certificates import issue_certificates
+    from spectrum_watch.cluster.certificates import check_authority_expiry, issue_certificates
+    from spectrum_watch.cluster.files import lock_configuration
 
     cluster = Cluster.load(directory)
-    with error_console.status("Issuing certificates"):
+    with error_console.status("Issuing certificates"), lock_configuration(directory):
         issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
-    listing = _list_names(issued)
-    console.print(f"Issued {len(issued)}: {listing}" if issued else "Every certificate is current.")
+    if issued:
+        console.print(f"Issued {len(issued)}: {_list_names(issued)}")
+    check_authority_expiry(cluster)
+    if not issued:
+        console.print("Every certificate is current.")
 
 
 def package_machine(

@@ -28,11 +28,14 @@ GATEWAY_USAGE = x509.ExtendedKeyUsage(
 RENEWAL_PERIOD = timedelta(days=90)
 
 
-def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> list[NodeId]:
+def issue_certificates(
+    cluster: Cluster, replaced: Collection[NodeId] = (), *, renews_others: bool = True
+) -> list[NodeId]:
     """Issue a key and certificate to each node and radio in `replaced` or without a current one.
 
     A directory without an authority gets a new one, which replaces every certificate. Without TLS,
-    only holders and gateways need one, to sign evidence.
+    only holders and gateways need one, to sign evidence. Without `renews_others`, only `replaced`
+    gets certificates.
     """
     if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
         _create_authority(cluster)
@@ -55,7 +58,7 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
             names.append(x509.UniformResourceIdentifier(uri))
         extensions.append(x509.SubjectAlternativeName(names))
         path = cluster.get_certificate_path(node)
-        if node not in replaced and _is_current(path, extensions):
+        if node not in replaced and (not renews_others or _is_current(path, extensions)):
             continue
         key = ec.generate_private_key(ec.SECP256R1())
         builder = _start_certificate(_create_name(str(node)), authority.subject, key, validity)
@@ -66,6 +69,17 @@ def issue_certificates(cluster: Cluster, replaced: Collection[NodeId] = ()) -> l
         write_file(path, data, private=True)
         issued.append(node)
     return issued
+
+
+def check_authority_expiry(cluster: Cluster) -> None:
+    """Raise if the authority, and so every certificate, ends within `RENEWAL_PERIOD`."""
+    expiry = _load_authority(cluster)[0].not_valid_after_utc
+    if expiry < datetime.now(UTC) + RENEWAL_PERIOD:
+        raise InputError(
+            f"the authority expires on {expiry.date()}, and every certificate with it; keep a copy "
+            f"of {cluster.authority_path}, delete tls/authority.*, run `certify` again, and "
+            "restart all nodes together"
+        )
 
 
 def _is_current(path: Path, extensions: Iterable[x509.ExtensionType]) -> bool:

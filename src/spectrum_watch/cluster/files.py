@@ -2,6 +2,8 @@
 
 import fcntl
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from spectrum_watch.durability import sync_path
@@ -42,3 +44,14 @@ def lock_directory(directory: Path) -> int:
         os.close(descriptor)
         raise InputError(f"{directory} is in use by another process") from None
     return descriptor
+
+
+@contextmanager
+def lock_configuration(directory: Path) -> Iterator[None]:
+    """Wait until no other command edits `cluster.toml` or the certificates in `directory`."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

@@ -16,14 +16,16 @@ import tomlkit
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.cluster.files import create_directory, write_file
+from spectrum_watch.cluster.files import create_directory, lock_configuration, write_file
 from spectrum_watch.configuration import (
     MAX_RECEIVER_COUNT,
     Band,
     Cluster,
     Configuration,
     Endpoint,
+    NodeId,
     ReceiverSite,
+    Role,
     Timing,
 )
 from spectrum_watch.durability import sync_path
@@ -78,6 +80,11 @@ def create_cluster(directory: Path, layout: Layout) -> Cluster:
 
 def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
     """Append a receiver to `cluster.toml`, keeping its comments. The roster changes separately."""
+    with lock_configuration(cluster.directory):
+        return _append_receiver(Cluster.load(cluster.directory), host, location)
+
+
+def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
     configuration = cluster.configuration
     endpoints = [configuration.get_endpoint(node) for node in configuration.list_nodes()]
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
@@ -88,7 +95,9 @@ def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
     if configuration.tls:
         if not cluster.authority_path.exists():  # A new authority would split the cluster.
             raise InputError(f"{cluster.authority_path} does not exist")
-        certificates.issue_certificates(extended)
+        number = len(configuration.receivers) - 1
+        nodes = [NodeId(Role.RECEIVER, number), NodeId(Role.RADIO, number)]
+        certificates.issue_certificates(extended, nodes, renews_others=False)
     return _save(extended, document.as_string().encode())
 
 
