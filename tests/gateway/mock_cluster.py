@@ -178,7 +178,12 @@ class MockPeer(StateMachine):
         if now >= self.status_time:
             self.status_time = now + 0.25
             status = HolderStatus(
-                self.is_recovering, self.log.end_frame, 1000, 10**9, None, {"commits": 7}
+                self.is_recovering,
+                self.log.end_frame,
+                1000,
+                10**9,
+                None,
+                {"commits": 7, "completed_scrubs": 1},
             )
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"receiver_refusals": 2}

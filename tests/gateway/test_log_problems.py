@@ -6,8 +6,10 @@ UNIX_TIME = 1.8e9
 
 
 def create_view(recovering=False, clock_offset_s=0):
-    status = HolderStatus(recovering, 0, 0, 0, None, {}, 5, UNIX_TIME + clock_offset_s)
-    return HolderView(status, heard_at=10, status_received_at=10)
+    status = HolderStatus(
+        recovering, 0, 0, 0, None, {"completed_scrubs": 1}, 5, UNIX_TIME + clock_offset_s
+    )
+    return HolderView(status, heard_at=10, status_received_at=10, status_created_after=9.9)
 
 
 def list_problems(holders):
@@ -30,3 +32,22 @@ def test_missing_holder_is_a_stall_only_after_a_restart_of_the_others():
     assert list_problems([create_view()] * 4 + [HolderView()]) == []
     (problem,) = list_problems([create_view(recovering=True)] * 4 + [HolderView()])
     assert "spectrum-watch replace-holder CLUSTER 4" in problem
+
+
+def test_unreachable_majority_is_not_taken_for_an_outage():
+    (problem,) = list_problems([create_view()] * 2 + [HolderView()] * 3)
+    assert "holder-2, holder-3, holder-4" in problem
+    assert "no map" not in problem and "restore" not in problem
+
+
+def test_delayed_status_is_not_a_clock_offset():
+    holders = [create_view(clock_offset_s=-3)] + [create_view()] * 4
+    assert "3 s behind" in list_problems(holders)[0]
+    holders[0].status_created_after = 6.9
+    assert list_problems(holders) == []
+
+
+def test_holder_is_listed_until_its_first_scrub_ends():
+    holders = [create_view() for _ in range(5)]
+    holders[1].status.counters.clear()
+    assert list_problems(holders) == ["holder-1 has not verified its whole log since its start"]

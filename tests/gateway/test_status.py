@@ -1,14 +1,24 @@
+import socket
 import time
 
 import pytest
 
+from spectrum_watch.cluster import certificates
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.listener import Listener
 from spectrum_watch.gateway.problems import (
-    describe_certificate_expiry,
     describe_first_frame,
     describe_receiver_problems,
 )
-from spectrum_watch.gateway.status import estimate_growth
-from tests.peers import create_tiny_cluster
+from spectrum_watch.gateway.status import build_status, estimate_growth
+from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.reads import HolderStatus
+from spectrum_watch.transport import sockets
+from tests.peers import create_tiny_cluster, is_listening
+
+GATEWAY = NodeId(Role.GATEWAY, 0)
 
 
 @pytest.mark.parametrize("sample_count", [12, 30, 360])
@@ -34,11 +44,50 @@ def test_receiver_problems_are_named_in_few_lines():
     assert last == "13 more receivers report a problem; see /v1/fleet"
 
 
-def test_certificate_expiry_is_reported_in_advance(tmp_path):
-    create_tiny_cluster(tmp_path, tls=True)
-    path = tmp_path / "tls" / "gateway-0.pem"
-    assert describe_certificate_expiry(path, time.time() + 750 * 86_400) is None
-    assert "certify" in describe_certificate_expiry(path, time.time() + 770 * 86_400)
+@pytest.mark.parametrize("tls", [False, True])
+def test_certificate_expiry_is_reported_in_advance(tmp_path, tls):
+    cluster = create_tiny_cluster(tmp_path, tls=tls)
+    for days, expected in (750, []), (770, ["gateway-0"]), (3600, ["gateway-0", "authority"]):
+        problems = list_certificate_problems(cluster, GATEWAY, time.time() + days * 86_400)
+        assert [text.partition(":")[0] for text in problems] == expected
+        assert all("certify" in text for text in problems)
+
+
+def test_served_certificate_is_reported_after_its_file_is_renewed(tmp_path, monkeypatch):
+    cluster = create_tiny_cluster(tmp_path, tls=True)
+    with Listener(cluster, GATEWAY):
+        monkeypatch.setattr(certificates, "GATEWAY_VALIDITY", certificates.VALIDITY)
+        certificates.issue_certificates(cluster, [GATEWAY])
+        assert list_certificate_problems(cluster, GATEWAY, time.time() + 770 * 86_400)
+
+
+def test_gateway_listens_on_every_address_of_its_name(tmp_path, monkeypatch):
+    cluster = create_tiny_cluster(tmp_path)
+    port = cluster.configuration.get_endpoint(GATEWAY).port
+    addresses = [(socket.AF_INET, (host, port)) for host in ("127.0.0.1", "127.0.0.2")]
+    monkeypatch.setattr(sockets, "resolve_endpoint", lambda _: addresses)
+    with Listener(cluster, GATEWAY):
+        assert all(is_listening(address) for _, address in addresses)
+
+
+def test_lagging_holder_is_not_shown_as_serving(tmp_path):
+    gateway = Gateway(create_tiny_cluster(tmp_path), GATEWAY)
+    follower = gateway.log.follower
+    message = HolderStatus(False, follower.saved_end_frame, 0, 0, None, {})
+    follower.handle_message(NodeId(Role.HOLDER, 0), message, 0)
+    assert build_status(gateway, 0).holders[0].state == "serving"
+    follower.saved_end_frame += 790
+    status = build_status(gateway, 0)
+    assert status.holders[0].state == "recovering"
+    assert any("behind the log" in problem for problem in status.problems)
+
+
+def test_receivers_outside_the_roster_do_not_count_as_connected(tmp_path):
+    gateway = Gateway(create_tiny_cluster(tmp_path), GATEWAY)
+    message = CoordinatorStatus(True, [], ((1, 999),), (), {}, {})
+    gateway.log.follower.handle_message(NodeId(Role.COORDINATOR, 0), message, 0)
+    status = build_status(gateway, 0)
+    assert status.connected_receiver_count == status.roster_size - 1
 
 
 def test_first_frame_in_the_future_is_reported(tmp_path):

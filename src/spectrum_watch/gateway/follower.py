@@ -63,6 +63,8 @@ class HolderView:
     status: HolderStatus | None = None
     heard_at: float = float("-inf")
     status_received_at: float = 0.0
+    status_created_after: float = -math.inf
+    """The send time of the last query that the holder answered before `status`."""
     end_frame: int = 0
     """The holder serves every frame before this one. Zero while it serves none."""
     end_report: EndReport = field(default_factory=lambda: EndReport(-math.inf, 0, False))
@@ -228,6 +230,7 @@ class Follower(StateMachine):
 
     def _handle_holder_status(self, holder: HolderView, status: HolderStatus, now: float) -> None:
         holder.status, holder.heard_at, holder.status_received_at = status, now, now
+        holder.status_created_after = holder.end_report.sent_at
         samples = holder.disk_samples
         if status.recovering:
             holder.end_frame = 0

@@ -8,11 +8,13 @@ import logging
 import socket
 from collections.abc import Callable, Sized
 from contextlib import suppress
+from typing import Self
 
 from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.certificate_expiry import read_expiries
 from spectrum_watch.gateway.relay import attach_protocol, create_tls_context
 from spectrum_watch.gateway.relay_transport import Relay
+from spectrum_watch.transport.sockets import open_listeners
 
 MAX_DIRECT_CLIENT_COUNT = 32
 CLIENTS_PER_RELAY = 64
@@ -30,25 +32,42 @@ class Listener:
         self._certificate_path = cluster.get_certificate_path(node) if has_tls else None
         self._context = create_tls_context(self._certificate_path)
         self._relays: list[Relay] = []
-        try:
-            family, *_, address = socket.getaddrinfo(endpoint.host, endpoint.port)[0]
-            self.socket = socket.create_server(address, family=family, backlog=1024)
-        except OSError as error:
-            raise InputError(f"cannot listen on {endpoint.host}:{endpoint.port}: {error}") from None
-        self.socket.setblocking(False)
+        read_expiries(cluster, node)
+        self._sockets = open_listeners(endpoint, backlog=1024)
         # Accepted sockets inherit these. The timeout ends a client that has stopped reading.
         options = {socket.TCP_NODELAY: 1, socket.TCP_USER_TIMEOUT: STALLED_CLIENT_TIMEOUT_MS}
         for option, value in options.items():
-            self.socket.setsockopt(socket.IPPROTO_TCP, option, value)
+            for server in self._sockets:
+                server.setsockopt(socket.IPPROTO_TCP, option, value)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for server in self._sockets:
+            server.close()
 
     async def accept_forever(
         self, create_protocol: Callable[[], asyncio.Protocol], connections: Sized
     ) -> None:
         """`connections` holds every open connection, relayed or not."""
         handshakes: set[asyncio.Task[bool]] = set()
+        async with asyncio.TaskGroup() as tasks:
+            for server in self._sockets:
+                tasks.create_task(
+                    self._accept_clients(server, create_protocol, connections, handshakes)
+                )
+
+    async def _accept_clients(
+        self,
+        server: socket.socket,
+        create_protocol: Callable[[], asyncio.Protocol],
+        connections: Sized,
+        handshakes: set[asyncio.Task[bool]],
+    ) -> None:
         while True:
             try:
-                client, _ = await asyncio.get_running_loop().sock_accept(self.socket)
+                client, _ = await asyncio.get_running_loop().sock_accept(server)
             except OSError as error:
                 logger.warning("cannot accept a client: %s", error)
                 await asyncio.sleep(ACCEPT_RETRY_DELAY_S)

@@ -2,10 +2,23 @@
 
 from collections.abc import Sequence
 
-from spectrum_watch.gateway.follower import HolderView
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.follower import Follower, HolderView
 from spectrum_watch.replication.quorum import compute_majority
 
 MAX_CLOCK_OFFSET_S = 1.0
+MAX_HOLDER_LAG_S = 2.0
+
+
+def list_holder_lags(follower: Follower, band: Band, now: float) -> dict[int, float]:
+    """Return the lag in seconds of each holder that answers reads but misses new records."""
+    lags = {
+        # The latest frame may still be in transit, whatever its period.
+        number: (follower.saved_end_frame - 1 - holder.end_frame) * band.frame_period_ms / 1000
+        for number, holder in enumerate(follower.holders)
+        if holder.is_serving(now)
+    }
+    return {number: lag_s for number, lag_s in lags.items() if lag_s > MAX_HOLDER_LAG_S}
 
 
 def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: float) -> list[str]:
@@ -20,13 +33,19 @@ def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: floa
             )
         if not status.signs_checkpoints:
             unsigned_names.append(f"holder-{number}")
+        if not (status.recovering or status.counters.get("completed_scrubs")):
+            problems.append(f"holder-{number} has not verified its whole log since its start")
         if status.unix_time is not None:
-            offset_s = status.unix_time + now - holder.status_received_at - unix_time
-            if abs(offset_s) > MAX_CLOCK_OFFSET_S:
-                problems.append(
-                    f"holder-{number}: its clock is {abs(offset_s):.0f} s "
-                    f"{'ahead of' if offset_s > 0 else 'behind'} this gateway's; check NTP on both"
-                )
+            # The holder read its clock at an unknown point between these two local times.
+            difference_s = status.unix_time + now - unix_time
+            min_offset_s = difference_s - holder.status_received_at
+            max_offset_s = difference_s - holder.status_created_after
+            for direction, offset_s in ("ahead of", min_offset_s), ("behind", -max_offset_s):
+                if offset_s > MAX_CLOCK_OFFSET_S:
+                    problems.append(
+                        f"holder-{number}: its clock is {offset_s:.0f} s {direction} this "
+                        "gateway's; check NTP on both"
+                    )
     if unsigned_names:
         problems.append(
             f"{', '.join(unsigned_names)}: no certificate for signing checkpoints; "
@@ -43,10 +62,15 @@ def _describe_stall(holders: Sequence[HolderView], now: float) -> str | None:
     serving_count = sum(holder.is_serving(now) for holder in holders)
     if serving_count >= majority or len(missing) in (0, len(holders)):
         return None
+    if any(holder.is_serving(now) and holder.end_report.is_confirmed for holder in holders):
+        return None
     names = ", ".join(f"holder-{number}" for number in missing)
-    if len(missing) > len(holders) - majority:
-        step = "if a majority of the disks is lost, run `spectrum-watch restore` for every holder"
+    recovering_count = len(holders) - len(missing) - serving_count
+    if len(holders) - recovering_count < majority:
+        problem = f"no map can be saved until every holder is up: start {names}"
     else:
+        problem = f"the log needs {names}: start them if down, or repair their links"
+    if recovering_count and len(missing) <= len(holders) - majority:
         number = missing[0] if len(missing) == 1 else "N"
-        step = f"for a lost one, run `spectrum-watch replace-holder CLUSTER {number}`"
-    return f"no map can be saved until every holder is up: start {names}; {step}"
+        problem += f"; for a lost one, run `spectrum-watch replace-holder CLUSTER {number}`"
+    return problem

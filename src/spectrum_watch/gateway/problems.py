@@ -3,16 +3,12 @@
 import time
 from collections import Counter
 from collections.abc import Mapping
-from datetime import datetime, timedelta
-from functools import cache
-from pathlib import Path
-
-from cryptography import x509
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.log_problems import list_log_problems
+from spectrum_watch.gateway.log_problems import list_holder_lags, list_log_problems
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.records import MapRecord, Status
 
@@ -20,7 +16,6 @@ LOW_DISK_DAYS = 7
 MAX_INDEX_LAG = 6000
 MAP_AGE_MARGIN_S = 1.0
 MAX_LISTED_COUNT = 8
-CERTIFICATE_WARNING_PERIOD = timedelta(days=60)
 
 
 def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> list[str]:
@@ -32,13 +27,15 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
         *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
         *follower.get_fleet_status(now).refusals,
     ]
+    problems += [
+        f"holder-{number} is {lag_s:.0f} s behind the log; check its link to the coordinator"
+        for number, lag_s in list_holder_lags(follower, configuration.band, now).items()
+    ]
     if status.last_saved_frame is not None:
         problems.append(describe_map_age(configuration, status.last_saved_frame, unix_time))
     else:
         problems.append(describe_first_frame(configuration, unix_time))
-    if configuration.tls:
-        certificate_path = gateway.cluster.get_certificate_path(node)
-        problems.append(describe_certificate_expiry(certificate_path, unix_time))
+    problems += list_certificate_problems(gateway.cluster, node, unix_time)
     if gateway.webhook.problem:
         problems.append(f"{node}: the webhook fails: {gateway.webhook.problem}")
     index_lag = follower.saved_end_frame - max(gateway.index.end_frame, status.first_frame)
@@ -128,15 +125,3 @@ def describe_receiver_problems(problems: Mapping[int, str]) -> list[str]:
     if other_count := sum(count for _, count in counts[MAX_LISTED_COUNT:]):
         lines.append(f"{other_count} more receivers report a problem; see /v1/fleet")
     return lines
-
-
-def describe_certificate_expiry(path: Path, unix_time: float) -> str | None:
-    expiry = _read_expiry(path)
-    if unix_time < (expiry - CERTIFICATE_WARNING_PERIOD).timestamp():
-        return None
-    return f"{path.stem}: its certificate expires on {expiry.date()}; run `spectrum-watch certify`"
-
-
-@cache  # A node keeps its certificate until it restarts.
-def _read_expiry(path: Path) -> datetime:
-    return x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc

@@ -43,7 +43,7 @@ class _HttpServer(uvicorn.Server):
 def run_gateway(cluster: Cluster, node: NodeId) -> None:
     """Serve until SIGTERM or SIGINT."""
     listener = Listener(cluster, node)
-    with listener.socket:
+    with listener:
         uvloop.run(_serve(cluster, node, listener))
 
 

@@ -8,8 +8,9 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.follower import HolderView
 from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.log_problems import list_holder_lags
 from spectrum_watch.gateway.problems import list_problems
-from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, convert_to_ranges
 from spectrum_watch.protocol.records import compute_quorum
 from spectrum_watch.protocol.session import PACKAGE_VERSION
 from spectrum_watch.protocol.versions import group_versions
@@ -22,7 +23,8 @@ OFTEN_LATE_SHARE = 0.1
 def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     configuration, follower = gateway.log.configuration, gateway.log.follower
     record = follower.tail.get_last_record()
-    roster_size = record.get_roster().bit_count() if record else len(configuration.receivers)
+    roster = record.get_roster() if record else (1 << len(configuration.receivers)) - 1
+    roster_size = roster.bit_count()
     quorum = compute_quorum(roster_size)
     contributor_count = api.count_ids(record.contributors) if record else None
     last_frame = _get_last_frame(configuration, follower.saved_end_frame)
@@ -46,7 +48,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
         slow_aggregators=sorted(active.slow_aggregators),
-        connected_receiver_count=api.count_ids(active.connected),
+        connected_receiver_count=(convert_to_bitmap(active.connected) & roster).bit_count(),
         often_late_receivers=convert_to_ranges(
             sum(1 << key for key, share in active.late_shares.items() if share >= OFTEN_LATE_SHARE)
         ),
@@ -68,6 +70,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         ),
         problems=[],
     )
+    for number in list_holder_lags(follower, configuration.band, now):
+        status.holders[number].state = "recovering"
     status.problems = list_problems(gateway, status, now)
     return status
 
