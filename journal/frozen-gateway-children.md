@@ -12,3 +12,6 @@ never finish a report.
 **Cost.** Clients that reach a frozen relay within those 8 s must reconnect.
 
 **Tests.** `test_frozen_relay_is_replaced`, `test_frozen_workers_are_replaced`.
+
+The first version counted CPU time, and a second tester (a model) showed that it killed an indexer on a slow disk.
+It now counts context switches (`tests/gateway/test_child.py`).

@@ -14,3 +14,6 @@ that from a partition.
 
 **Tests.** `test_gateway_in_a_minority_serves_only_saved_history`,
 `test_log_is_current_only_by_a_recent_report_of_a_leader_or_majority`.
+
+A second tester (a model) found that a past interval still lacked the maps which the majority had recovered. An
+interval after a frame that awaits recovery now needs a current log (`test_gateway_in_a_minority_omits_no_recovered_map`).

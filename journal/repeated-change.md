@@ -18,3 +18,7 @@ that still waits.
 
 **Tests.** `tests/coordinator/test_changes.py`, `test_change_repeated_at_another_gateway_is_found_in_the_log`,
 `test_ticket_is_used_only_if_the_client_is_still_connected`, `test_change_keeps_its_id_across_gateways`.
+
+A second tester (a model) found that a stream of changes at one gateway starved those at a distant one. New changes
+now wait, for at most 1 s, while an overtaken one fetches its next ticket
+(`test_overtaken_change_precedes_new_ones_for_a_bounded_time`).

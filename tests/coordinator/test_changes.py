@@ -99,3 +99,17 @@ def test_long_frame_carries_several_changes():
         schedule.accept(GATEWAY, create_change(number), FRAME)
     records = [schedule.annotate_record(create_record(frame)) for frame in (FRAME, FRAME + 1)]
     assert [record.attachments for record in records] == [(b"0", b"1", b"2"), (b"3",)]
+
+
+@pytest.mark.parametrize("is_redeemed", [False, True])
+def test_overtaken_change_precedes_new_ones_for_a_bounded_time(schedule, is_redeemed):
+    slow, fast = (request_ticket(schedule, create_change(number)) for number in (1, 2))
+    new = replace(create_change(3), ticket=())
+    for change in fast, slow, new:
+        schedule.accept(GATEWAY, change, FRAME)
+    ((_, reply),) = schedule.confirm_changes(FRAME)
+    if is_redeemed:
+        schedule.accept(GATEWAY, replace(slow, ticket=reply.ticket), FRAME)
+    else:
+        schedule.accept(GATEWAY, new, FRAME + 1000)
+    assert [reply.request_id for _, reply in schedule.confirm_changes(FRAME)] == [3]

@@ -8,6 +8,7 @@ import pytest
 
 from spectrum_watch.api import CHANGE_ID_HEADER
 from spectrum_watch.gateway.tail import TAIL_RECORD_COUNT
+from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, wait_until
 from tests.gateway.test_http import ADMIN, LICENCES, create_client, list_children
 
@@ -26,11 +27,15 @@ def client(mock):
         yield client
 
 
-def test_gateway_in_a_minority_serves_only_saved_history(mock, client):
+def isolate_gateway(mock, client):
     mock.holders[0].has_leader = False
     for peer in mock.coordinator, *mock.holders[1:]:
         peer.is_frozen = True
     wait_until(lambda: client.get("/readyz").status_code == 503)
+
+
+def test_gateway_in_a_minority_serves_only_saved_history(mock, client):
+    isolate_gateway(mock, client)
     for name in "licences", "incidents", "changes", "alerts", "exports/csv", "recovered-maps":
         assert client.get(f"/v1/{name}").status_code == 503
     assert not any(client.get(f"/v1/{name}").json()["serving"] for name in ("status", "fleet"))
@@ -89,3 +94,12 @@ def test_event_source_gets_its_position_in_an_event_with_data(client, name):
         lines = body.iter_lines()
         assert next(lines).startswith(f"id: {FIRST_FRAME}-")
         assert [next(lines), next(lines)] == ["event: position", "data:{}"]
+
+
+def test_gateway_in_a_minority_omits_no_recovered_map(mock, client):
+    frame = mock.log.end_frame
+    mock.log.append(status=Status.INSUFFICIENT, unrecovered=((frame, frame + 1),))
+    paths = [f"/v1/{name}?to_frame={frame + 1}" for name in ("exports/csv", "alerts", "occupancy")]
+    wait_until(lambda: client.get(paths[0]).is_success)
+    isolate_gateway(mock, client)
+    assert [client.get(path).status_code for path in paths] == [503] * len(paths)

@@ -6,6 +6,7 @@ A change is accepted only if those two parts cover the whole log.
 
 An abandoned change overtakes no later one. The gateway gets a ticket, and only then checks that its
 client is still connected. Accepting a change invalidates every earlier ticket, as does a new term.
+While an overtaken change fetches another ticket, new changes get none, so it cannot starve.
 """
 
 from bisect import bisect_right
@@ -30,6 +31,7 @@ from spectrum_watch.protocol.replication import NO_EPOCH, Epoch
 
 MAX_UNSAVED_CHANGE_COUNT = 64
 MAX_RESULT_COUNT = 4096
+PRIORITY_TIMEOUT_MS = 1000
 
 _Key = bytes | tuple[NodeId, int]
 _Reply = tuple[NodeId, ChangeResult | ChangeTicket]
@@ -65,6 +67,9 @@ class ChangeSchedule:
         self._replies: list[_Reply] = []
         self._accepted_ticket: tuple[int, ...] = (*(epoch or NO_EPOCH), 0)
         self._issued_ticket: tuple[int, ...] = self._accepted_ticket
+        self._overtaken: dict[_Key, int] = {}
+        """The last frame in which each has priority."""
+        self._deferred_requests: dict[tuple[NodeId, int], None] = {}
 
     def accept(self, gateway: NodeId, change: Change, earliest_frame: int) -> None:
         """Schedule `change` at `earliest_frame` or later. No such frame may be open yet.
@@ -79,7 +84,7 @@ class ChangeSchedule:
             change.checked_end_frame < self._known_start_frame
             or len(self._unsaved) >= MAX_UNSAVED_CHANGE_COUNT
             or any(_get_key(item.gateway, item.change) == key for item in self._unsaved)
-            or not self._redeem_ticket(gateway, change)
+            or not self._redeem_ticket(gateway, change, earliest_frame)
         ):
             return
         frame = max(earliest_frame, self._next_free_frame)
@@ -95,17 +100,30 @@ class ChangeSchedule:
         change_count = sum(item.frame == frame for item in self._unsaved)
         self._next_free_frame = frame + (change_count >= count_changes_per_frame(self._band))
 
-    def _redeem_ticket(self, gateway: NodeId, change: Change) -> bool:
+    def _redeem_ticket(self, gateway: NodeId, change: Change, frame: int) -> bool:
         """Return whether `change` may follow the accepted changes. If not, issue a new ticket."""
         if change.ticket is None:
             return True
-        if self._accepted_ticket < change.ticket <= self._issued_ticket:
+        key = _get_key(gateway, change)
+        self._overtaken = {item: last for item, last in self._overtaken.items() if last >= frame}
+        if is_valid := self._accepted_ticket < change.ticket <= self._issued_ticket:
             self._accepted_ticket = change.ticket
-            return True
+            self._overtaken.pop(key, None)
+        elif change.ticket:
+            self._overtaken[key] = frame + PRIORITY_TIMEOUT_MS // self._band.frame_period_ms
+            self._issue_ticket(gateway, change.request_id)
+        else:
+            self._deferred_requests[gateway, change.request_id] = None
+        if not self._overtaken:
+            for request in self._deferred_requests:
+                self._issue_ticket(*request)
+            self._deferred_requests.clear()
+        return is_valid
+
+    def _issue_ticket(self, gateway: NodeId, request_id: int) -> None:
         *epoch, number = self._issued_ticket
         self._issued_ticket = *epoch, number + 1
-        self._replies.append((gateway, ChangeTicket(change.request_id, self._issued_ticket)))
-        return False
+        self._replies.append((gateway, ChangeTicket(request_id, self._issued_ticket)))
 
     def get_roster(self, frame: int) -> Roster:
         """Return the roster at `frame`. Frames before the term get the term's first roster."""

@@ -52,9 +52,7 @@ _QUALIFIER = re.compile(
     r"uplink|downlink|upper|lower|up|down|ul|dl|lw|tx|rx|transmit|receive|paired|base|mobile|[1-9]"
 )
 _UNIT = "(?:(?:in)?(?P<unit>[kmg]?hz|utc|k?m))?"
-_LAYOUTS = (("low", "high"), ("range",), ("centre",))
-_BAND = ("range", 1)
-"""The field and precedence of a column named `frequency band`."""
+_LAYOUTS: tuple[tuple[str, ...], ...] = (("low", "high"), ("range",), ("centre",))
 WIDTH_FIELDS = ("bandwidth", "designator")
 AREA_FIELDS = ("latitude", "longitude", "radius")
 # Ignoring a column with such a name, when none of these fields exists, keeps a licence in force.
@@ -105,11 +103,12 @@ def map_columns(line: int, header: list[str]) -> Columns:
         raise InputError(f"line {line} exceeds the limit of {MAX_COLUMN_COUNT} columns")
     groups = _group_columns(line, header)
     common = groups[""]
+    _drop_band_columns(groups)
     ranges = []
     for group in groups.values():
         for field in group.keys() & common.keys():  # A pair's unit may be named only once.
             group[field] = group[field]._replace(unit=group[field].unit or common[field].unit)
-        if layout := next((item for item in _LAYOUTS if group.keys() >= set(item)), None):
+        for layout in _select_layouts(group):
             names = (*layout, *WIDTH_FIELDS) if "centre" in layout else layout
             ranges.append({name: item for name, item in (common | group).items() if name in names})
     if not ranges or "id" not in common:
@@ -132,6 +131,29 @@ def map_columns(line: int, header: list[str]) -> Columns:
     return Columns(fields, ranges, ignored)
 
 
+def _has_assigned_frequency(group: dict[str, Column]) -> bool:
+    """A bare `carrier` or `centre` may also name an operator or a site."""
+    bare_names = "carrier", "centre", "center", "assigned"
+    return "centre" in group and group["centre"].name.lower() not in bare_names
+
+
+def _select_layouts(group: dict[str, Column]) -> list[tuple[str, ...]]:
+    """Return the first layout that fits. A range is also compared with its assigned frequency."""
+    layouts = [item for item in _LAYOUTS if group.keys() >= set(item)]
+    return layouts if _has_assigned_frequency(group) and "range" in layouts[0] else layouts[:1]
+
+
+def _drop_band_columns(groups: dict[str, dict[str, Column]]) -> None:
+    """Beside an assignment, a `frequency band` only names the allocation that holds it."""
+    for qualifier, group in groups.items():
+        others = [group] if qualifier else groups.values()
+        is_band = "range" in group and "band" in group["range"].name.lower()
+        if is_band and any(
+            _has_assigned_frequency(item) or {"low", "high"} <= item.keys() for item in others
+        ):
+            del group["range"]
+
+
 def _group_columns(line: int, header: list[str]) -> dict[str, dict[str, Column]]:
     """Return each field's column of highest precedence, by qualifier."""
     groups: dict[str, dict[str, Column]] = {"": {}}
@@ -139,11 +161,6 @@ def _group_columns(line: int, header: list[str]) -> dict[str, dict[str, Column]]
     meanings = [
         (item, index) for index, name in enumerate(header) if (item := classify_column(name))
     ]
-    if any(item.field in ("low", "centre") for item, _ in meanings):
-        # Beside an assigned frequency, a band only names the allocation that holds it.
-        meanings = [
-            (item, index) for item, index in meanings if (item.field, item.precedence) != _BAND
-        ]
     for meaning, index in sorted(meanings, key=lambda pair: pair[0].precedence):
         column = Column(index, header[index], meaning.unit)
         chosen = groups.setdefault(meaning.qualifier, {}).setdefault(meaning.field, column)

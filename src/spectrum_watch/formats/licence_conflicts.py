@@ -1,7 +1,7 @@
 """Finds cells in a register's ignored columns that contradict how their row was read."""
 
 import re
-from collections.abc import Container
+from collections.abc import Collection
 from datetime import datetime
 from functools import lru_cache
 from typing import NamedTuple
@@ -10,16 +10,17 @@ from spectrum_watch.formats.cells import FREQUENCY_HZ, list_possible_dates
 from spectrum_watch.formats.licence_columns import MAX_COLUMN_COUNT
 
 _ENDED = "expired lapsed canceled cancelled revoked terminated surrendered withdrawn suspended"
-_UNGRANTED = "inactive,pending,planned,refused,rejected,declined,not granted"
-ENDED_STATUSES = frozenset(_ENDED.split())
+_UNGRANTED = "pending,planned,refused,rejected,declined,not granted"
+ENDED_STATUSES = frozenset([*_ENDED.split(), "inactive"])
 NOT_IN_FORCE_STATUSES = ENDED_STATUSES.union(_UNGRANTED.split(","))
 
 _NAME_PATTERNS = {
-    "end": r"\b(end(s|ed|ing)?\b|until|expir|lapse|cease|cancel|revo[ck]|terminat|surrender|suspen"
-    "|withdraw)",
+    "end": r"\b(end(s|ed|ing)?\b(?! use)|until|expir|lapse|cease|cancel|revo[ck]|terminat"
+    "|surrender|suspen|withdraw)",
     "start": r"\b(start|begin|commenc)",
     "active": r"^(is )?(active|valid|current|in force)$",
     "unit": r"^(freq(uency)? )?units?$",
+    "bandwidth unit": r"(width|bw) units?$",
 }
 _list_dates = lru_cache(maxsize=65_536)(list_possible_dates)
 
@@ -29,7 +30,9 @@ class RowReading(NamedTuple):
     """From when the row would be in force: not before the load."""
     end: datetime | None
     has_status: bool
-    header_units: Container[str | None]
+    frequency_units: Collection[str | None]
+    bandwidth_units: Collection[str | None]
+    """Both are those of the header."""
 
 
 @lru_cache(maxsize=MAX_COLUMN_COUNT)
@@ -41,8 +44,9 @@ def infer_meaning(column_name: str) -> str | None:
 
 def describe_conflict(column_name: str, text: str, reading: RowReading) -> str | None:
     meaning, word = infer_meaning(column_name), text.lower()
-    if meaning == "unit" and word in FREQUENCY_HZ.exponents:
-        is_consistent = word in reading.header_units or None in reading.header_units
+    if meaning in ("unit", "bandwidth unit") and word in FREQUENCY_HZ.exponents:
+        units = reading.frequency_units if meaning == "unit" else reading.bandwidth_units
+        is_consistent = not units or word in units or None in units
         return None if is_consistent else "differs from the header's unit; correct one of them"
     if (
         word in (ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES)

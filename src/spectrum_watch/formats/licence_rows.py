@@ -26,7 +26,7 @@ _NO_VALUE = re.compile(
     r"|[-\u2013\u2014]+|n/?a|none|null|never|indefinite|perpetual|unlimited", re.IGNORECASE
 )
 _TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
-_FREQUENCY = re.compile(r"\d[\d., ]*(-[\d., ]+)?([kmg]?hz)?", re.IGNORECASE)
+_FREQUENCY = re.compile(r"(?!\d\d?\.\d\d?\.\d{4})\d[\d., ]*(-[\d., ]+)?([kmg]?hz)?", re.IGNORECASE)
 _CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f\ufeff\u200b]")
 
 Value = TypeVar("Value")
@@ -124,8 +124,12 @@ class RegisterTable:
         fields = {found.field for found in map(classify_column, texts) if found}
         if "id" in fields and fields & {"low", "range", "centre"}:
             return False
-        values = [texts[column.position] for column in self.frequency_columns]
-        has_frequency = any(map(_FREQUENCY.fullmatch, values))
+        values = [
+            texts[column.position]
+            for column in self.frequency_columns
+            if column in self.columns.ranges[0].values()
+        ]
+        has_frequency = all(map(_FREQUENCY.fullmatch, values))
         has_id = bool(texts[self.columns.fields["id"].position])
         return not (has_id and has_frequency and sum(map(bool, texts)) >= min(len(texts), 3))
 
@@ -198,16 +202,20 @@ def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[tuple[int, 
     line = 1
     try:
         for row in reader:
-            is_multiline = strict and reader.line_num > line
-            if is_multiline and any(
-                cell.count(delimiter) >= len(row) - 1 > 0 and cell[0] in f"{delimiter}\r\n"
-                for cell in row
-            ):
-                raise csv.Error("a quoted cell holds several rows")  # Two ditto marks cause that.
+            is_multiline = reader.line_num > line
+            if strict and (delimiter in row or (is_multiline and _holds_row(row, delimiter))):
+                raise csv.Error("two ditto marks seem to enclose other cells")
             yield line, row
             line = reader.line_num + 1
     except csv.Error as error:
         raise InputError(f"line {line}: {error}; check the row's quotation marks") from None
+
+
+def _holds_row(row: list[str], delimiter: str) -> bool:
+    """Return whether a cell starts at a cell boundary, and has the delimiters of a whole row."""
+    return any(
+        cell.count(delimiter) >= len(row) - 1 > 0 and cell[0] in f"{delimiter}\r\n" for cell in row
+    )
 
 
 def _find_header(text: str) -> tuple[str, int, list[str]]:

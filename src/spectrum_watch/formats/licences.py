@@ -3,6 +3,7 @@
 The file is read by column, and each distinct text of a column is parsed once.
 """
 
+import math
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
@@ -85,7 +86,11 @@ def _check_ignored_cells(
 ) -> None:
     status_column = table.columns.fields.get("status")
     has_status = bool(status_column and table.texts[status_column][index])
-    reading = RowReading(start, end, has_status, [item.unit for item in table.frequency_columns])
+    frequency_units = [item.unit for item in table.frequency_columns]
+    bandwidth_units = [
+        item["bandwidth"].unit for item in table.columns.ranges if "bandwidth" in item
+    ]
+    reading = RowReading(start, end, has_status, frequency_units, bandwidth_units)
     for name, text in table.ignored_cells[index]:
         if conflict := describe_conflict(name, text, reading):
             raise Cell(table.lines[index], name, text, None).create_error(conflict)
@@ -167,24 +172,22 @@ def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterabl
         for group in groups
     ]
     mixed_pairs = [
-        (group["centre"], group_index)
-        for group in groups
-        for group_index, other in enumerate(groups)
+        (centre_index, edges_index)
+        for centre_index, group in enumerate(groups)
+        for edges_index, other in enumerate(groups)
         if "centre" in group and "low" in other
     ]
-    for index, ranges in enumerate(zip(*readers, strict=True)):
+    for index, ranges in enumerate(map(list, zip(*readers, strict=True))):
         if not any(ranges):
             column = groups[0].get("low") or groups[0]["centre"]
             raise table.create_error(column, index, "is empty; fill it in, or delete the row")
-        for column, group_index in mixed_pairs:
-            edges, centre_hz = ranges[group_index], frequencies[column][index]
-            if (
-                edges
-                and centre_hz
-                and edges[0] <= centre_hz <= edges[1]
-                and ranges.count(edges) == 1
-            ):
-                name = groups[group_index]["low"].name
+        for centre_index, edges_index in mixed_pairs:
+            column = groups[centre_index]["centre"]
+            edges, centre_hz = ranges[edges_index], frequencies[column][index]
+            if edges and centre_hz and math.isclose(sum(edges) / 2, centre_hz):
+                ranges[centre_index] = None
+            elif edges and centre_hz and edges[0] <= centre_hz <= edges[1]:
+                name = groups[edges_index]["low"].name
                 problem = f"lies within {name!r}, which could be only its band; delete one of them"
                 raise table.create_error(column, index, problem)
         yield dict.fromkeys(filter(None, ranges))

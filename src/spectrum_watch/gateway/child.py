@@ -73,17 +73,17 @@ class ChildProcess:
 
     async def _kill_if_stalled(self) -> None:
         """Intervals are counted instead of time, so a pause of the gateway itself kills nothing."""
-        previous_ticks = 0
+        previous_count = 0
         while self._stalled_count < MAX_STALLED_INTERVAL_COUNT:
             await asyncio.sleep(WATCHDOG_INTERVAL_S)
             if not self.is_running:
                 return
             if self._is_awaited:
                 try:
-                    is_runnable, ticks = _read_cpu_usage(self._process.pid)
+                    is_runnable, wait_count = _read_activity(self._process.pid)
                 except OSError:  # The gateway has no free descriptor.
                     continue
-                has_run, previous_ticks = is_runnable or ticks > previous_ticks, ticks
+                has_run, previous_count = is_runnable or wait_count > previous_count, wait_count
                 self._stalled_count = 0 if has_run else self._stalled_count + 1
                 self.request_progress()
         logger.warning("killing child process %d, which has stalled", self._process.pid)
@@ -97,10 +97,11 @@ class ChildProcess:
         asyncio.get_running_loop().run_in_executor(None, self._process.communicate)
 
 
-def _read_cpu_usage(pid: int) -> tuple[bool, int]:
-    """Return whether the process is runnable, and its user and system time in clock ticks."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return fields[0] == "R", int(fields[11]) + int(fields[12])
+def _read_activity(pid: int) -> tuple[bool, int]:
+    """Return whether the process is runnable, and how often it has started to wait."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    fields = dict(line.split(":", 1) for line in lines)
+    return fields["State"].strip().startswith("R"), int(fields["voluntary_ctxt_switches"])
 
 
 def run_child(serve: Callable[[Connection], None], descriptor: int) -> None:

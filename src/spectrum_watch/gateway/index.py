@@ -51,14 +51,18 @@ class Index:
         with suppress(TimeoutError):
             async with asyncio.timeout(LAG_TIMEOUT_S):
                 while self.end_frame < end_frame or (
-                    self.end_frame < saved_end_frame
-                    and any(start < end_frame for start, _ in self._unrecovered)
+                    self.end_frame < saved_end_frame and self._awaits_recovery(end_frame)
                 ):
                     await self.changed.wait()
+                if self._awaits_recovery(end_frame):
+                    self._log.require_holder()
                 return
         missing_count = saved_end_frame - max(self.end_frame, self._log.configuration.first_frame)
         cause = self.problem or "it is catching up"
         raise UnavailableError(f"this gateway's index is {missing_count} frames short: {cause}")
+
+    def _awaits_recovery(self, end_frame: int) -> bool:
+        return any(start < end_frame for start, _ in self._unrecovered)
 
     async def query(
         self,
