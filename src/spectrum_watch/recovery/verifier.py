@@ -85,8 +85,7 @@ def follow_path(
 
 def is_coherent(shape: Shape, iterations: Sequence[Iteration]) -> bool:
     """Return whether the matrices forbid inferring terms at one state from those at another."""
-    recent = iterations[-USED_ITERATION_COUNT:]
-    return any(item.decode_evidence(shape).is_coherent for item in recent)
+    return any(item.decode_evidence(shape).is_coherent for item in iterations)
 
 
 def join_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> bytes:
