@@ -58,6 +58,17 @@ def test_independent_matrices_with_a_common_structure_are_not_duplicates(family,
     assert create_index(matrices).find_duplicates(2**40 - 1) == 0
 
 
+@pytest.mark.parametrize("shape", [(64, 128), (64, 256), (32, 256), (64, 4096)], ids=str)
+@pytest.mark.parametrize("values", [(1,), (-1, 1)], ids=str)
+def test_independent_matrices_with_one_entry_per_column_are_not_duplicates(values, shape):
+    generator, (row_count, channel_count) = np.random.default_rng(0), shape
+    rows = generator.permuted(np.tile(np.arange(channel_count) % row_count, (48, 1, 1)), axis=2)
+    matrices = (rows == np.arange(row_count)[:, None]) * generator.choice(
+        np.float32(values), rows.shape
+    )
+    assert create_index(matrices).find_duplicates(2**48 - 1) == 0
+
+
 def test_correlated_matrices_of_a_small_band_are_duplicates():
     matrices = generate_entries(32, 16, 128)
     matrices[16:] = 0.75 * matrices[:16] + (1 - 0.75**2) ** 0.5 * matrices[16:]

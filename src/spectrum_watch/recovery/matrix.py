@@ -44,9 +44,8 @@ def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
 def _hash_entries(matrix: NDArray[np.float32]) -> bytes:
     """Return a SimHash: matrices with correlation r differ in a share arccos(r) / pi of the bits.
 
-    The entries get fixed pseudo-random signs and are summed in one group per bit. A Hartley
-    transform then mixes the sums, which tie in small or sparse matrices. Row means are removed,
-    since independent matrices of non-negative entries have them in common.
+    The entries get fixed pseudo-random signs and are summed in one group per bit. Row means are
+    removed, since independent matrices of non-negative entries have them in common.
     """
     columns = _normalize_columns(np.array(matrix.T, np.float64, order="C"))
     columns -= columns.mean(axis=0)
@@ -54,21 +53,26 @@ def _hash_entries(matrix: NDArray[np.float32]) -> bytes:
     entries = np.pad(columns.ravel(), (0, -matrix.size % bit_count))
     random_bytes = hashlib.shake_128(b"matrix fingerprint").digest(len(entries) // 8)
     entries *= np.unpackbits(np.frombuffer(random_bytes, np.uint8)) - 0.5
-    spectrum = np.fft.fft(entries.reshape(-1, bit_count).sum(axis=0))
-    return np.packbits(spectrum.real > spectrum.imag).tobytes()
+    return np.packbits(_mix_values(entries.reshape(-1, bit_count).sum(axis=0)) > 0).tobytes()
 
 
 def _hash_geometry(matrix: NDArray[np.float32]) -> bytes:
-    """Return one bit of each of some columns' sketches, which depend only on squared correlations.
+    """Return a hash of some columns' sketches, which depend only on squared correlations.
 
-    Permuting or rotating the rows, or negating columns, does not change those. The bit's value is
-    a third of a sketch's standard deviation, so a filter that all receivers share has no effect.
+    Permuting or rotating the rows, or negating columns, does not change those. Each bit is worth a
+    third of a sketch's standard deviation, so a filter that all receivers share has no effect.
     """
     projection_count, channel_count = matrix.shape
     channels = np.arange(GEOMETRY_HASH_BYTES) * channel_count // GEOMETRY_HASH_BYTES
     sketches = compute_sketches(prepare_matrix(matrix).columns, channels)
-    step = math.sqrt(2 * channel_count) / projection_count / math.pi  # Sketches may be integers.
-    return np.packbits(sketches // step % 2 > 0).tobytes()
+    step = math.sqrt(2 * channel_count) / projection_count / 3
+    return np.packbits(_mix_values(sketches.ravel()) // step % 2 > 0).tobytes()
+
+
+def _mix_values(values: NDArray[np.floating]) -> NDArray[np.floating]:
+    """Return the Hartley transform. In small or sparse matrices, `values` take few levels."""
+    spectrum = np.fft.fft(values, norm="ortho")
+    return np.asarray(spectrum.real - spectrum.imag)
 
 
 def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
