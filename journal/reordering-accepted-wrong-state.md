@@ -11,7 +11,8 @@ its own state and at subsets, because an unfitted channel's masking has no bound
 overrules a low vote, which random worlds showed to be missing. Verified progress carries into the next iteration,
 so that queries repeat nothing.
 
-**Cost.** Offline with 800 receivers, per frame, 0.2.0 and then this rule. CPU times varied by a third between runs.
+**Cost.** Offline with 800 receivers, per frame, 0.2.0 and then this rule with 16-bit terms.
+CPU times varied by a third between runs.
 
 | Scenario | Iterations | Bytes | Receiver µs | Coordinator ms |
 |---|---|---|---|---|

@@ -1,11 +1,13 @@
 import numpy as np
 import pytest
+from scipy.optimize import brentq
 
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
+from spectrum_watch.recovery.statistics import compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import verify_frame
 from tests.recovery.support import Band, compute_scores
@@ -203,7 +205,8 @@ def test_terminates_whatever_the_sums_contain(band, max_term):
     def forge_sum(query, number):
         band.fleet.collect(query, {0: np.ones(32, "<f4").tobytes()})  # The query is valid.
         count, layout = int(generator.integers(39, 65)) if number < 5 else 39, query.layout
-        maxima = np.repeat([255**2, 255**4, 65535, 65535**2], [layout.coarse_count, *layout[:3]])
+        codes = [255**2, 255**4, 65535, (2**24 - 1) ** 2]
+        maxima = np.repeat(codes, [layout.coarse_count, *layout[:3]])
         moments = maxima * count * generator.uniform(0, max_term / 32, len(maxima))
         votes = generator.poisson(max_term, 256 * layout.scan_count)
         votes[:12] *= generator.integers(1, 200)
@@ -282,3 +285,19 @@ def test_one_spur_creates_no_channel_among_20_contributors():
     frames = np.array([band.create_frame(seed, 0)[0] for seed in range(200)])
     frames[:, 5] += 300 * band.matrices[5, :, 100]
     assert not any(item.occupancy.channels for item in band.fleet.solve_stream(frames))
+
+
+@pytest.mark.parametrize("ratio", [1 - 1e-6, 1 + 1e-6])
+def test_score_within_a_millionth_of_the_threshold_equals_the_reference(band, ratio):
+    target, frames = ratio * compute_threshold(band.shape, 64), []
+    for seed in range(10):
+        noise, _ = band.create_frame(seed, 0)
+
+        def compute_excess(amplitude, noise=noise):
+            frame = noise + amplitude * band.matrices[:, :, 7]
+            return compute_scores(band.matrices, frame, ())[7] - target
+
+        frames.append(noise + brentq(compute_excess, 0, 2) * band.matrices[:, :, 7])
+    solutions, mismatches = solve_frames(band, frames)
+    assert mismatches == []
+    assert {item.occupancy.channels for item in solutions} == {(7,) if ratio > 1 else ()}

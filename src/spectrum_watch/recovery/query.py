@@ -5,13 +5,13 @@ channels and *states*. A state is a subset of the ordered candidates to fit, wit
 return from that fit. On the wire a query is a sequence of little-endian uint16: the six header
 fields, the ordered and the unordered candidates, then each state's reports and member bitmap.
 
-An answer holds all 8-bit codes, then all 16-bit codes, then the scans, each in the order of states:
+An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the order of states:
 
     uint8     per ordered candidate: its term with only its predecessors fitted
     uint8     MEMBERS: each member's leave-one-out term. UNORDERED: each unordered candidate's term
     uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
-    uint16    after all levels, NON_MEMBERS: the term of each ordered candidate outside the state
+    uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
               Rice code, then weight - MIN_WEIGHT in unary. A gap that reaches N ends the scan.
               Least significant bit first, zero-padded to a byte.
@@ -45,7 +45,9 @@ SCAN_WITHOUT_STEPS = 16
 """With REPORT_SCAN: propose from the state's own residual, without local pursuit steps."""
 
 MAX_COARSE_CODE = 255
-MAX_PRECISE_CODE = 65535
+MAX_LEVEL_CODE = 65535
+MAX_PRECISE_CODE = 2**24 - 1
+"""As fine as the reference's float32 arithmetic. The squares of 65,536 codes sum within uint64."""
 LEVEL_OFFSET_DB = 1100
 LEVEL_CODES_PER_DB = 32
 THRESHOLD_CODES_PER_TERM = 256
@@ -72,7 +74,7 @@ class Layout(NamedTuple):
 
     @property
     def term_byte_count(self) -> int:
-        return self.coarse_count + 2 * (self.level_count + self.precise_count)
+        return self.coarse_count + 2 * self.level_count + 3 * self.precise_count
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,7 @@ from spectrum_watch.recovery.kernels.sum_coding import MALFORMED, add_encoded_su
 from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
+    MAX_LEVEL_CODE,
     MAX_PRECISE_CODE,
     MAX_WEIGHT,
     Layout,
@@ -114,5 +115,5 @@ def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
 @lru_cache(maxsize=512)
 def _compute_limits(layout: Layout) -> NDArray[np.uint64]:
     """Return the largest possible value of each moment, for one contributor."""
-    maxima = [MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_PRECISE_CODE, MAX_PRECISE_CODE**2]
+    maxima = [MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_LEVEL_CODE, MAX_PRECISE_CODE**2]
     return np.array(maxima, np.uint64).repeat([layout.coarse_count, *layout[:3]])

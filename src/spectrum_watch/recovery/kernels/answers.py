@@ -122,7 +122,7 @@ def write_answer(
             level_offset, coarse_offset = level_offset + 2, coarse_offset + depth
         if state[0] & REPORT_NON_MEMBERS:
             _write_non_member_terms(fit, depth, state, floor, output[precise_offset:])
-            precise_offset += 2 * (last - depth)
+            precise_offset += 3 * (last - depth)
         if state[0] & (REPORT_UNORDERED | REPORT_SCAN):
             for row in range(projection_count):
                 residual[row] = vectors[last, row]
@@ -189,7 +189,7 @@ def _measure_answer(
             coarse_count += len(unordered)
         if state[0] & REPORT_SCAN:
             scan_count += 1
-    size = coarse_count + 2 * (level_count + precise_count)
+    size = coarse_count + 2 * level_count + 3 * precise_count
     if not is_valid or size > MAX_TERM_BYTE_COUNT or scan_count > MAX_SCAN_COUNT:
         return -1, -1, -1
     return coarse_count, coarse_count + 2 * level_count, size
@@ -262,8 +262,8 @@ def _write_non_member_terms(
     for index in range(last):
         if not is_member(state, index):
             code = _encode_term(fit.products[depth, index] * scale, MAX_PRECISE_CODE)
-            output[size], output[size + 1] = code & 255, code >> 8
-            size += 2
+            output[size], output[size + 1] = code & 255, code >> 8 & 255
+            output[size + 2], size = code >> 16, size + 3
 
 
 @compile_leaf

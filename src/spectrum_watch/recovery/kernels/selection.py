@@ -98,7 +98,7 @@ def select_states(
         take_rows(paths.members, rows), reports[:count], take_items(paths.ceilings, rows),
         take_items(paths.visit_probabilities, rows), is_ordered,
     )  # fmt: skip
-    # Each one adds a 16-bit term to every state.
+    # Each one adds a precise term to every state.
     rival_count = min(
         max_ordered_count - count_flags(is_ordered), MAX_TERM_BYTE_COUNT // 16 // count
     )

@@ -46,7 +46,7 @@ def _add_answer(
 ) -> int:
     """Add `sign` times one answer, up to its first error. Return its size, or -1 on an error."""
     coarse_count, level_count, precise_count, rice_bits = answer_format
-    size = coarse_count + 2 * (level_count + precise_count)
+    size = coarse_count + 2 * level_count + 3 * precise_count
     if size > len(data):
         return -1
     fourth_powers = moments[coarse_count:]
@@ -55,9 +55,14 @@ def _add_answer(
         moments[index] += np.uint64(sign * square)
         fourth_powers[index] += np.uint64(sign * square * square)
     codes, sums = data[coarse_count:], fourth_powers[coarse_count:]
-    for index in range(level_count + precise_count):
+    for index in range(level_count):
         code = np.int64(codes[2 * index]) | np.int64(codes[2 * index + 1]) << 8
-        sums[index] += np.uint64(sign * code * (1 if index < level_count else code))
+        sums[index] += np.uint64(sign * code)
+    codes, sums = codes[2 * level_count :], sums[level_count:]
+    for index in range(precise_count):
+        code = np.int64(codes[3 * index]) | np.int64(codes[3 * index + 1]) << 8
+        code |= np.int64(codes[3 * index + 2]) << 16
+        sums[index] += np.uint64(sign * code * code)
     for scan in range(len(votes)):
         scan_size = _add_proposals(data[size:], rice_bits, sign, votes[scan])
         if scan_size < 0:
