@@ -1,8 +1,8 @@
 """Decides one step of SOMP without predictions, so that a search always ends.
 
 The first query scans the verified state. Each later one measures there the channels that may still
-win. It eliminates all but one of those with precise terms, whatever the answers are, and usually all
-those with 8-bit terms.
+win. It eliminates all but one of those with precise terms, whatever the answers are, and usually
+all those with 8-bit terms.
 """
 
 import numpy as np

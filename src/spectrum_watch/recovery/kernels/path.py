@@ -110,7 +110,7 @@ def _rule_out_others(
 def _is_accounted_for(
     criterion: Criterion, table: TermTable, row: int, ceiling: float, column: int
 ) -> bool:
-    """Return whether `column` is in state `row`, has a precise term there, or is under `ceiling`."""
+    """Return whether `column` is in state `row`, is precise there, or is under `ceiling`."""
     if column < 0:
         return False
     state, is_measured = table.members[row], not math.isnan(table.terms[row, column])
