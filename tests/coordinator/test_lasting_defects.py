@@ -84,6 +84,14 @@ def require_iterations(monkeypatch, count):
     monkeypatch.setattr(solver, "verify_frame", verify_hard_frame)
 
 
+def run_throttled(cluster, duration_s):
+    for _ in range(round(duration_s / 0.3)):
+        cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), math.inf)
+        cluster.run_for(0.29)
+        cluster.delays_s = {}
+        cluster.run_for(0.01)
+
+
 def inject_defect(cluster, defect, numbers):
     if defect in ("slow_link", "silent"):
         cluster.delays_s |= dict.fromkeys(numbers, 1.2 if defect == "slow_link" else math.inf)
@@ -289,21 +297,23 @@ def test_maps_keep_pace_although_the_quorum_needs_a_slow_receiver():
 
 
 def test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled(cluster):
-    def run_throttled(duration_s):
-        for _ in range(round(duration_s / 0.3)):
-            cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), math.inf)
-            cluster.run_for(0.29)
-            cluster.delays_s = {}
-            cluster.run_for(0.01)
-
     restart_coordinator(cluster, 5)
-    run_throttled(5)
+    run_throttled(cluster, 5)
     assert get_backlog_s(cluster) < 1
     run_outage(cluster, 10)
     cluster.set_connected(range(RECEIVER_COUNT))
-    run_throttled(10)
+    run_throttled(cluster, 10)
     assert cluster.observer.records[-1].unrecovered == ()
     assert get_backlog_s(cluster) < 1
+
+
+@pytest.mark.xfail(strict=True, reason="live frames that take 2 s fill the window of 192")
+def test_recovery_advances_while_a_throttled_fleet_solves_hard_frames(monkeypatch, cluster):
+    run_outage(cluster, 3)
+    require_iterations(monkeypatch, 7)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    run_throttled(cluster, 15)
+    assert cluster.observer.records[-1].unrecovered == ()
 
 
 def test_backlogs_outages_and_elections_leave_no_state_behind():
