@@ -22,4 +22,4 @@ Found by independent testers (models). Most of these hid an unlicensed emitter. 
 cell's number cannot be detected, since CSV needs no final line end.
 
 A second tester (a model) found that the first version refused six valid layouts, dropped an uplink band, and still
-misread four files. Those are cases of the same tests. A first column in which only some values start with `#` stays refused.
+misread four files. Those are cases of the same tests.

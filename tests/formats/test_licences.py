@@ -234,6 +234,10 @@ def test_band_column_beside_a_frequency_licenses_nothing(name):
     assert register.ignored_columns == ["frequency band MHz"]
 
 
+def test_holder_that_starts_with_a_number_sign_is_no_comment():
+    assert len(parse_licences(b"holder,id,f MHz\n#1 Taxi,A,1\nFirm,B,2\n")) == 2
+
+
 def test_midnight_is_an_instant_in_a_column_of_times():
     text = b"id,f MHz,valid until (UTC)\nA,1,2028-01-01 00:00:00\nB,2,2028-01-01 12:00:00"
     assert parse_licences(text)[0].valid_until == END

@@ -27,6 +27,7 @@ _NO_VALUE = re.compile(
 )
 _TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
 _FREQUENCY = re.compile(r"(?!\d\d?\.\d\d?\.\d{4})\d[\d., ]*(-[\d., ]+)?([kmg]?hz)?", re.IGNORECASE)
+_COMMENT_MARK = re.compile(r"#(?!\d+ [^\W\d](?!hz))", re.IGNORECASE)  # Not a name, as in "#1 Taxi".
 _CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f\ufeff\u200b]")
 
 Value = TypeVar("Value")
@@ -107,7 +108,7 @@ class RegisterTable:
                     is_last_cell_empty and is_last_cell_optional is False
                 )
                 is_last_cell_optional = is_last_cell_optional or is_last_cell_empty
-                first_lines.setdefault(row[0].startswith("#"), line)
+                first_lines.setdefault(bool(_COMMENT_MARK.match(row[0])), line)
                 yield line, row
         if is_incomplete and not text.endswith(("\n", "\r")):
             raise InputError(

@@ -1,0 +1,24 @@
+"""The latency promises that 800 receivers miss.
+
+Each test needs 32 idle cores and root, so pytest runs them only with `--runxfail`.
+"""
+
+import json
+
+import pytest
+
+from tests.live_cluster import run_command
+
+pytestmark = pytest.mark.xfail(run=False, reason="p99 exceeds 200 ms at 800 receivers")
+
+
+@pytest.mark.parametrize("scenario", ["mixed", "co-sited", "overlapping"])
+def test_healthy_cluster_publishes_within_200_ms(tmp_path, scenario):
+    options = "--scenario", scenario, "--links", "field", "--work-directory", tmp_path
+    report = json.loads(run_command("bench", *options, "--sample", 0, "--json", timeout=900).stdout)
+    assert report["latency"]["p99_ms"] <= 200
+
+
+def test_fault_suite_meets_its_latency_limits():
+    result = run_command("chaos", "--fault", "pauses,pauses-and-churn", check=False, timeout=1800)
+    assert result.returncode == 0, result.stdout
