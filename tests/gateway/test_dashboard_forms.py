@@ -52,6 +52,20 @@ def test_enter_in_a_field_saves_nothing(page, mock, view_urls, view, label):
     assert len(mock.coordinator.changes) == change_count
 
 
+def test_double_click_that_outlasts_the_request_saves_one_action(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["incident"])
+    page.get_by_label(DURATION_LABEL).fill("2 h")
+    for click_count in 1, 2:
+        page.get_by_role("button", name="Suppress", exact=True).hover()
+        page.mouse.down(click_count=click_count)
+        page.mouse.up(click_count=click_count)
+        expect(page.locator("output")).to_contain_text("Saved: suppress")
+    click_button(page, "Reopen")
+    expect(page.locator("output")).to_contain_text("Saved: reopen")
+    assert len(mock.coordinator.changes) == change_count + 2
+
+
 def test_saved_action_is_named_and_clears_its_reason(page, view_urls):
     page.goto(view_urls["receiver"])
     page.get_by_label("Reason").fill("repaired")

@@ -157,6 +157,10 @@ export function createActionForm(fields, actions) {
     buttons,
     output,
   );
+  // A double click's second click can follow the response, and would submit the cleared fields.
+  form.onclick = (event) => {
+    if (event.detail > 1 && buttons.includes(event.target)) event.preventDefault();
+  };
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (form.ariaBusy) return;
