@@ -110,6 +110,70 @@ def test_pages_list_each_incident_once_while_the_order_changes(log, tmp_path, so
     assert (sorted(channels), cursor) == ([*ended, *ongoing], None)
 
 
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("sort", ["start", "duration"])
+@pytest.mark.parametrize("idle_count", [0, 30])
+def test_pages_list_each_incident_once_across_a_recovery(
+    log, tmp_path, idle_count, sort, is_descending
+):
+    for channels in [30], [20, 30], [10, 20, 30]:
+        add_frames(log, 1, channels, is_outage=True)
+    add_frames(log, 1, [10, 20, 30])
+    add_frames(log, idle_count)
+    options = {"sort": sort, "is_descending": is_descending}
+    query = IncidentQuery(range(FIRST_FRAME, log.end_frame), range(64), limit=2, **options)
+    page = json.loads(read_incidents(build_index(log, tmp_path), query))
+    add_frames(log, 1, recovered=list(log.awaited))
+    remaining = list_incidents(build_index(log, tmp_path), cursor=page["next_cursor"], **options)
+    assert sorted(item["first_channel"] for item in page["incidents"] + remaining) == [10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    ("name", "duration_s", "later_state"),
+    [("suppress", 2000, "suppressed"), ("reopen", None, "new")],
+)
+def test_recovered_burst_has_the_suppression_of_its_frame(
+    log, tmp_path, name, duration_s, later_state
+):
+    add_frames(log, 1, [10])
+    for action in ("suppress", 1000), (name, duration_s):
+        add_action(log, f"{FIRST_FRAME + 1}-10", action[0], duration_s=action[1])
+        add_frames(log, 30)
+        add_frames(log, 1, [10], is_outage=True)
+    add_frames(log, 1, recovered=list(log.awaited))
+    states = [row[2] for row in summarize_incidents(log, tmp_path)]
+    assert states == [later_state, "suppressed", later_state]
+
+
+@pytest.mark.parametrize("change_offset", [5, 14, 25, 40])
+@pytest.mark.parametrize("hold_s", [0.5, 6])
+@pytest.mark.parametrize("burst_offset", [12, 30])
+def test_hold_change_groups_recovered_maps_like_live_ones(
+    tmp_path_factory, burst_offset, hold_s, change_offset
+):
+    results, attachment = [], encode_attachment(incident_settings=api.IncidentSettings(hold_s))
+    for outage in range(0), range(35), range(1, 35), range(1, 12):
+        log = RecoveringLog()
+        for offset in range(45):
+            channels = [10] * (offset in (0, 1, burst_offset))
+            log.add_frame(
+                channels, offset in outage, attachments=[attachment] * (offset == change_offset)
+            )
+        add_frames(log, 1, recovered=list(log.awaited))
+        results.append(summarize_incidents(log, tmp_path_factory.mktemp("index")))
+    assert results[1:] == results[:1] * 3
+
+
+def test_recovered_frame_counts_once_for_all_channels_of_an_incident(log, tmp_path):
+    add_frames(log, 1, [10, 11])
+    add_frames(log, 1, [10])
+    add_frames(log, 8, [10, 11], is_outage=True)
+    add_frames(log, 1, [10, 11])
+    add_frames(log, 1, recovered=list(log.awaited))
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["active_frame_count"] == 11
+
+
 def test_malformed_cursor_is_refused(log, tmp_path):
     with pytest.raises(InputError, match="next_cursor"):
         summarize_incidents(log, tmp_path, cursor="12-3")

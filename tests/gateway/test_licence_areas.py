@@ -3,6 +3,7 @@
 import json
 import sys
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -10,8 +11,15 @@ from spectrum_watch import api
 from spectrum_watch.formats.sites import describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.history.alerts import read_alerts
-from spectrum_watch.gateway.history.changes import SiteList, decode_attachment, encode_attachment
+from spectrum_watch.gateway.history.changes import (
+    Attachment,
+    SiteList,
+    decode_attachment,
+    encode_attachment,
+)
+from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.emissions import read_emissions
+from spectrum_watch.gateway.history.incidents import find_incident
 from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.protocol.levels import LevelReport, encode_report
 from spectrum_watch.protocol.records import Status
@@ -133,6 +141,35 @@ def test_regions_apply_from_their_frame_and_an_outdated_list_reverts_nothing(tmp
             log.append(offline_count=1)
     page = read_alerts(build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame), None, 1)
     assert json.loads(page)["observation"]["uncovered_regions"] == {"island": 500}
+
+
+def test_outdated_first_list_of_another_gateway_reverts_nothing(tmp_path):
+    log = create_log(LOCAL)
+    add_sites(log, 0, log.configuration.receivers)
+    add_sites(log, 1, create_configuration().receivers)
+    add_window(log, range(100), [(0, 100)])
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
+def add_legacy_attachment(log, **fields):
+    attachment = Attachment(1, str(log.end_frame).encode(), **fields)
+    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+
+
+@pytest.mark.parametrize("site", [LICENSED_SITE, OTHER_SITE], ids=["no_alert", "earlier_alert"])
+def test_action_of_release_0_2_0_survives_other_sites(tmp_path, site):
+    """That release's sites gave the first alert in the second report. The log's sites do not."""
+    log = MemoryLog(locate_receivers(create_configuration()))
+    add_legacy_attachment(log, licences=[LOCAL])
+    for _ in range(2):
+        add_window(log, range(100), [(0, 100)], site)
+    incident_id = f"{log.end_frame - 1}-5"
+    add_legacy_attachment(log, incident_action=(incident_id, api.IncidentAction("acknowledge")))
+    add_sites(log, 1, log.configuration.receivers)
+    reader = build_index(log, tmp_path)
+    assert [item["state"] for item in list_incidents(reader)] == ["acknowledged"]
+    assert find_incident(reader, incident_id, log.end_frame).state == "acknowledged"
+    assert list_alerts(reader)[-1]["id"] == incident_id
 
 
 def test_index_is_rebuilt_if_another_gateway_saves_other_sites_first(tmp_path):

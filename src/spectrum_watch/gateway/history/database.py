@@ -31,6 +31,9 @@ CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
 CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
 CREATE TABLE sites (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE site_lists (gateway_number INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE issued_ids (
+    log_frame INTEGER, number INTEGER, PRIMARY KEY (log_frame, number)
+) WITHOUT ROWID;
 CREATE TABLE attachment_versions (version INTEGER PRIMARY KEY, first_frame INTEGER);
 CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL, summary BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, starts BLOB NOT NULL);

@@ -52,7 +52,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     end_frame: int
     tracker: TrackerState
     alerted_channels: list[int]
-    emitter_areas: dict[int, Area]
+    emitter_areas: dict[int, Area | None]
     covered_end_frame: int = 0
 
 
@@ -76,7 +76,7 @@ class Detector:
         self.relicensed_channels: list[int] = []
         """The channels whose emitter came inside a licence's area with the latest record."""
         self._emitter_areas = state.emitter_areas
-        """For each channel that alerted for its position, where the emitter is."""
+        """For each channel that alerted for its position, where the emitter is, if known."""
         self._regions = regions
         self._tracker = EmissionTracker(regions, state.tracker)
         self._database = database
@@ -143,7 +143,7 @@ class Detector:
         """End the violations of the emitters that a licence covers in `frame`."""
         if self._emitter_areas and self._licensing and not is_legacy_frame(self._database, frame):
             for channel, area in list(self._emitter_areas.items()):
-                if self._licensing.covers_area(channel, frame, area):
+                if area is None or self._licensing.covers_area(channel, frame, area):
                     del self._emitter_areas[channel]
                     self.alerted_channels.remove(channel)
                     self.relicensed_channels.append(channel)
@@ -153,7 +153,7 @@ class Detector:
         query = "SELECT data FROM area_violations WHERE log_frame = ?"
         if not (row := self._database.execute(query, (frame,)).fetchone()):
             return []
-        found = decode_blob(row[0], list[tuple[Violation, Area]])
+        found = decode_blob(row[0], list[tuple[Violation, Area | None]])
         if not (is_legacy := is_legacy_frame(self._database, frame)):
             found.sort(key=lambda pair: pair[0].start_frame)
         violations: list[Violation] = []

@@ -1,4 +1,4 @@
-"""The cursor of an incident list, which stays valid while ongoing incidents move in its order."""
+"""The cursor of an incident list, which stays valid while incidents move in its order."""
 
 import base64
 
@@ -16,6 +16,8 @@ MAX_DECODED_BYTES = 1 << 20
 class IncidentCursor(msgspec.Struct, array_like=True):
     end_frame: Frame
     """The index's end at the first page. Incidents that were opened later are not listed."""
+    settled_frame: Frame
+    """An incident whose hold ended before it cannot change, through live or recovered maps."""
     position: tuple[Frame, Frame, Frame] | None = None
     """The sort value and key of the last listed incident whose sort value is final."""
     listed_keys: list[tuple[Frame, Frame]] = []

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from spectrum_watch import api
 from spectrum_watch.gateway.history.blocks import KeyAllocator
+from spectrum_watch.gateway.history.hold_times import HoldTimes
 from spectrum_watch.gateway.history.incident_states import IncidentStates
 from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, insert_span
 
@@ -17,16 +18,16 @@ class IncidentRegrouper:
         self._table, self._states, self._keys = table, states, keys
 
     def merge_following(
-        self, incident: Incident, channels: Iterable[int], frames: range, hold_frames: int
+        self, incident: Incident, channels: Iterable[int], frames: range, hold: HoldTimes
     ) -> None:
         """Merge `incident` with those that were opened on `channels` in `frames`."""
         for channel in sorted(channels):
             for _, assigned in self._table.list_assignments(channel, frames):
                 other = self._table.load_incident(assigned.key)
                 if other and other is not incident and other.start_frame >= frames.start:
-                    incident = self._merge_incidents(incident, other, hold_frames)
+                    incident = self._merge_incidents(incident, other, hold)
 
-    def _merge_incidents(self, earlier: Incident, later: Incident, hold_frames: int) -> Incident:
+    def _merge_incidents(self, earlier: Incident, later: Incident, hold: HoldTimes) -> Incident:
         """Keep the older key and the latest action's state. A suppression gains no channels."""
         source = max(earlier, later, key=_get_state_priority)
         if source.state == "suppressed" and not source.is_hopping:
@@ -35,13 +36,14 @@ class IncidentRegrouper:
                 return earlier
         kept, removed = sorted((earlier, later), key=lambda item: item.key)
         for span in removed.spans:
-            insert_span(kept.spans, span, hold_frames)
+            insert_span(kept.spans, span, hold)
         kept.actions = tuple(sorted(kept.actions + removed.actions, key=lambda item: item.frame))
+        (kept if source is removed else removed).end_suppressions(_get_state_priority(source)[0])
+        kept.suppressions += removed.suppressions
         if source is removed:
             self._states.set_state(kept, source.state)
             kept.suppressed_by = source.suppressed_by
             kept.suppressed_until_frame = source.suppressed_until_frame
-            kept.suppression = source.suppression
         self._table.replace_with_alias(removed.key, kept.key)
         self._table.write_incident(kept)
         self._states.expire_suppression(kept)

@@ -22,7 +22,7 @@ class IncidentStates:
         incident.actions += (action,)
         if action.action not in api.ACTION_STATES:
             return
-        if incident.suppression:
+        if incident.suppressions:
             self._table.write_loaded()
             clause = "hold_end_frame > ? AND state = 'suppressed'"
             for other in self._table.load_incidents(clause, action.frame):
@@ -31,9 +31,10 @@ class IncidentStates:
         self.set_state(incident, api.ACTION_STATES[action.action])
         channels = incident.get_channel_range()
         incident.suppressed_until_frame = end_frame
-        incident.suppression = (
-            Suppression(action.frame, end_frame, channels[0], channels[-1]) if end_frame else None
-        )
+        incident.end_suppressions(action.frame)
+        if end_frame:
+            rule = Suppression(action.frame, end_frame, channels[0], channels[-1])
+            incident.suppressions += (rule,)
         self._table.write_incident(incident)
 
     def apply_suppression(self, incident: Incident, frame: int) -> bool:
@@ -43,11 +44,11 @@ class IncidentStates:
         """
         channels = incident.get_channel_range()
         sources = self._table.load_incidents("suppressed_until_frame > ?", frame)
-        for source in sorted(sources, key=lambda item: item.key):
+        sources.sort(key=lambda item: item.key)
+        for source, rule in ((item, rule) for item in sources for rule in item.suppressions):
             if (
-                (rule := source.suppression)
-                and source.is_hopping == incident.is_hopping
-                and rule.start_frame <= frame
+                source.is_hopping == incident.is_hopping
+                and rule.start_frame <= frame < rule.end_frame
                 and rule.first_channel <= channels[0] <= channels[-1] <= rule.last_channel
             ):
                 incident.state, incident.suppressed_by = "suppressed", source.key

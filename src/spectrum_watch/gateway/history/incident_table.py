@@ -9,11 +9,14 @@ import msgspec
 from msgspec.structs import replace
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, Key
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.hold_times import HoldTimes
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 DEFAULT_HOLD_S = 10.0
+
+_BITMAP_BYTES = (BLOCK_FRAMES + 7) // 8
 
 _get_start_frame = attrgetter("start_frame")
 
@@ -22,6 +25,8 @@ class Settings(msgspec.Struct, array_like=True):
     hold_s: float = DEFAULT_HOLD_S
     delivered_key: Key = (0, 0)
     """The webhook has accepted every incident up to this `delivery_key`."""
+    hold_changes: list[tuple[int, int]] = []
+    """`HoldTimes.changes`."""
 
 
 class Span(msgspec.Struct, array_like=True, gc=False):
@@ -34,8 +39,32 @@ class Span(msgspec.Struct, array_like=True, gc=False):
     channels: set[int]
     peak_score_tenths: int = 0
     alert_count: int = 0
-    active_frame_count: int = 0
-    recovered: bool = False
+    live_frame_count: int = 0
+    recovered_bitmaps: dict[int, bytes] = {}
+    """By block, the recovered frames that list it. Parts that are merged can have the same ones.
+
+    Copies of a span share the dictionary, so it is never mutated.
+    """
+
+    @property
+    def recovered(self) -> bool:
+        return bool(self.recovered_bitmaps)
+
+    @property
+    def active_frame_count(self) -> int:
+        bitmap = int.from_bytes(b"".join(self.recovered_bitmaps.values()))
+        return self.live_frame_count + bitmap.bit_count()
+
+    def add_recovered_frame(self, frame: int) -> None:
+        block, offset = divmod(frame, BLOCK_FRAMES)
+        self._add_bitmaps({block: (1 << offset).to_bytes(_BITMAP_BYTES)})
+
+    def _add_bitmaps(self, added: dict[int, bytes]) -> None:
+        previous = self.recovered_bitmaps
+        self.recovered_bitmaps = previous | added
+        for block in previous.keys() & added.keys():
+            union = int.from_bytes(previous[block]) | int.from_bytes(added[block])
+            self.recovered_bitmaps[block] = union.to_bytes(_BITMAP_BYTES)
 
     def add_part(self, part: "Span") -> None:
         self.start_frame = min(self.start_frame, part.start_frame)
@@ -44,8 +73,9 @@ class Span(msgspec.Struct, array_like=True, gc=False):
         self.channels |= part.channels
         self.peak_score_tenths = max(self.peak_score_tenths, part.peak_score_tenths)
         self.alert_count += part.alert_count
-        self.active_frame_count += part.active_frame_count
-        self.recovered |= part.recovered
+        self.live_frame_count += part.live_frame_count
+        if part.recovered_bitmaps:
+            self._add_bitmaps(part.recovered_bitmaps)
 
 
 class Suppression(msgspec.Struct, array_like=True, gc=False):
@@ -68,7 +98,8 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
     is_hopping: bool = False
     state: api.IncidentState = "new"
     actions: tuple[api.SavedIncidentAction, ...] = ()
-    suppression: Suppression | None = None
+    suppressions: tuple[Suppression, ...] = ()
+    """Includes those that a later action ended: they still cover recovered frames."""
     suppressed_by: Key | None = None
     suppressed_until_frame: int | None = None
     """A listing from this frame on makes it new again."""
@@ -95,21 +126,28 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
         channels = self.sum_spans().channels
         return range(min(channels), max(channels) + 1)
 
+    def end_suppressions(self, end_frame: int) -> None:
+        self.suppressions = tuple(
+            replace(item, end_frame=min(item.end_frame, end_frame)) for item in self.suppressions
+        )
+
     def find_span_index(self, frame: int) -> int:
         """Return the index of the last span that starts by `frame`, or 0."""
         return max(bisect_right(self.spans, frame, key=_get_start_frame) - 1, 0)
 
 
-def insert_span(spans: list[Span], part: Span, hold_frames: int) -> None:
-    """Add `part` to `spans`, and merge those that are under `hold_frames` apart."""
+def insert_span(spans: list[Span], part: Span, hold: HoldTimes) -> None:
+    """Add `part` to `spans`, and merge those that are under the hold time apart."""
     index = bisect_right(spans, part.start_frame, key=_get_start_frame)
-    if index and part.start_frame < spans[index - 1].end_frame + hold_frames:
+    if index and part.start_frame < hold.compute_end_frame(spans[index - 1].end_frame):
         index -= 1
         spans[index].add_part(part)
     else:
         spans.insert(index, part)
     span = spans[index]
-    while index + 1 < len(spans) and spans[index + 1].start_frame < span.end_frame + hold_frames:
+    while index + 1 < len(spans) and (
+        spans[index + 1].start_frame < hold.compute_end_frame(span.end_frame)
+    ):
         span.add_part(spans.pop(index + 1))
     for earlier, later in pairwise(spans[max(index - 1, 0) :]):
         later.hold_end_frame = max(later.hold_end_frame, earlier.hold_end_frame)
@@ -149,12 +187,15 @@ class IncidentTable:
 
     def write_incident(self, incident: Incident) -> None:
         self._loaded[incident.key] = incident
-        total, suppression = incident.sum_spans(), incident.suppression
+        total = incident.sum_spans()
+        suppression_end_frame = max(
+            (item.end_frame for item in incident.suppressions), default=None
+        )
         row = (
             *incident.key,
             *(total.start_frame, total.end_frame, total.hold_end_frame),
             *(min(total.channels), max(total.channels), total.peak_score_tenths, total.alert_count),
-            *(incident.state, suppression and suppression.end_frame, *incident.delivery_key),
+            *(incident.state, suppression_end_frame, *incident.delivery_key),
             encode_blob(incident),
         )
         self._database.execute(f"REPLACE INTO incidents VALUES ({', '.join('?' * len(row))})", row)
@@ -174,6 +215,9 @@ class IncidentTable:
         del self._loaded[key]
         self._latest.clear()
         self._database.execute("DELETE FROM incidents WHERE log_frame = ? AND number = ?", key)
+        self.add_alias(key, target_key)
+
+    def add_alias(self, key: Key, target_key: Key) -> None:
         self._database.execute("INSERT INTO incident_aliases VALUES (?, ?, ?, ?)", key + target_key)
 
     def assign_channel(self, channel: int, frame: int, key: Key) -> None:

@@ -15,6 +15,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key, KeyAllocator, parse_key
 from spectrum_watch.gateway.history.changes import Attachment
 from spectrum_watch.gateway.history.detector import Violation
+from spectrum_watch.gateway.history.hold_times import HoldTimes
 from spectrum_watch.gateway.history.hopping import HopFilter, Transmission
 from spectrum_watch.gateway.history.incident_regrouping import IncidentRegrouper
 from spectrum_watch.gateway.history.incident_states import IncidentStates
@@ -40,7 +41,9 @@ class IncidentTracker:
     def __init__(self, database: sqlite3.Connection, band: Band, keys: KeyAllocator) -> None:
         self._database, self._band, self._keys = database, band, keys
         self._settings = read_settings(database)
-        self.hold_frames = self._count_frames(self._settings.hold_s)
+        if not self._settings.hold_changes:
+            self._settings.hold_changes.append((0, self._count_frames(self._settings.hold_s)))
+        self.hold = HoldTimes(self._settings.hold_changes, keys)
         self._table = IncidentTable(database)
         self._states = IncidentStates(self._table, keys)
         self.regrouper = IncidentRegrouper(self._table, self._states, keys)
@@ -63,7 +66,7 @@ class IncidentTracker:
     def create_span(self, violation: Violation, alert_count: int = 1) -> Span:
         frame, channels = violation.frame, set(violation.unlicensed_channels)
         start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
-        extent = start_frame, end_frame, frame + 1 + self.hold_frames, channels
+        extent = start_frame, end_frame, self.hold.compute_end_frame(frame + 1), channels
         return Span(*extent, violation.score_tenths, alert_count, listing_count)
 
     def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
@@ -121,7 +124,7 @@ class IncidentTracker:
         not `is_final`, and merge no incidents.
         """
         frame, end_frame = record.frame, record.end_frame
-        hold_end_frame = end_frame + self.hold_frames
+        hold_end_frame = self.hold.compute_end_frame(end_frame)
         scores = dict(zip(record.channels, record.score_tenths, strict=True))
         keys, counted_keys = set(), set()
         for channel in sorted(alerted_channels):
@@ -138,15 +141,16 @@ class IncidentTracker:
             keys.add(key)
             if score is None:
                 # A replay can have ended the live run's incident while the outage goes on.
-                is_continuous = span.hold_end_frame >= frame + self.hold_frames
+                is_continuous = span.hold_end_frame >= self.hold.compute_end_frame(frame)
                 if is_continuous or held or hops.is_recovered or self._keys.is_legacy:
                     span.hold_end_frame = max(span.hold_end_frame, hold_end_frame)
                 continue
             if incident and (
-                span is not incident.spans[-1] or frame >= span.end_frame + self.hold_frames
+                span is not incident.spans[-1]
+                or frame >= self.hold.compute_end_frame(span.end_frame)
             ):
                 part = Span(max(frame, incident.start_frame), end_frame, hold_end_frame, set())
-                insert_span(incident.spans, part, self.hold_frames)
+                insert_span(incident.spans, part, self.hold)
                 span = incident.spans[incident.find_span_index(frame)]
             span.channels.add(channel)
             if score > span.peak_score_tenths:
@@ -157,15 +161,17 @@ class IncidentTracker:
                     span.end_frame = end_frame
                 if hold_end_frame > span.hold_end_frame:
                     span.hold_end_frame = hold_end_frame
-                span.active_frame_count += listing_count
-                span.recovered |= hops.is_recovered and listing_count > 0
+                if not hops.is_recovered:
+                    span.live_frame_count += listing_count
+                elif listing_count:
+                    span.add_recovered_frame(frame)
                 if incident and incident.suppressed_until_frame:
                     self._states.expire_suppression(incident)
         for key in sorted(keys) if is_final and self._must_regroup(hops) else ():
             if incident := self._table.load_incident(key):
                 channels = incident.spans[incident.find_span_index(frame)].channels
                 frames = range(frame, hold_end_frame)
-                self.regrouper.merge_following(incident, channels, frames, self.hold_frames)
+                self.regrouper.merge_following(incident, channels, frames, self.hold)
 
     def get_listed_end_frame(self, channel: int) -> int:
         """Return the end of the channel's latest incident, or 0."""
@@ -207,13 +213,13 @@ class IncidentTracker:
                 return
             is_earlier = part.start_frame < incident.start_frame
             must_assign = bool(added) or is_earlier or not all(owners.values())
-            insert_span(incident.spans, part, self.hold_frames)
+            insert_span(incident.spans, part, self.hold)
         for channel in channels if must_assign else ():
             self._table.assign_channel(channel, frame, incident.key)
         self._states.expire_suppression(incident)
         if self._must_regroup(hops):
             frames = range(frame, hold_end_frame)
-            self.regrouper.merge_following(incident, channels, frames, self.hold_frames)
+            self.regrouper.merge_following(incident, channels, frames, self.hold)
 
     def _must_regroup(self, hops: HopFilter) -> bool:
         return hops.is_recovered and not self._keys.is_legacy
@@ -222,7 +228,9 @@ class IncidentTracker:
         self, part: Span, channels: list[int], frame: int, hops: HopFilter
     ) -> dict[int, Incident | None]:
         end_frame = (
-            part.hold_end_frame if self._must_regroup(hops) else frame + 1 + self.hold_frames
+            part.hold_end_frame
+            if self._must_regroup(hops)
+            else self.hold.compute_end_frame(frame + 1)
         )
         return {item: self._find_incident(item, frame, end_frame, hops) for item in channels}
 
@@ -245,15 +253,25 @@ class IncidentTracker:
         """An action saved before hops were grouped can name one. Its group keeps only the entry."""
         key, time = parse_key(incident_id), self._band.format_time(frame)
         saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
-        if incident := self._table.load_incident(key):
+        if incident := self._table.load_incident(key) or self._adopt_key(key):
             end_frame = frame + self._count_frames(action.duration_s) if action.duration_s else None
             self._states.apply_action(incident, saved, end_frame)
         elif group := self._table.find_previous(_HOP_CHANNEL, key[0]):
             group.actions += (saved,)
 
+    def _adopt_key(self, key: Key) -> Incident | None:
+        """Return the incident that has the alert `key`, which opened one under other sites."""
+        frame, channel = key
+        incident = self._table.find_previous(channel, frame)
+        if not incident or incident.hold_end_frame <= frame:
+            return None
+        self._table.add_alias(key, incident.key)
+        return incident
+
     def _change_hold(self, frame: int, hold_frames: int, hops: HopFilter) -> None:
         """Apply a new hold time, also to the incidents that are ongoing in `frame`."""
-        change, self.hold_frames = hold_frames - self.hold_frames, hold_frames
+        change = hold_frames - self.hold.changes[-1][1]
+        self.hold.changes.append((frame, hold_frames))
         if self._keys.is_legacy:
             return
         self._table.write_loaded()

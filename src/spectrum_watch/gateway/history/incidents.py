@@ -93,14 +93,12 @@ def _select_page(
     database: sqlite3.Connection, query: IncidentQuery, clause: str, values: list[object]
 ) -> tuple[list[Incident], str | None]:
     """Return the next incidents that match `clause`, and the cursor after them."""
-    cursor = (
-        decode_cursor(query.cursor) if query.cursor else IncidentCursor(_get_end_frame(database))
-    )
+    cursor = decode_cursor(query.cursor) if query.cursor else _create_cursor(database)
     listed_keys = set(cursor.listed_keys)
     database.create_function("is_listed", 2, lambda *key: key in listed_keys)
     columns = f"{_SORT_EXPRESSIONS[query.sort]}, log_frame, number"
     order = f"{columns.replace(',', ' DESC,')} DESC" if query.is_descending else columns
-    is_final = "1" if query.sort == "start" else f"hold_end_frame <= {cursor.end_frame}"
+    is_final = f"hold_end_frame < {cursor.settled_frame}"
     operator = "<" if query.is_descending else ">"
     is_ahead = f"({columns}) {operator} {cursor.position}" if cursor.position else "1"
     rows = database.execute(
@@ -117,6 +115,19 @@ def _select_page(
     cursor.listed_keys.sort()
     next_cursor = encode_cursor(cursor) if len(rows) > query.limit else None
     return [decode_incident(row[0]) for row in rows[: query.limit]], next_cursor
+
+
+def _create_cursor(database: sqlite3.Connection) -> IncidentCursor:
+    """Incidents are settled up to the first outage that awaits a map or a replay."""
+    position = read_position(database)
+    assert position is not None
+    frames = [frame for (frame,) in database.execute("SELECT frame FROM replays")]
+    frames += [frame for frame, _ in position.unrecovered]
+    (settled_frame,) = database.execute(
+        "SELECT coalesce(max(frame), ?) FROM outages WHERE frame <= ?",
+        (position.end_frame, min(frames, default=None)),
+    ).fetchone()
+    return IncidentCursor(position.end_frame, settled_frame)
 
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:

@@ -1,17 +1,19 @@
 """Indexes level reports, and notes the transmissions that are outside their licences' areas."""
 
 import sqlite3
+from itertools import count, takewhile
 
+from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import Measured, is_heard_near_areas, locate_segment
 from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.changes import is_legacy_frame
 from spectrum_watch.gateway.history.database import encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
-from spectrum_watch.gateway.history.licences import Licensing, load_licensing
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area
-from spectrum_watch.protocol.levels import decode_report
+from spectrum_watch.protocol.levels import LevelReport, Segment, decode_report
 from spectrum_watch.protocol.records import MapRecord
 
 MAX_LOOKBACK_FRAMES = 6000
@@ -27,7 +29,8 @@ def index_levels(
     site_frame = history.find_change_frame(report.first_frame)
     sites = history.list_sites(site_frame)
     is_legacy = is_legacy_frame(database, record.frame)
-    found: list[tuple[int, int, range, Area]] = []
+    found: list[tuple[int, int, range, Area | None]] = []
+    proven = _list_proven_segments(database, band, sites, record, report) if is_legacy else []
     for number, segment in enumerate(report.segments):
         if not segment.strongest:
             continue
@@ -39,10 +42,8 @@ def index_levels(
             (channel, end_frame, start_frame, *details),
         )
         licensing = load_licensing(database, band, end_frame - 1)
-        measured = Measured(segment, report.responders)
-        if licensing and (
-            area := _locate_violator(sites, licensing, measured, end_frame - 1, is_legacy)
-        ):
+        area = _locate_violator(database, band, sites, report, segment, is_legacy)
+        if licensing and (area or segment in proven):
             first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
             found.append((channel, start_frame, range(first_frame, end_frame), area))
     from_frame = min((item[2].start for item in found), default=record.frame)
@@ -73,6 +74,37 @@ def forget_area_violations(database: sqlite3.Connection, channels: list[int]) ->
         database.execute("DELETE FROM area_transmissions WHERE channel = ?", (channel,))
 
 
+def _list_proven_segments(
+    database: sqlite3.Connection,
+    band: Band,
+    sites: list[Site],
+    record: MapRecord,
+    report: LevelReport,
+) -> list[Segment]:
+    """Return the segments of the alerts that `issued_ids` proves, and `sites` would not raise."""
+    proven: list[Segment] = []
+    query = "SELECT number FROM issued_ids WHERE log_frame = ?"
+    for (channel,) in database.execute(query, (record.frame,)).fetchall():
+        segments = [item for item in report.segments if item.channel == channel and item.strongest]
+        licensing = load_licensing(database, band, record.frame)
+        if not (segments and licensing):
+            continue
+        listed = takewhile(record.channels.__contains__, count(channel))
+        if licensing.list_unlicensed(listed, record.frame, licensing.get_period(record.frame)):
+            continue  # The id can be that of an alert that needs no position.
+        if any(_locate_violator(database, band, sites, report, item, True) for item in segments):
+            continue
+        start_offset = max(item.start_offset for item in segments)
+        simultaneous = {
+            item.channel: item
+            for item in report.segments
+            if item.start_offset == start_offset
+            and (item.channel == channel or licensing.has_only_areas(item.channel, record.frame))
+        }
+        proven += [simultaneous[item] for item in takewhile(simultaneous.get, count(channel))]
+    return proven
+
+
 def _summarize_listings(
     maps: list[MapRecord], channel: int, measured_frames: range
 ) -> tuple[int, int, int, int]:
@@ -89,13 +121,20 @@ def _summarize_listings(
 
 
 def _locate_violator(
-    sites: list[Site], licensing: Licensing, measured: Measured, frame: int, is_legacy: bool
+    database: sqlite3.Connection,
+    band: Band,
+    sites: list[Site],
+    report: LevelReport,
+    segment: Segment,
+    is_legacy: bool,
 ) -> Area | None:
     """Return where the emitter is, if its channel is licensed only elsewhere."""
-    channel, table = measured.segment.channel, licensing.table
-    if not licensing.has_only_areas(channel, frame) or (
-        is_legacy and is_heard_near_areas(sites, measured, table.list_areas(channel, frame))
-    ):
+    channel, frame = segment.channel, report.first_frame + segment.end_offset - 1
+    licensing = load_licensing(database, band, frame)
+    if not (licensing and licensing.has_only_areas(channel, frame)):
+        return None
+    table, measured = licensing.table, Measured(segment, report.responders)
+    if is_legacy and is_heard_near_areas(sites, measured, table.list_areas(channel, frame)):
         return None
     area = locate_segment(sites, measured)
     return area if area and not table.covers_area(channel, frame, area) else None

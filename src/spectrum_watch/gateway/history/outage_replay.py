@@ -103,7 +103,7 @@ class OutageReplay:
 
     def _absorb_span(self, item: PendingViolation, span: Span) -> None:
         span.start_frame = max(span.start_frame, item.violation.frame)
-        insert_span(item.spans, span, self._incidents.hold_frames)
+        insert_span(item.spans, span, self._incidents.hold)
 
     def finish_pass(self) -> None:
         self._incidents.add_transmissions(self._hops.release_overdue(FRAME_LIMIT), self._hops)
@@ -132,7 +132,7 @@ class OutageReplay:
         for item in undecided:
             self._count_listing(item, record, is_new)
             for span in item.spans[-1:] if is_final else ():
-                span.hold_end_frame = record.end_frame + self._incidents.hold_frames
+                span.hold_end_frame = self._incidents.hold.compute_end_frame(record.end_frame)
         channels = self.get_alerted_channels()
         self._incidents.add_record(
             record, channels, hops, listing_count=int(is_new), is_final=is_final
@@ -143,10 +143,13 @@ class OutageReplay:
 
     def _count_listing(self, item: PendingViolation, record: MapRecord, is_new: bool) -> None:
         if channels := set(item.violation.unlicensed_channels).intersection(record.channels):
-            hold_frames = self._incidents.hold_frames
+            hold = self._incidents.hold
             score = max(record.score_tenths[record.channels.index(each)] for each in channels)
-            extent = record.frame, record.end_frame, record.end_frame + hold_frames, channels
-            insert_span(item.spans, Span(*extent, score, 0, int(is_new), is_new), hold_frames)
+            hold_end_frame = hold.compute_end_frame(record.end_frame)
+            span = Span(record.frame, record.end_frame, hold_end_frame, channels, score)
+            if is_new:
+                span.add_recovered_frame(record.frame)
+            insert_span(item.spans, span, hold)
 
     def _decide_violation(self, item: PendingViolation, record: MapRecord) -> bool:
         """Release the channels that are known to have or to lack an alert. True if none is left."""
@@ -191,11 +194,11 @@ class OutageReplay:
             store_uncertain_alert(self._context.database, violation, item.earliest_frame)
         spans = [incidents.create_span(violation, alert_count)]
         for span in item.spans:
-            insert_span(spans, replace(span, channels=set(channels)), incidents.hold_frames)
-            span.active_frame_count = 0
+            insert_span(spans, replace(span, channels=set(channels)), incidents.hold)
         is_open = not self.detector.alerted_channels.isdisjoint(channels)
+        hold_end_frame = incidents.hold.compute_end_frame(end_frame)
         for span in spans if is_open else spans[:-1]:
-            span.hold_end_frame = max(span.hold_end_frame, end_frame + incidents.hold_frames)
+            span.hold_end_frame = max(span.hold_end_frame, hold_end_frame)
         may_be_hop = end_frame - violation.frame < count_hop_frames(self._context.band)
         incidents.add_span(key, spans[0], violation.frame, self._hops, may_be_hop=may_be_hop)
         self._add_listings(spans[1:], channels)
@@ -209,19 +212,19 @@ class OutageReplay:
     def _note_idle_channels(self, ended_channels: set[int], frame: int) -> None:
         for channel in self._idle_frames.keys() & self.detector.alerted_channels:
             del self._idle_frames[channel]
-        frames = range(frame, frame + self._incidents.hold_frames)
+        frames = range(frame, self._incidents.hold.compute_end_frame(frame))
         for channel in sorted(ended_channels):
             if self._incidents.regrouper.find_bridged(channel, frames):
                 self._idle_frames[channel] = frame
 
     def _end_idle_spans(self, end_frame: int) -> None:
         """End the incidents whose channels have been idle for the hold time by `end_frame`."""
-        regrouper, hold_frames = self._incidents.regrouper, self._incidents.hold_frames
+        regrouper, hold = self._incidents.regrouper, self._incidents.hold
         for channel, frame in list(self._idle_frames.items()):
-            if frame + hold_frames > end_frame:
+            if (hold_end_frame := hold.compute_end_frame(frame)) > end_frame:
                 break
             del self._idle_frames[channel]
-            if bridged := regrouper.find_bridged(channel, range(frame, frame + hold_frames)):
+            if bridged := regrouper.find_bridged(channel, range(frame, hold_end_frame)):
                 incident, index = bridged
                 if incident.spans[index].channels.isdisjoint(self.detector.alerted_channels):
-                    regrouper.end_span(incident, index, frame + hold_frames)
+                    regrouper.end_span(incident, index, hold_end_frame)

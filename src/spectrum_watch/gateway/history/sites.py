@@ -1,7 +1,11 @@
 """The receivers' locations and regions at each frame, from the site lists that gateways save.
 
 The log's first list also describes all earlier frames. A later one changes, from its frame on, the
-entries that its gateway has edited or added, so an outdated `cluster.toml` reverts nothing.
+entries that it adds, and those that differ from its own gateway's previous list. So an outdated
+`cluster.toml` reverts nothing.
+
+The first list can differ from the sites with which earlier releases raised alerts. The incident ids
+in the attachments before it (`issued_ids`) prove those alerts, whatever the sites.
 """
 
 import sqlite3
@@ -14,6 +18,7 @@ import msgspec
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.sites import Site, describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import SiteList, iterate_attachments
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob, fetch_blob
 from spectrum_watch.gateway.worker import LogReader
@@ -56,18 +61,25 @@ def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
 
 def initialize_sites(reader: LogReader, database: sqlite3.Connection, end_frame: int) -> None:
     """Search the log for its first site list. `cluster.toml` substitutes until it has one."""
-    sites = _find_first_sites(reader, end_frame) or describe_sites(reader.list_receivers())
-    _write_history(database, SiteHistory(sites))
+    sites = _find_first_sites(reader, database, end_frame)
+    _write_history(database, SiteHistory(sites or describe_sites(reader.list_receivers())))
 
 
-def _find_first_sites(reader: LogReader, end_frame: int) -> list[Site] | None:
-    """The search is long after an upgrade, so it resumes when a read fails."""
+def _find_first_sites(
+    reader: LogReader, database: sqlite3.Connection, end_frame: int
+) -> list[Site] | None:
+    """Also fills `issued_ids`. The search is long after an upgrade, so a failed read resumes it."""
     frame = reader.configuration.first_frame
     while frame < end_frame:
         with suppress(UnavailableError):
             for record in reader.iterate_records(frame, end_frame):
-                for _, item in _iterate_site_lists([record]):
-                    return item.sites
+                for _, attachment in iterate_attachments(record):
+                    if attachment.site_list:
+                        return attachment.site_list.sites
+                    action = attachment.incident_action
+                    if incident_id := action[0] if action else attachment.delivered_incident_id:
+                        statement = "INSERT OR IGNORE INTO issued_ids VALUES (?, ?)"
+                        database.execute(statement, parse_key(incident_id))
                 frame = record.end_frame
     return None
 
@@ -79,7 +91,7 @@ def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> N
         if not lists and item.sites != history.initial_sites:
             raise CorruptIndexError("the log's first site list differs from cluster.toml")
         data = lists.get(item.gateway_number)
-        previous = decode_blob(data, list[Site]) if data else history.initial_sites
+        previous = decode_blob(data, list[Site]) if data else []
         current = history.list_sites(FRAME_LIMIT)
         entries = {
             number: site
