@@ -1,15 +1,17 @@
 import os
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import msgspec
 import pytest
+import tomlkit
 
 from benchmarks.history_writer import write_history
 from spectrum_watch.api import RosterChange
-from spectrum_watch.cli import backup_source
+from spectrum_watch.cli import backup, backup_source
 from spectrum_watch.cli.backup import back_up_log, replace_holder, restore_log
 from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import encode_attachment, index_attachments
 from spectrum_watch.gateway.history.database import open_writer
@@ -19,7 +21,13 @@ from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.records import encode_record
 from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
-from tests.holder.test_store import open_store, read_all
+from tests.holder.test_store import (
+    KEY_DAMAGE_STATEMENTS,
+    execute_statement,
+    open_store,
+    read_all,
+    write_forged_block,
+)
 
 
 @pytest.fixture
@@ -65,7 +73,7 @@ def test_nothing_is_overwritten(directory):
     ("statement", "message"),
     [
         (f"UPDATE blocks SET data = x'00' WHERE frame = {GENESIS.frame + 512}", "is damaged"),
-        (f"DELETE FROM blocks WHERE frame = {GENESIS.frame + 512}", "no block holds"),
+        (f"DELETE FROM blocks WHERE frame = {GENESIS.frame + 512}", "chain breaks"),
         ("DELETE FROM records WHERE frame = (SELECT max(frame) FROM records)", "wrong chain hash"),
         ("PRAGMA user_version = 9", "maps.backup has format version 9"),
     ],
@@ -182,3 +190,62 @@ def test_restore_deletes_the_copy_of_a_killed_one(directory):
     (directory / "data/holder-1/.partial-1").mkdir(parents=True)
     restore_log(directory, directory / "maps.backup", 1)
     assert [path.name for path in (directory / "data/holder-1").iterdir()] == [DATABASE_NAME]
+
+
+@pytest.mark.parametrize("statement", KEY_DAMAGE_STATEMENTS)
+def test_restore_repairs_a_damaged_row_key(directory, statement):
+    back_up_log(directory, directory / "maps.backup", 0)
+    execute_statement(directory / "maps.backup", statement)
+    restore_log(directory, directory / "maps.backup", 1)
+    query, rows = "SELECT frame, data FROM blocks UNION ALL SELECT * FROM records", []
+    for name in "holder-0", "holder-1":
+        with closing(sqlite3.connect(directory / "data" / name / DATABASE_NAME)) as connection:
+            rows.append(connection.execute(query).fetchall())
+    assert rows[0] == rows[1]
+
+
+@pytest.mark.parametrize("record_count", [100, 1600])
+@pytest.mark.parametrize("offsets", [(492, 512), (1700, 1720)])
+def test_backup_with_an_extra_block_is_not_installed(directory, record_count, offsets):
+    create_history(directory / "edited", record_count)
+    write_forged_block(directory / "edited" / DATABASE_NAME, *offsets)
+    with pytest.raises(InputError, match="hash chain"):
+        restore_log(directory, directory / "edited" / DATABASE_NAME, 1)
+
+
+@pytest.mark.parametrize(
+    ("saved_end_frame", "message"),
+    [(GENESIS.frame + 1700, "has saved later maps"), (None, "no gateway confirms")],
+)
+def test_databases_of_moved_holders_are_no_majority(
+    directory, monkeypatch, saved_end_frame, message
+):
+    holders = list(CONFIGURATION.holders)
+    for number in range(1, len(holders)):
+        create_history(directory / f"data/holder-{number}", 100)
+        holders[number] = Endpoint(f"server-{number}.example", holders[number].port)
+    configuration = msgspec.structs.replace(CONFIGURATION, holders=tuple(holders), tls=True)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    monkeypatch.setattr(backup_source, "fetch_saved_end_frame", lambda _: saved_end_frame)
+    monkeypatch.setattr(
+        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
+    )
+    with pytest.raises(InputError, match=message):
+        back_up_log(directory, directory / "maps.backup")
+
+
+def test_holder_moves_only_while_the_configuration_is_locked(directory, monkeypatch):
+    path, hosts = directory / "cluster.toml", []
+
+    @contextmanager
+    def lock_after_another_edit(_):
+        document = tomlkit.parse(path.read_text())
+        document["holders"][2]["host"] = "127.0.0.3"
+        path.write_text(document.as_string())
+        yield
+        hosts.extend(item.host for item in Cluster.load(directory).configuration.holders[1:3])
+
+    monkeypatch.setattr(backup, "lock_configuration", lock_after_another_edit)
+    monkeypatch.setattr(backup, "run_named_node", lambda *_: None)
+    replace_holder(directory, 1, "127.0.0.2")
+    assert hosts == ["127.0.0.2", "127.0.0.3"]

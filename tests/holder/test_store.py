@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.blocks import DamagedBlockError
+from spectrum_watch.holder.blocks import DamagedBlockError, encode_block
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
@@ -170,3 +170,44 @@ def test_damaged_file_never_yields_a_wrong_record(tmp_path):
             except (CorruptStoreError, DamagedBlockError):
                 detected_count += 1
     assert detected_count > 100
+
+
+def execute_statement(path, statement):
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(statement)
+
+
+def write_forged_block(path, first_offset, end_offset):
+    """Store a block of other records, whose header and data agree with each other."""
+    start = GENESIS._replace(frame=GENESIS.frame + first_offset)
+    records = list(map(encode_record, generate_records(end_offset - first_offset, start.frame, 9)))
+    with closing(SqliteStore(path, GENESIS)) as store:
+        block = encode_block(start, LogWindow(start, records).end, records)
+        store.write(store.load()[0], [block], [])
+
+
+KEY_DAMAGE_STATEMENTS = [
+    f"UPDATE blocks SET frame = frame - 8 WHERE frame = {GENESIS.frame + 512}",
+    f"UPDATE blocks SET frame = frame + 8 WHERE frame = {GENESIS.frame + 512}",
+    "UPDATE records SET frame = frame + 8 WHERE frame = (SELECT max(frame) FROM records)",
+    "UPDATE records SET frame = frame - 8 WHERE frame = (SELECT min(frame) FROM records)",
+]
+
+
+@pytest.mark.parametrize("statement", KEY_DAMAGE_STATEMENTS)
+def test_sequential_read_detects_a_damaged_row_key(tmp_path, statement):
+    create_history(tmp_path, 1600)
+    execute_statement(tmp_path / DATABASE_NAME, statement)
+    with open_store(tmp_path) as store, pytest.raises(CorruptStoreError):
+        read_all(store)
+
+
+@pytest.mark.parametrize("offsets", [(492, 512), (512, 1024), (1024, 1536), (1500, 1536)])
+def test_block_outside_the_chain_is_never_returned(tmp_path, offsets):
+    create_history(tmp_path, 1600)
+    write_forged_block(tmp_path / DATABASE_NAME, *offsets)
+    with open_store(tmp_path) as store:
+        with pytest.raises(CorruptStoreError, match="chain breaks"):
+            store.read_block(GENESIS.frame + offsets[0])
+        with pytest.raises(CorruptStoreError, match="chain breaks"):
+            read_all(store)

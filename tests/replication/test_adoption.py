@@ -87,3 +87,18 @@ def test_no_new_log_starts_after_every_database_was_corrupt():
     assert not any(map(cluster.read_records, cluster.holders))
     cluster.restart_processes(cluster.holders[:1], [image], 6)
     cluster.check_every_holder_extends_the_saved_log()
+
+
+def test_prefix_that_corrupt_holders_refilled_is_not_adopted():
+    cluster = RestoredCluster()
+    prefix = LogWindow(get_genesis(cluster.configuration), cluster.saved_records[:20])
+    image = cluster.holders[-1].store.image
+    for holder in cluster.holders:
+        holder.store.is_corrupt = True
+    cluster.restart_processes(cluster.servers, [], 0)
+    for holder in cluster.holders:
+        assert holder.machine.log.add_saved(prefix)
+    cluster.world.run_for(3)
+    assert all(cluster.read_records(holder) == prefix.records for holder in cluster.holders)
+    cluster.restart_processes(cluster.holders[:1], [image], 6)
+    cluster.check_every_holder_extends_the_saved_log()

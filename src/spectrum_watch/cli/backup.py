@@ -13,7 +13,7 @@ from msgspec.structs import asdict
 from spectrum_watch.cli.cluster import check_hosts
 from spectrum_watch.cli.options import ClusterArgument, console, show_progress
 from spectrum_watch.cli.tables import format_ids
-from spectrum_watch.cluster.files import lock_directory, write_file
+from spectrum_watch.cluster.files import lock_configuration, lock_directory, write_file
 from spectrum_watch.cluster.nodes import run_named_node
 from spectrum_watch.configuration import Cluster, Configuration, Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -85,7 +85,8 @@ def replace_holder(
             f"{data_directory} has a map log: start it with `spectrum-watch node`, or move it away"
         )
     if host not in (None, cluster.configuration.holders[holder].host):
-        _move_holder(cluster, holder, str(host))
+        with lock_configuration(directory):
+            _move_holder(Cluster.load(directory), holder, str(host))
     console.print(f"Starting holder-{holder}. It copies the log from the other holders.")
     run_named_node(directory, f"holder-{holder}")
 

@@ -1,10 +1,12 @@
 """Chooses the holders that `backup` may copy: those that have every map saved before it began."""
 
 import time
+from collections import Counter
+from collections.abc import Iterable
 from contextlib import closing, suppress
 
 from spectrum_watch.cli.options import create_subscriber
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
@@ -38,10 +40,11 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
         return candidates
     position = _find_required_position(logs, ranking[0], len(numbers))
     end_frame, cause = position.frame, "another holder's log on this machine is longer"
-    if len(logs) < compute_majority(len(numbers)):
-        if (saved_end_frame := fetch_saved_end_frame(cluster)) is not None:
+    if (saved_end_frame := fetch_saved_end_frame(cluster)) is not None:
+        if saved_end_frame > end_frame:
             end_frame, cause = saved_end_frame, "the cluster has saved later maps"
-        elif holder is None:
+    elif not _is_local_majority(configuration, logs):
+        if holder is None:
             end_frame = configuration.band.get_frame(time.time())
             cause = "no gateway confirms that the other holders have no later maps"
         else:
@@ -66,6 +69,13 @@ def fetch_saved_end_frame(cluster: Cluster) -> int | None:
         if is_current and status.cluster_id == cluster.configuration.cluster_id:
             return None if status.last_saved_frame is None else status.last_saved_frame + 1
     return None
+
+
+def _is_local_majority(configuration: Configuration, holders: Iterable[int]) -> bool:
+    """A holder that has moved to another host may have left a stale database here."""
+    endpoints = [configuration.holders[number] for number in holders]
+    counts = Counter("localhost" if item.is_loopback else item.host for item in endpoints)
+    return max(counts.values()) >= compute_majority(len(configuration.holders))
 
 
 def _read_log(cluster: Cluster, holder: int) -> HolderLog | None:

@@ -90,15 +90,17 @@ def _copy_database(
 def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> LogEnd:
     with closing(SqliteStore(path, genesis)) as store:
         state, window = store.load()
-        position = genesis
+        position, unverified_count = genesis, store.count_blocks()
         while position.frame < state.start.frame:
             block = store.read_block(position.frame)
             if block.start != position:
                 break
             decode_block(block)
-            position = block.end
+            position, unverified_count = block.end, unverified_count - 1
             report_progress(position.frame - genesis.frame, state.start.frame - genesis.frame)
     if position != state.start:
         raise CorruptStoreError(f"the hash chain breaks at frame {position.frame}")
+    if unverified_count:
+        raise CorruptStoreError(f"the hash chain omits {unverified_count} of its blocks")
     records = window.records[: window.saved_count]
     return LogEnd(state.saved, decode_record(records[-1]) if records else None)

@@ -34,6 +34,7 @@ from spectrum_watch.protocol.reads import (
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.replication import (
     MAX_WRITE_DURATION_S,
+    NO_EPOCH,
     Append,
     Commit,
     Position,
@@ -129,7 +130,8 @@ class Holder(StateMachine):
 
     @property
     def _has_lost_log(self) -> bool:
-        return self.has_quarantined_database and self.log.window.end.frame == self._first_frame
+        """A refill is complete only at the first `Synchronize`, which sets the log epoch."""
+        return self.has_quarantined_database and self.log.log_epoch == NO_EPOCH
 
     def _create_nonce(self) -> int:
         return self._random.getrandbits(63)
@@ -427,7 +429,7 @@ class Holder(StateMachine):
         elif read_error := self._read_error or self._scrub_error:
             problem = f"cannot read: {read_error}"
         elif self._has_lost_log:
-            problem = "its database was corrupt, and no other holder has supplied the log yet"
+            problem = "its database was corrupt, and no other holder has supplied the whole log yet"
         elif self._conflicts:
             names = ", ".join(f"holder-{number}" for number in self._conflicts)
             problem = (

@@ -25,7 +25,7 @@ from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.holder.blocks import Block
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.records import compute_genesis_hash
+from spectrum_watch.protocol.records import compute_genesis_hash, decode_record
 from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
@@ -136,10 +136,15 @@ class SqliteStore:
     def read_block(self, frame: int) -> Block:
         return self._run_operation(lambda: self._read_block(frame))
 
+    def count_blocks(self) -> int:
+        with self._translate_errors():
+            return int(self._open_connection().execute("SELECT count(*) FROM blocks").fetchone()[0])
+
     def import_database(self, source: Path) -> None:
         """Fill this new database with one snapshot of the rows of `source`, and close it.
 
-        A copy of the pages would keep damage that only a later write reveals.
+        A copy of the pages would keep damage that only a later write reveals. No checksum covers
+        the row keys, so they are derived from the rows.
         """
         self.load()
         with self._translate_errors(), self._open_connection() as connection:
@@ -153,8 +158,17 @@ class SqliteStore:
             execute(f"PRAGMA main.user_version = {version}")
             if "seal" in tables:
                 execute(_SEAL_SCHEMA)
-            for table in ("state", "records", "blocks", *tables & {"seal"}):
-                execute(f"REPLACE INTO main.{table} SELECT * FROM source.{table}")
+            for table in ("state", *tables & {"seal"}):
+                execute(f"REPLACE INTO main.{table} SELECT 0, value FROM source.{table}")
+            for header, data in execute("SELECT header, data FROM source.blocks"):
+                row = _decode_block_header(header)[0].frame, header, data
+                execute("INSERT INTO main.blocks VALUES (?, ?, ?)", row)
+            for (record,) in execute("SELECT record FROM source.records"):
+                try:
+                    frame = decode_record(record).frame
+                except (ProtocolError, TypeError) as error:
+                    raise CorruptStoreError(str(error)) from None
+                execute("INSERT INTO main.records VALUES (?, ?)", (frame, record))
         self.close()
 
     def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
@@ -229,23 +243,25 @@ class SqliteStore:
         with self._translate_errors(), self._open_connection() as connection:
             execute = connection.execute
             execute("BEGIN")  # Another process may be the writer.
-            row = execute("SELECT value FROM state").fetchone()
-            genesis, state = _decode_with_checksum(row and row[0], tuple[Position, StoredState])
+            genesis, state = _read_state(connection)
             if genesis != self._genesis:
                 raise InputError(
                     f"{self._path} belongs to another cluster_id, first_frame or band "
                     "than the configuration"
                 )
-            records = [record for (record,) in execute("SELECT record FROM records ORDER BY frame")]
+            rows = execute("SELECT frame, record FROM records ORDER BY frame").fetchall()
             if execute("SELECT 1 FROM sqlite_master WHERE name = 'seal'").fetchone():
                 row = execute("SELECT CAST(value AS BLOB) FROM seal").fetchone()
                 state = state._replace(seal=(row and row[0]) or b"")
         try:
-            log = LogWindow(state.start, records)
+            log = LogWindow(state.start, [record for _, record in rows])
         except (ProtocolError, TypeError) as error:
             raise CorruptStoreError(str(error)) from None
         if log.end != state.end or not log.commit(state.saved):
             raise CorruptStoreError(f"wrong chain hash at frame {state.end.frame}")
+        for (key, _), position in zip(rows, log.positions, strict=False):
+            if key != position.frame:  # `_write` deletes by key.
+                raise CorruptStoreError(f"the record of frame {position.frame} has row key {key}")
         return state, log
 
     def _write(
@@ -269,17 +285,28 @@ class SqliteStore:
         self._needs_upgrade = False
 
     def _read_block(self, frame: int) -> Block:
+        """Check the block's link to the next row, so that reading all blocks checks every row."""
         with self._translate_errors():
             connection = self._open_connection()
             row = connection.execute(
-                "SELECT header, CAST(data AS BLOB) FROM blocks "
+                "SELECT header, CAST(data AS BLOB), frame FROM blocks "
                 "WHERE frame <= ? ORDER BY frame DESC LIMIT 1",
                 (frame,),
             ).fetchone()
-        start, end = _decode_with_checksum(row and row[0], tuple[Position, Position])
-        if not start.frame <= frame < end.frame:
-            raise CorruptStoreError(f"no block holds frame {frame}")
-        return Block(start, end, row[1])
+            start, end = _decode_block_header(row and row[0])
+            _, data, key = row
+            if not key == start.frame <= frame < end.frame:
+                raise CorruptStoreError(f"no block holds frame {frame}")
+            next_row = connection.execute(
+                "SELECT header FROM blocks WHERE frame > ? ORDER BY frame LIMIT 1", (key,)
+            ).fetchone()
+            if next_row:
+                next_start, _ = _decode_block_header(next_row[0])
+            else:
+                next_start = _read_state(connection)[1].start
+        if end != next_start:
+            raise CorruptStoreError(f"the hash chain breaks at frame {end.frame}")
+        return Block(start, end, data)
 
     def quarantine_database(self) -> None:
         self.close()
@@ -338,6 +365,18 @@ def _check_version(path: Path, version: int) -> None:
         raise InputError(
             f"{path} has format version {version}; this release reads up to {FORMAT_VERSION}"
         )
+
+
+def _read_state(connection: sqlite3.Connection) -> tuple[Position, StoredState]:
+    """Return the genesis position and the state, without its seal."""
+    row = connection.execute("SELECT value FROM state").fetchone()
+    genesis, state = _decode_with_checksum(row and row[0], tuple[Position, StoredState])
+    return genesis, state
+
+
+def _decode_block_header(header: object) -> tuple[Position, Position]:
+    start, end = _decode_with_checksum(header, tuple[Position, Position])
+    return start, end
 
 
 def _encode_with_checksum(value: object) -> bytes:

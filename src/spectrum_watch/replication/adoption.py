@@ -7,17 +7,20 @@ epoch is then not comparable with the others'.
 from collections.abc import Mapping
 
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.replication import Promise
+from spectrum_watch.protocol.replication import NO_EPOCH, Promise
 
 
 def select_log(replies: Mapping[int, Promise], majority: int) -> Promise | None:
     """Return the reply to adopt from a quorum's `replies`, which are keyed by holder id.
 
     Return None if saved records conflict and no majority decides between them, or if damage has
-    left no log: a new one would give saved frames other maps.
+    left at most a partly refilled log: continuing it would give saved frames other maps.
     """
-    is_empty = not any(reply.records or reply.last_saved_record for reply in replies.values())
-    if is_empty and sum(reply.has_lost_log for reply in replies.values()) >= majority:
+    has_whole_log = any(
+        reply.log_epoch != NO_EPOCH and (reply.records or reply.last_saved_record)
+        for reply in replies.values()
+    )
+    if not has_whole_log and sum(reply.has_lost_log for reply in replies.values()) >= majority:
         return None
     trusted = _list_trusted_replies(replies, majority)
     if not trusted:
