@@ -72,6 +72,8 @@ class Ingest:
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
         self.invalidation_count = 0
         """How often stored measurements have become invalid."""
+        self._is_configuration_confirmed = False
+        """A leader's message has arrived, so the fixed keys equal those of the holders."""
         self._closed = FrameSet()
         self._closed.add_range(0, self.closed_end_frame)
         self._diagnostics = RadioDiagnostics(receiver_id, configuration.band.frame_period_ms)
@@ -156,6 +158,7 @@ class Ingest:
         self, clock_time_ms: int, closed_end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Process a request's header. Requests may be delayed or reordered."""
+        self._is_configuration_confirmed = True
         self.clock.observe_request(clock_time_ms / 1000, now)
         if closed_end_frame > self.closed_end_frame:
             self.closed_end_frame = closed_end_frame
@@ -166,6 +169,7 @@ class Ingest:
             self._check_arrivals(now)
 
     def observe_open_frames(self, message: OpenFrames) -> None:
+        self._is_configuration_confirmed = True
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             self._closed.add_range(start, end)
@@ -294,8 +298,9 @@ class Ingest:
         self.inspect_radio(now)
         if self._store.current is None:
             return []
-        self._arrivals.remove_frames(0, self.closed_end_frame)
-        writes = self._store.discard_frames(self._closed)
+        if self._is_configuration_confirmed:
+            self._arrivals.remove_frames(0, self.closed_end_frame)
+        writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
         # The arrival times must be on disk before their measurements.
         writes += self._state_file.prepare_writes(self._arrivals.runs)
         writes += self._commit.prepare_writes(self._closed, self._arrivals.early, now)

@@ -123,11 +123,17 @@ class MeasurementStore:
         """The last has the radio's current matrix."""
         self._band, self._files, self._owner = band, files, owner
         self._obsolete: set[GenerationFiles] = set()
+        self._incompatible: set[GenerationFiles] = set()
+        """Their matrices have another size than `band` requires. Either may be the wrong one."""
         for names in GENERATION_FILES:
-            if matrix := storage.read_matrix(files, names.matrix, owner, is_owner_verified):
-                self.generations.append(generation := Generation(band, files, names, matrix.values))
-                if matrix.format_version == 1:
-                    self._start_migration(generation, matrix.values)
+            if not (matrix := storage.read_matrix(files, names.matrix, owner, is_owner_verified)):
+                continue
+            if len(matrix.values) != 4 * band.projection_count * band.channel_count:
+                self._incompatible.add(names)
+                continue
+            self.generations.append(generation := Generation(band, files, names, matrix.values))
+            if matrix.format_version == 1:
+                self._start_migration(generation, matrix.values)
         # If this order is wrong, `Setup` makes the radio send its matrix again.
         self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
         self.current = self.generations[-1] if self.generations else None
@@ -199,10 +205,20 @@ class MeasurementStore:
                 valid[key] |= valid_mask
         return sum(map(int.bit_count, stored.values())), sum(map(int.bit_count, valid.values()))
 
-    def discard_frames(self, closed: FrameSet) -> list[Write]:
-        """Return the writes that delete the matrices which no measurement needs any more."""
+    def discard_frames(self, closed: FrameSet, is_configuration_confirmed: bool) -> list[Write]:
+        """Return the writes that delete the matrices which no measurement needs any more.
+
+        Under a wrong fixed key, open frames seem closed and a log seems empty. So no log is
+        affected unless `is_configuration_confirmed`.
+        """
+        if is_configuration_confirmed:
+            self._obsolete |= self._incompatible
+            self._incompatible.clear()
         for generation in list(self.generations):
-            generation.discard_frames(closed)
+            if is_configuration_confirmed:
+                generation.discard_frames(closed)
+            elif len(self._files.get(generation.names.log, b"")):
+                continue
             if generation.is_empty and generation is not self.current:
                 self.generations.remove(generation)
                 self._obsolete.add(generation.names)
@@ -213,7 +229,8 @@ class MeasurementStore:
 
     def _select_files(self, digest: bytes) -> GenerationFiles:
         """Prefer a log that has measurements of this matrix, whose own file was damaged."""
-        used = {generation.names for generation in self.generations} | self._obsolete
+        used = {generation.names for generation in self.generations}
+        used |= self._obsolete | self._incompatible
         if not (unused := [names for names in GENERATION_FILES if names not in used]):
             raise InputError(_TOO_MANY_MATRICES)
         size = 4 * self._band.projection_count
