@@ -31,6 +31,17 @@ def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
     return Shortfall.UNDECIDED
 
 
+def get_confirmed_end_frame(job: Job) -> int:
+    """Return up to where the frames of `job` have ended by the clocks of a quorum of radios."""
+    replies = job.replies
+    past_first = replies.holding | replies.lacking
+    past_last = past_first & ~replies.outcomes[Outcome.MIXED]
+    for radios, end_frame in (past_last, job.end_frame), (past_first, job.frame + 1):
+        if job.is_quorum(radios):
+            return end_frame
+    return job.frame
+
+
 class OutageTimer:
     """Decides when a live frame stops waiting for a quorum.
 

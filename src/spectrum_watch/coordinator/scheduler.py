@@ -14,7 +14,12 @@ from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.job import Job
-from spectrum_watch.coordinator.outage_policy import OutageTimer, Shortfall, classify_shortfall
+from spectrum_watch.coordinator.outage_policy import (
+    OutageTimer,
+    Shortfall,
+    classify_shortfall,
+    get_confirmed_end_frame,
+)
 from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver import Solver
@@ -296,8 +301,14 @@ class Scheduler:
 
     def _expire_job(self, job: Job, now: float) -> None:
         end_frame = self._outage_timer.limit_end_frame(job.end_frame, now)
-        if end_frame <= job.frame:
-            self.solver.abandon_attempt(job)
+        confirmed_end_frame = get_confirmed_end_frame(job)
+        if confirmed_end_frame == job.end_frame:
+            end_frame = job.end_frame
+        elif end_frame <= job.frame:
+            if confirmed_end_frame > job.frame:
+                self._split_range(job)
+            else:
+                self.solver.abandon_attempt(job)
             return
         if end_frame < job.end_frame:
             remainder = Job(end_frame, job.end_frame, job.roster, is_bulk=True)
