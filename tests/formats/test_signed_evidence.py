@@ -12,6 +12,7 @@ from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.checkpoints import verify_checkpoint
+from spectrum_watch.formats.evidence import create_manifest
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import get_genesis
@@ -182,6 +183,22 @@ def test_holders_alone_vouch_for_the_records_of_an_archive_without_keys(cluster,
     records[3] = replace(records[3], channels=(17,))
     with pytest.raises(InputError, match="not those that were signed"):
         cluster.verify_bytes(cluster.export_records(records, None), allow_unsigned=True)
+
+
+def test_unsigned_incident_passes_only_on_request_and_is_not_vouched_for(
+    cluster, monkeypatch, capsys
+):
+    monkeypatch.setattr(
+        "tests.formats.bundles.create_manifest",
+        lambda *arguments: replace(create_manifest(*arguments), description=["unlicensed"]),
+    )
+    data = cluster.export_records(cluster.read_records(), None)
+    with pytest.raises(InputError, match="has no signature"):
+        cluster.verify_bytes(data)
+    cluster.verify_bytes(data, allow_unsigned=True)
+    verdict = capsys.readouterr().out
+    assert "NOT verified: the incident" in verdict
+    assert "unlicensed" not in verdict and "authentic" not in verdict
 
 
 def test_holder_whose_clock_is_outside_its_certificate_signs_validly(cluster):

@@ -1,7 +1,7 @@
 """An incident's bundle, through a real gateway process."""
 
 import json
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from spectrum_watch.api import Licence
 from spectrum_watch.cluster.certificates import issue_certificates
@@ -61,3 +61,24 @@ def test_unsigned_frames_verify_only_on_request_and_against_the_service(tmp_path
         verdict = run_command("verify", path, "-C", tmp_path, "--allow-unsigned").stdout
     assert f"NOT proven authentic: no checkpoint covers frames {FIRST_FRAME} to" in verdict
     assert "needs --url" in run_command("verify", path, "--allow-unsigned", check=False).stderr
+
+
+def test_gateway_with_an_expired_certificate_exports_no_bundle(tmp_path, monkeypatch):
+    class PastDatetime(datetime):
+        @classmethod
+        def now(cls, tz=None):
+            return datetime.now(tz) - timedelta(days=1000)
+
+    path = tmp_path / "case.evidence.jsonl"
+    monkeypatch.setattr("spectrum_watch.cluster.certificates.datetime", PastDatetime)
+    with MockCluster(tmp_path) as mock:
+        issue_certificates(mock.cluster)
+        for _ in range(MAX_CHECKPOINT_DISTANCE + 20):
+            mock.log.append([9])
+        mock.start_gateways(0)
+        with create_client(mock.urls[0]) as client:
+            get_when_available(client, "/v1/occupancy")
+        interval = "--from", "frame:0", "--to", f"frame:{FIRST_FRAME + 10}"
+        result = run_command("export", path, *interval, "--url", mock.urls[0], check=False)
+    assert "gateway-0 cannot sign" in result.stderr
+    assert result.returncode and not path.exists()

@@ -6,7 +6,7 @@ from spectrum_watch.cli.options import error_console, print_json
 from spectrum_watch.cli.tables import replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.evidence import Bundle, Site, verify_bundle
+from spectrum_watch.formats.evidence import Bundle, Manifest, Site, verify_bundle
 from spectrum_watch.signatures import Authority
 
 _MAP_PREFIX = b'{"frame":'
@@ -38,8 +38,8 @@ def report_bundle(
     if authority_path and not (bundle.signed_by or may_lack_signature):
         options = "--url or -C" if manifest.format_version == 1 else "--allow-unsigned"
         raise InputError(f"{path} has no signature; {options} checks only its records")
-    has_incident = manifest.incident or manifest.licences or manifest.description
-    if has_incident and (authority_path or subscriber) and not bundle.signed_by:
+    is_incident_accepted = bundle.signed_by or (allow_unsigned and not bundle.unsigned_frames)
+    if _has_incident(manifest) and (authority_path or subscriber) and not is_incident_accepted:
         raise InputError("only its signature can verify an incident's bundle, with --authority")
     if subscriber:
         _compare_with_service(bundle, subscriber)
@@ -58,6 +58,10 @@ def report_bundle(
         )
     else:
         _print_verdict(bundle, is_compared=bool(subscriber))
+
+
+def _has_incident(manifest: Manifest) -> bool:
+    return bool(manifest.incident or manifest.licences or manifest.description)
 
 
 def _describe_unsigned(bundle: Bundle) -> str:
@@ -86,6 +90,8 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
     elif not bundle.unsigned_frames:
         print("A majority of the holders signed every record, but no gateway signed the file.")
         print("NOT verified: the locations, the exporter, and that no recovered map is omitted.")
+        if _has_incident(manifest):
+            print("NOT verified: the incident, its licences and its description.")
     elif is_compared:
         print("The receivers' locations match too. No signature was checked.")
         print(

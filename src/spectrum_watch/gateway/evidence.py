@@ -63,6 +63,12 @@ def generate_signed_bundle(
     with open_snapshot(reader, frames.stop) as database:
         carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
     signer = load_signer(author.certificate_path)
+    exported_at = manifest.exported_at
+    if signer and exported_at and int(exported_at.timestamp()) not in signer.valid_times:
+        raise UnavailableError(
+            f"{signer.identity.name} cannot sign: its certificate is not valid at {exported_at}; "
+            "correct its clock, or renew the certificate with `certify`"
+        )
     timeout_s = 3 * (CHECKPOINT_PERIOD_MS + manifest.band.frame_period_ms) / 1000
     deadline = time.monotonic() + timeout_s if signer and author.expects_checkpoints else None
     manifest.exported_by, manifest.sections = author.token_name, []
