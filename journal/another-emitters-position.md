@@ -18,3 +18,20 @@ get none. Levels that are already saved do not change.
 (`test_two_close_emitters_have_no_position_or_a_right_one`). The region filter omits what has no levels, such
 as emissions in recovered maps (`test_region_filters_together_list_a_recovered_emission`): receivers measure
 levels only for recent frames. Both tests are expected failures.
+
+**Failed attempts on close emitters.** Each was tried with `benchmarks/locator.py` on 300 or 400 single emitters
+and as many pairs. The table gives the share of pairs that get a position.
+
+| Test | About 99.5% of single emitters keep theirs | About 98% | About 80% |
+|---|---|---|---|
+| The present one, at other thresholds | 23% | 16% | 6% |
+| The likelihood integrated over 512 pairs | 20% | 13% | 2% |
+| A likelihood ratio that is told the exponent, shadowing and separation | 20% | 7% | 2% |
+
+The last rejected every pair only when 68% of single emitters lost their position, and so their area alerts.
+Sixteen levels under 8 dB of shadowing do not separate the two cases, so the locator is unchanged.
+
+**The region filter.** The log has nothing from which to derive the region of an item without levels. Listing
+it in every region would be wrong in all but one. A page that omits one now says so, in the API, the commands
+and the dashboard (`test_region_filters_report_omitting_items_without_levels`). Measuring levels during
+recovery was not tried, and would leave out transmissions beyond 28 a second.

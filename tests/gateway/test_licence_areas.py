@@ -2,6 +2,7 @@
 
 import json
 import sys
+from itertools import islice
 
 import msgspec
 import pytest
@@ -19,7 +20,7 @@ from spectrum_watch.gateway.history.changes import (
 )
 from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.emissions import read_emissions
-from spectrum_watch.gateway.history.incidents import find_incident
+from spectrum_watch.gateway.history.incidents import IncidentQuery, find_incident, read_incidents
 from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.protocol.levels import LevelReport, encode_report
 from spectrum_watch.protocol.records import Status
@@ -103,6 +104,24 @@ def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, cover
     ]
     (incident,) = list_incidents(reader)
     assert incident["active_frame_count"] == frames[3] - FIRST_FRAME - (frames[2] - frames[1])
+
+
+@pytest.mark.parametrize(("idle_count", "incident_count"), [(1, 1), (1100, 2)])
+def test_recovery_splits_an_incident_only_if_its_channel_was_idle(
+    tmp_path, idle_count, incident_count
+):
+    log = create_log(LOCAL)
+    add_window(log, range(101), [(0, 100)])
+    outage = log.append(status=Status.INSUFFICIENT, frame_count=1200)
+    for _ in range(3):
+        log.append([5])
+    maps = (
+        create_record(outage.frame + offset, [5] * (offset >= idle_count)) for offset in range(1200)
+    )
+    while batch := tuple(islice(maps, 64)):
+        unrecovered = [(batch[-1].end_frame, outage.end_frame)] * (len(batch) == 64)
+        log.append([5], recovered=batch, unrecovered=tuple(unrecovered))
+    assert len(list_incidents(build_index(log, tmp_path))) == incident_count
 
 
 def test_python_work_per_report_does_not_grow_with_the_number_of_areas(tmp_path):
@@ -194,6 +213,22 @@ def test_gateway_saves_its_sites_at_start_and_after_an_edit(tmp_path):
 
         wait_until(lambda: get_region(-1) == "island")
         assert get_region(0) == "north"
+
+
+def test_region_filters_report_omitting_items_without_levels(tmp_path):
+    log, origin = create_log(), OriginQuery(LOCATIONS[0][2])
+    add_window(log, range(100), [(0, 100)])
+    outage = log.append(status=Status.INSUFFICIENT)
+    log.append(recovered=(create_record(outage.frame, [7, 9]),))
+    reader, frames = build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame)
+    for page in (
+        read_emissions(reader, frames, range(64), 1, None, 9, origin=origin),
+        read_alerts(reader, frames, None, 9, origin=origin),
+        read_incidents(reader, IncidentQuery(frames, range(64), origin=origin)),
+    ):
+        assert json.loads(page)["observation"]["omits_unknown_regions"]
+    page = read_emissions(reader, frames, range(6), 1, None, 9, origin=origin)
+    assert "omits_unknown_regions" not in json.loads(page)["observation"]
 
 
 @pytest.mark.xfail(strict=True, reason="recovered maps have no levels, and so no region")

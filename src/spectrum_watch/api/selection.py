@@ -19,12 +19,13 @@ class Interval(Struct):
     to_time: str
 
 
-class Observation(Struct):
+class Observation(Struct, omit_defaults=True):
     """How much of an interval the maps show. A recovered map counts under its own status.
 
     A region is uncovered in a map if under half of its roster contributed. `partial_count` `ok`
     maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
-    the latest map, if that is overdue and the query reaches beyond it.
+    the latest map, if that is overdue and the query reaches beyond it. `omits_unknown_regions` is
+    present if this page's `region` filter left out items that have no levels.
     """
 
     frame_counts: dict[MapStatus, int]
@@ -33,6 +34,7 @@ class Observation(Struct):
     partial_count: int
     uncovered_regions: dict[str, int]
     stale_s: float | None
+    omits_unknown_regions: bool = False
 
 
 def convert_to_frame(band: Band, instant: datetime) -> int:

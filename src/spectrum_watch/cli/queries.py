@@ -108,7 +108,13 @@ def print_list(
     limit = _resolve_limit(limit)
     pages = iterate_pages(subscriber, f"/v1/{name}", page_type, parameters, limit)
     first_page = next(pages)
-    items = (item for page in chain([first_page], pages) for item in getattr(page, name))
+
+    def iterate_items() -> Iterator[Any]:
+        for page in chain([first_page], pages):
+            first_page.observation.omits_unknown_regions |= page.observation.omits_unknown_regions
+            yield from getattr(page, name)
+
+    items = iterate_items()
     if as_json:
         print_lines(map(format_json, islice(items, limit)))
     elif not print_items(islice(items, limit)):

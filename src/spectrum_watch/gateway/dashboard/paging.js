@@ -30,7 +30,9 @@ export function renderPagedList(name, parameters, page, renderItems) {
   const container = createElement("div");
   const extendPage = async (previous, limit) => {
     const next = await getNextPage(name, { ...parameters, limit }, previous);
-    return { ...previous, next_cursor: next.next_cursor, [name]: previous[name].concat(next[name]) };
+    const [observation, items] = [{ ...previous.observation }, previous[name].concat(next[name])];
+    observation.omits_unknown_regions ||= next.observation.omits_unknown_regions;
+    return { ...previous, observation, next_cursor: next.next_cursor, [name]: items };
   };
   const loadAllPages = async (maxRowCount) => {
     let extended = page;
@@ -47,6 +49,7 @@ export function renderPagedList(name, parameters, page, renderItems) {
     page = extended;
     const [items, hasMore] = [page[name], page.next_cursor !== null];
     updateChildren(container, [
+      renderObservation(page),
       renderItems(items, hasMore ? "" : describeEmptyList(page)),
       hasMore &&
         createElement("p.muted", {}, `Only the first ${formatCount(items.length)} are shown.`),
@@ -57,5 +60,5 @@ export function renderPagedList(name, parameters, page, renderItems) {
   const showAllRows = async () => renderList(await loadAllPages(MAX_PRINTED_ROW_COUNT));
   renderList(page);
   const actions = createReportActions({ [name]: listAllItems }, page.interval, showAllRows);
-  return [actions, renderObservation(page), container];
+  return [actions, container];
 }

@@ -62,6 +62,7 @@ def read_alerts(
             format_key(next_key) if next_key else None,
             read_observation(reader, database, frames, stale_s),
         )
+        page.observation.omits_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 

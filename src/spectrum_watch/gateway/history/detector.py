@@ -91,6 +91,11 @@ class Detector:
         state = self._tracker.get_state(), sorted(self.alerted_channels), self._emitter_areas
         return msgspec.msgpack.encode(_Checkpoint(self.end_frame, *state, self.covered_end_frame))
 
+    def needs_position(self, channel: int, frame: int) -> bool:
+        """Return whether `channel` has an open run that is licensed only in some areas."""
+        is_open = channel in self._tracker.runs
+        return bool(is_open and self._licensing and self._licensing.has_only_areas(channel, frame))
+
     def update_licences(self, frame: int) -> None:
         """Load the table of `frame` if it is another, for maps that lack the log's attachments."""
         if load_licensing(self._database, self._band, frame) is not self._licensing:

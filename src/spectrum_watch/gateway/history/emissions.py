@@ -60,19 +60,22 @@ def read_emissions(
     origin: OriginQuery = ANY_ORIGIN,
 ) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
+        origins = OriginSearch(reader, database)
         page = api.EmissionPage(
             api.describe_interval(reader.configuration.band, frames),
             *find_emissions(
-                reader, database, frames, channels, min_frame_count, cursor, limit, origin
+                reader, database, origins, frames, channels, min_frame_count, cursor, limit, origin
             ),
             read_observation(reader, database, frames, stale_s),
         )
+        page.observation.omits_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 
 def find_emissions(
     reader: LogReader,
     database: sqlite3.Connection,
+    origins: OriginSearch,
     frames: range,
     channels: range,
     min_frame_count: int,
@@ -82,7 +85,7 @@ def find_emissions(
 ) -> tuple[list[api.Emission], str | None]:
     """Return a page of emissions, and the cursor of the next."""
     band, search = reader.configuration.band, EmissionSearch(reader, database)
-    origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
+    limit = origin.limit_page(limit)
     origins.check_region(origin.region)
     cursor = cursor or EmissionCursor(0, 0)
     block_frame = blocks.get_block_start(max(frames.start, cursor[0]))

@@ -86,6 +86,7 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
             hold_s=read_settings(database).hold_s,
             licences_loaded=bool(has_licences.fetchone()),
         )
+        page.observation.omits_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 

@@ -67,6 +67,8 @@ class OriginSearch:
         position = read_position(database)
         self._end_frame = position.end_frame if position else 0
         self._get_report = cache(self._read_report)
+        self.has_unknown_regions = False
+        """Whether `find_region` has returned None."""
 
     def check_region(self, region: str | None) -> None:
         if region is not None and region not in (names := read_regions(self._database).names):
@@ -88,11 +90,10 @@ class OriginSearch:
         """Return `find_origin(channels, frames).region` without reading the log."""
         rows = self._find_rows(channels, frames, length_limit)
         sites = self._get_sites(rows[0].site_frame) if rows else []
-        return (
-            sites[rows[0].strongest_id].region
-            if rows and rows[0].strongest_id < len(sites)
-            else None
-        )
+        if rows and rows[0].strongest_id < len(sites):
+            return sites[rows[0].strongest_id].region
+        self.has_unknown_regions = True
+        return None
 
     def list_report_frames(
         self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT

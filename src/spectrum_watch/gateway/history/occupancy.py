@@ -10,6 +10,7 @@ from spectrum_watch.gateway.history import counts
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.emissions import find_emissions
+from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.observation import describe_observation
 from spectrum_watch.gateway.history.strips import total_minutes
@@ -77,7 +78,8 @@ def read_activity(
         vector = counts.sum_channels(reader, database, frames)
         observation = describe_observation(reader, database, frames, stale_s, vector)
         arguments = frames, channels, 1, None, ACTIVITY_EMISSION_COUNT
-        emissions, next_cursor = find_emissions(reader, database, *arguments)
+        origins = OriginSearch(reader, database)
+        emissions, next_cursor = find_emissions(reader, database, origins, *arguments)
         licensing = load_licensing(database, band, frame)
     samples = _describe_total(band, vector, frames, channels)
     licences = dict.fromkeys(

@@ -216,15 +216,22 @@ class OutageReplay:
         for channel in sorted(ended_channels):
             if self._incidents.regrouper.find_bridged(channel, frames):
                 self._idle_frames[channel] = frame
+        # A replay has no levels, so such a run can be the incident's emitter.
+        for channel in list(self._idle_frames):
+            if self.detector.needs_position(channel, frame):
+                del self._idle_frames[channel]  # The frames must stay in ascending order.
+                self._idle_frames[channel] = self.detector.end_frame
 
     def _end_idle_spans(self, end_frame: int) -> None:
         """End the incidents whose channels have been idle for the hold time by `end_frame`."""
         regrouper, hold = self._incidents.regrouper, self._incidents.hold
         for channel, frame in list(self._idle_frames.items()):
-            if (hold_end_frame := hold.compute_end_frame(frame)) > end_frame:
+            hold_end_frame = hold.compute_end_frame(frame)
+            if hold_end_frame > end_frame or frame == self.detector.end_frame:
                 break
             del self._idle_frames[channel]
             if bridged := regrouper.find_bridged(channel, range(frame, hold_end_frame)):
                 incident, index = bridged
-                if incident.spans[index].channels.isdisjoint(self.detector.alerted_channels):
+                later_channels = self.detector.alerted_channels.union(self._idle_frames)
+                if incident.spans[index].channels.isdisjoint(later_channels):
                     regrouper.end_span(incident, index, hold_end_frame)
