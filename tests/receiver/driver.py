@@ -79,6 +79,10 @@ class Driver:
             if type(message) is Request and self.is_probe_answered:
                 reply = ClockReply(ClockProbe(0, self.now), message.progress.clock_time_ms)
                 self.machine.handle_message(peer, reply, self.now)
+                self._clock_time_ms = reply.clock_time_ms
+        if self.is_probe_answered and self.machine.ingest.clock.recheck_started_at is not None:
+            reply = ClockReply(ClockProbe(0, self.now), self._clock_time_ms)
+            self.machine.handle_message(AGGREGATOR, reply, self.now)
         self.machine.advance(self.now)
         return self.take_answers() if peer == AGGREGATOR else self.take_messages(peer)
 

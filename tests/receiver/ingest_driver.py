@@ -34,13 +34,15 @@ class IngestDriver:
     def __init__(self, files=None, matrix=None, **settings):
         self.configuration = replace(CONFIGURATION, **settings)
         self.files = files or {}
-        self.now = self.wall_clock_error_s = 0.0
+        self.now = self.wall_clock_error_s = self.suspended_s = 0.0
+        self.is_recheck_answered = True
         self.restart()
         if files is None:
             self.send_messages(Matrix((generate_matrix() if matrix is None else matrix).tobytes()))
 
     def get_time(self):
-        return BAND.get_start_time(self.configuration.first_frame + START_FRAME) + self.now
+        start_time = BAND.get_start_time(self.configuration.first_frame + START_FRAME)
+        return start_time + self.now + self.suspended_s
 
     def restart(self, boot_id="first"):
         self.counters, self._replies = Counter(), []
@@ -62,6 +64,8 @@ class IngestDriver:
     def send_messages(self, *messages):
         for message in messages:
             self.ingest.handle_message(message, self.now)
+        if self.is_recheck_answered and self.ingest.clock.recheck_started_at is not None:
+            self.complete_probe()
         return self.take_replies()
 
     def send_frames(self, *frames):

@@ -58,6 +58,7 @@ def test_estimate_follows_a_correction_of_the_clusters_clock():
     driver = IngestDriver()
     driver.complete_probe(cluster_offset_s=30)
     run_radio(driver, 1, cluster_offset_s=30)
+    driver.complete_probe()
     assert run_radio(driver, 21) == 0
     assert run_radio(driver, 1, radio_offset_s=0.3) == 1
 
@@ -180,3 +181,65 @@ def test_start_behind_a_slow_tunnel_refuses_nothing(delay_s, wall_clock_error_s)
     driver.complete_probe(delay_s)
     assert run_radio(driver, 25, request_delay_s=delay_s) == 0
     assert driver.ingest.classify_span(first_frame, first_frame + 2800) is Outcome.STORED
+
+
+def test_queued_requests_and_a_late_wall_clock_refuse_and_invalidate_nothing():
+    driver = IngestDriver()
+    driver.wall_clock_error_s = -3600
+    driver.complete_probe()
+    first_frame = BAND.get_frame(driver.get_time() + 0.005)
+    assert run_radio(driver, 25, request_delay_s=3) == 0
+    assert driver.ingest.classify_span(first_frame, first_frame + 2500) is Outcome.STORED
+
+
+def suspend_receiver(duration_s, is_link_reopened):
+    """Return a driver whose clocks stood still, and the frames that its radio then sent."""
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    driver.complete_probe()
+    run_radio(driver, 2)
+    first_frame = driver.ingest.newest_frame + 1
+    driver.suspended_s, driver.wall_clock_error_s = duration_s, -duration_s
+    if is_link_reopened:
+        driver.ingest.start_link()
+    frames = range(first_frame, first_frame + 100 * duration_s)
+    assert driver.send_frames(*frames) == []
+    return driver, frames
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "is_link_reopened", "outage_s"),
+    [
+        (1, False, 0.1),
+        (8, False, 0.1),
+        (8, True, 0.1),
+        (8, True, 5),
+        pytest.param(
+            1, False, 5, marks=pytest.mark.xfail(strict=True, reason="taken as a radio's step")
+        ),
+    ],
+)
+def test_suspended_receiver_keeps_its_radios_backlog(duration_s, is_link_reopened, outage_s):
+    driver, frames = suspend_receiver(duration_s, is_link_reopened)
+    run_radio(driver, outage_s, request_delay_s=None)
+    driver.now += 0.06
+    driver.complete_probe(0.03)
+    driver.commit()
+    assert not driver.counters["refused_future_frame"]
+    assert driver.has_frames(*frames)
+
+
+def test_frame_that_awaits_the_recheck_is_not_reported_as_skipped():
+    driver, frames = suspend_receiver(1, is_link_reopened=False)
+    driver.now += 1.5
+    driver.send_frames(frames.stop)
+    assert driver.get_outcome(frames[-1]) is Outcome.WAITING
+
+
+def test_radio_that_steps_ahead_without_the_cluster_is_refused():
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    driver.complete_probe()
+    run_radio(driver, 2)
+    run_radio(driver, 4, radio_offset_s=5, request_delay_s=None)
+    assert driver.counters["refused_future_frame"] == 400

@@ -23,3 +23,27 @@ def test_pause_within_a_step_refuses_no_measurement(tmp_path):
         wait_until(is_settled)
     server.close()
     assert +radio.counters == {"sent": 1, "acknowledged": 1}
+
+
+def test_pause_before_a_commit_invalidates_no_measurement(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    server = _ReceiverServer(cluster, RECEIVER)
+    receiver = server.machine
+    with Radio(cluster, RECEIVER.number, generate_matrix()) as radio:
+
+        def is_settled():
+            server.step()
+            radio.poll()
+            return radio.is_ready and not radio.unacknowledged_count and not receiver.is_committing
+
+        wait_until(is_settled)
+        sent_at = time.monotonic()
+        receiver.ingest.clock.observe_reply(time.time(), sent_at, time.monotonic())
+        frame = cluster.configuration.band.get_frame(time.time())
+        radio.send(frame, generate_values(0))
+        wait_until(is_settled)
+        receiver.commit_time = step_started_at = sent_at - 1
+        server.advance(step_started_at)
+        assert receiver.ingest.get_measurement(frame)
+        wait_until(is_settled)
+    server.close()

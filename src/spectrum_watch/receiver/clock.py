@@ -13,6 +13,7 @@ MAX_ASSUMED_DELAY_S = 0.2
 MAX_DRIFT = 5e-5
 """Seconds per second between the local clock and the cluster's while no request arrives."""
 
+STEP_TOLERANCE_S = 0.01
 WINDOW_UPDATE_COUNT = 20
 ROUND_TRIP_SAMPLE_COUNT = 3
 MIN_PROBE_PERIOD_S, MAX_PROBE_PERIOD_S = 0.5, 10.0
@@ -23,7 +24,8 @@ class ReceiverClock:
     """A request's timestamp is a lower bound of the cluster's time, so the largest offset is best.
 
     A probe's round trip to the coordinator bounds it from above. The local wall clock may be wrong,
-    so it can only widen what is accepted.
+    so it can only widen what is accepted. The local monotonic clock stops while the machine is
+    suspended, so only a probe sent after a frame's arrival proves that the frame was early.
     """
 
     def __init__(self, read_wall_clock: Callable[[], float]) -> None:
@@ -31,7 +33,11 @@ class ReceiverClock:
         """The shortest of the recent probes. None until the first reply."""
         self.radio_offset_ms: int | None = None
         """How long before its frame's end a measurement arrives, at best. Negative if after it."""
+        self.recheck_started_at: float | None = None
+        """Set from `start_recheck` until a probe that was sent since then is answered."""
         self._read_wall_clock = read_wall_clock
+        self._probe_offset_s = -math.inf
+        """The last reply's timestamp minus its probe's `sent_at`, which delay cannot lower."""
         self._offset_s = self._window_offset_s = -math.inf
         self._request_time = self._updated_request_time = 0.0
         self._update_count = 0
@@ -41,7 +47,19 @@ class ReceiverClock:
 
     @property
     def has_upper_bound(self) -> bool:
-        return self.round_trip_s is not None
+        return self.round_trip_s is not None and self.recheck_started_at is None
+
+    def start_recheck(self, now: float) -> None:
+        """Suspend the upper bound, and make a probe due."""
+        self.recheck_started_at = now
+        self._probed_at, self._probe_period_s = -math.inf, MIN_PROBE_PERIOD_S
+
+    def cancel_recheck(self, *, is_bound_valid: bool) -> None:
+        """Restore the upper bound if `is_bound_valid`. Otherwise the next reply does."""
+        self.recheck_started_at = None
+        if not is_bound_valid:
+            self.round_trip_s = None
+            self._round_trips_s.clear()
 
     def start_probe(self, now: float) -> bool:
         """Return whether a probe is due. The caller then sends one."""
@@ -53,6 +71,11 @@ class ReceiverClock:
     def observe_reply(self, unix_time: float, sent_at: float, now: float) -> None:
         if sent_at <= now:  # Otherwise the probe is from before a reboot.
             self.observe_request(unix_time, now)
+            if self.recheck_started_at is not None and sent_at >= self.recheck_started_at:
+                self.recheck_started_at = None
+            if self._offset_s > self._probe_offset_s + STEP_TOLERANCE_S:
+                self._round_trips_s.clear()  # They bound the offset from before a clock step.
+            self._probe_offset_s = unix_time - sent_at
             self._round_trips_s.append(now - sent_at)
             self.round_trip_s = min(self._round_trips_s)
             self._probe_period_s = min(2 * self._probe_period_s, MAX_PROBE_PERIOD_S)
@@ -89,8 +112,10 @@ class ReceiverClock:
         self._update_count += self._request_time != self._updated_request_time
         self._updated_request_time = self._request_time
         if self._update_count >= WINDOW_UPDATE_COUNT:
-            # Delay also lowers a window's offset, so a decrease needs two confirmations.
-            upper_offset_s = self._window_offset_s + max(self._round_trips_s, default=0)
+            # Delay also lowers a window's offset, so a probe and the wall clock must confirm it.
+            upper_offset_s = max(
+                self._probe_offset_s, self._window_offset_s + max(self._round_trips_s, default=0)
+            )
             confirmed_offset_s = min(self._offset_s, max(self.get_wall_offset(now), upper_offset_s))
             self._offset_s = max(self._window_offset_s, confirmed_offset_s)
             self._window_offset_s, self._update_count = -math.inf, 0

@@ -54,6 +54,13 @@ class Window(NamedTuple):
     """The limit of a frame's start minus its arrival time `now`."""
 
 
+class _Arrival(NamedTuple):
+    measurement: Measurement
+    arrived_at: float
+    backlog_frame: int
+    """The result of `Arrivals.track_resend`."""
+
+
 class Ingest:
     def __init__(
         self,
@@ -99,6 +106,12 @@ class Ingest:
         """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
         self._radio_offset_s = -math.inf
         """The recent maximum of a frame's start minus its arrival time `now`."""
+        self._deferred: list[_Arrival] = []
+        """Measurements that seem early. They are unanswered until the clock is rechecked."""
+        self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._future_refused_at = -math.inf
+        self._is_link_probed = False
+        """Whether the radio's link was open at the last probe's reply."""
         self._disk_error: str | None = None
         self._last_refusal: RefusalReason | None = None
 
@@ -166,6 +179,7 @@ class Ingest:
         if saved_end_frame > self.saved_end_frame:
             self.saved_end_frame = saved_end_frame
         if self._arrivals.runs or not self.clock.has_upper_bound:
+            self._process_deferred(now)
             self._check_arrivals(now)
 
     def observe_open_frames(self, message: OpenFrames) -> None:
@@ -177,9 +191,12 @@ class Ingest:
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:
         self.clock.observe_reply(reply.clock_time_ms / 1000, reply.probe.sent_at, now)
+        self._is_link_probed |= self.clock.has_upper_bound
+        self._process_deferred(now)
         self._check_arrivals(now)
 
     def start_link(self) -> None:
+        self._deferred, self._is_link_probed, self._future_refused_at = [], False, -math.inf
         self._commit.start_link()
         self._arrivals.start_link()
 
@@ -199,19 +216,43 @@ class Ingest:
             )
         offset_s = frame * self._frame_period_s - now
         self._radio_offset_s = max(self._radio_offset_s, offset_s)
-        is_confirmed = offset_s <= self._get_max_offset(now)
         backlog_frame = self._arrivals.track_resend(frame, frame + 1, offset_s)
+        is_confirmed = offset_s <= self._get_max_offset(now)
+        arrival = _Arrival(message, now, backlog_frame)
+        is_known_ahead = now - self._future_refused_at <= self._link_timeout_s
+        if not is_confirmed and not is_known_ahead and self.clock.has_upper_bound:
+            self.clock.start_recheck(now)
+        if is_confirmed or self.clock.recheck_started_at is None:
+            self._process_arrival(arrival, is_confirmed, now)
+            return
+        self._deferred.append(arrival)
+        if backlog_frame < frame:  # Tasks must not use the backlog before the recheck ends.
+            self._arrivals.add_frames(backlog_frame, frame + 1, now)
+
+    def _process_deferred(self, now: float) -> None:
+        deferred, self._deferred = self._deferred, []
+        max_offset_s = self._get_max_offset(now)
+        for arrival in deferred:
+            offset_s = arrival.measurement.frame * self._frame_period_s - arrival.arrived_at
+            if offset_s <= max_offset_s or self.clock.recheck_started_at is None:
+                self._process_arrival(arrival, offset_s <= max_offset_s, now)
+            else:
+                self._deferred.append(arrival)
+
+    def _process_arrival(self, arrival: _Arrival, is_confirmed: bool, now: float) -> None:
+        measurement, arrived_at, backlog_frame = arrival
+        frame, values = measurement.frame, measurement.values
         if self._admit_measurement(frame, values, is_confirmed, now):
             if is_confirmed:
                 self._arrivals.remove_frames(frame, frame + 1)
             else:
-                self._arrivals.add_frames(frame, frame + 1, now)
+                self._arrivals.add_frames(frame, frame + 1, arrived_at)
             if frame < max(self.saved_end_frame, self._absent_end_frame):
                 self._commit.late_arrivals[frame] = now
             self._store_measurements(frame, [values])
         elif not is_confirmed and self.clock.has_upper_bound and backlog_frame < frame:
             # The backlog of a clock that is ahead seems punctual, until it reaches the future.
-            self._arrivals.add_frames(backlog_frame, frame + 1, now)
+            self._arrivals.add_frames(backlog_frame, frame + 1, arrived_at)
             self._check_arrivals(now)
         self._previous = frame, values
 
@@ -283,6 +324,8 @@ class Ingest:
         # Without the matrix, the log cannot be read yet.
         if self.pursuit is None or end > max(self.newest_frame, self._skipped_end_frame):
             return Outcome.WAITING
+        if any(item.measurement.frame < end for item in self._deferred):
+            return Outcome.WAITING
         self._reported_skip_end_frame = max(self._reported_skip_end_frame, end)
         return Outcome.SKIPPED
 
@@ -329,7 +372,7 @@ class Ingest:
         elif frame < self._reported_skip_end_frame:
             reason = RefusalReason.FRAME_CLOSED
         elif not is_confirmed and (self.clock.has_upper_bound or self._is_clock_jump(frame, now)):
-            reason = RefusalReason.FUTURE_FRAME
+            reason, self._future_refused_at = RefusalReason.FUTURE_FRAME, now
             self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
         elif self._commit.get_free_count(current) <= 0:
             reason = RefusalReason.LOG_FULL
@@ -407,6 +450,11 @@ class Ingest:
         self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
         self._radio_offset_s = -math.inf
         self._arrivals.bound_unknown_offsets(now)
+        started_at = self.clock.recheck_started_at
+        if started_at is not None and now - started_at > self._link_timeout_s:
+            # The cluster is unreachable. A radio closes its link to a suspended receiver.
+            self.clock.cancel_recheck(is_bound_valid=self._is_link_probed)
+            self._process_deferred(now)
         if not self.clock.has_upper_bound:
             return
         future_frame = self._get_future_frame(now)

@@ -244,7 +244,8 @@ class Receiver(StateMachine):
         if self._radio_active_at is None:  # The radio of a restarted receiver has yet to redial.
             self._radio_active_at = now
         tasks, self._tasks = self._tasks, []
-        if self._has_radio_data:
+        # A request or a probe's reply can also admit measurements.
+        if self._has_radio_data or self.ingest.newest_frame > self._newest_frame:
             self._has_radio_data = False
             if self.ingest.newest_frame not in (-1, self._newest_frame):
                 self._newest_frame = self.ingest.newest_frame

@@ -58,9 +58,8 @@ class _ReceiverServer(Server):
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
-        if link.peer == self._receiver.radio:
-            now = time.monotonic()  # After a pause within a step, its frames would seem early.
-        return super().deliver_data(link, data, now)
+        # After a pause within a step, `now` precedes the arrival of `data`.
+        return super().deliver_data(link, data, time.monotonic())
 
     def step(self, timeout_s: float = 0) -> float:
         # The compiled path reads and writes only whole messages.
@@ -110,6 +109,7 @@ class _ReceiverServer(Server):
         radio = self.peers.get(receiver.radio)
         if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)
+        now = time.monotonic()  # At an earlier time, the frames just read would be in the future.
         self._deadline = receiver.advance(now)
         self.send_outbox(now)
         if receiver.writes:
