@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.chaos.accuracy import MAX_TERM_ERROR, AccuracyChecker, compute_terms
-from spectrum_watch.chaos.history import History, SavedMap
+from spectrum_watch.chaos.history import History, Roster, SavedMap
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
@@ -86,7 +86,8 @@ def test_any_receiver_counted_twice_is_noticed(signals, solved_frame):
 
 def test_one_wrong_map_is_found_in_a_history(signals, solved_frame):
     correct_map, terms = solved_frame
-    checker, history = create_checker(signals), History(RECEIVER_COUNT, 0.01, range(20), None, 0.5)
+    roster = Roster(frozenset(range(RECEIVER_COUNT)))
+    checker, history = create_checker(signals), History(roster, 0.01, range(20), None, 0.5)
     history.add_map(correct_map)
     assert checker.find_largest_term_error(history, history.frames) < 1e-6
     history.add_map(add_terms(correct_map, terms[0]))
@@ -119,3 +120,18 @@ def test_other_channels_are_a_mismatch_unless_the_reference_is_saturated(signals
     wrong_map = replace(correct_map, status="saturated", channels=channels)
     assert len(channels) >= len(correct_map.channels)
     assert create_checker(signals).compute_match_rate([wrong_map]) == 0
+
+
+def test_roster_match_notices_a_channel_that_only_excluded_receivers_show(signals, solved_frame):
+    correct_map, _ = solved_frame
+    mask = np.arange(RECEIVER_COUNT)[None] < 20
+    result = Reference(signals.matrices).run(signals.get_measurements(7)[None], mask)[0]
+    partial_map = replace(correct_map, channels=list(result.channels), contributors=((0, 19),))
+    checker, maps = create_checker(signals), [correct_map, partial_map]
+    assert checker.compute_match_rate(maps) == 1
+    assert checker.compute_roster_match_rate(maps, range(RECEIVER_COUNT)) == 0.5
+
+
+def test_roster_match_exempts_no_saturated_map(crowded_frame):
+    checker, saturated_map, *_ = crowded_frame
+    assert checker.compute_roster_match_rate([saturated_map], range(RECEIVER_COUNT)) == 0

@@ -1,6 +1,7 @@
 """A correct history passes, and each deliberate corruption breaks the promise that it should."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.chaos import requirements
 from spectrum_watch.chaos.checker import Promise, check_history
+from spectrum_watch.chaos.connectivity import count_false_reasons
 from spectrum_watch.chaos.history import (
     ACKNOWLEDGED,
     DELAY_UNIT_S,
@@ -16,7 +18,9 @@ from spectrum_watch.chaos.history import (
     SENT,
     VALID,
     History,
+    Outage,
     RadioHistory,
+    Roster,
     SavedMap,
 )
 
@@ -34,7 +38,7 @@ def create_history(receiver_ids=ROSTER, missing_frame=None):
     radios = RadioHistory.allocate(receiver_ids, FRAMES)
     radios.flags[:] = SENT | VALID | PUNCTUAL | ACKNOWLEDGED
     radios.acknowledgement_delays[:] = 0.1 / DELAY_UNIT_S
-    history = History(len(ROSTER), PERIOD_S, FRAMES, radios, group_commit_s=0.5)
+    history = History(Roster(frozenset(ROSTER)), PERIOD_S, FRAMES, radios, group_commit_s=0.5)
     rows = [(frame, (frame + 1) * PERIOD_S + 0.05, frame) for frame in FRAMES]
     history.deliveries = {name: np.array(rows, DELIVERY) for name in ("subscriber", "re-read")}
     for frame in set(FRAMES) - {missing_frame}:
@@ -115,7 +119,10 @@ def test_map_contents(changes, promise, receiver_ids):
     history = create_history(receiver_ids)
     history.radios.flags[:, :-1] = SENT | VALID  # One acknowledgement makes no recovered map due.
     history.add_map(replace(create_map(FRAME), **changes))
-    assert list_violations(history) == ({(promise, FRAME)} if promise else set())
+    expected = {(promise, FRAME)} if promise else set()
+    if changes.get("status") == "insufficient" and receiver_ids != ROSTER:
+        expected.add((Promise.VERIFIABLE, FRAME))
+    assert list_violations(history) == expected
 
 
 @pytest.mark.parametrize(
@@ -230,3 +237,82 @@ def test_recovered_map_is_checked_like_a_live_one():
     history.recovered_maps[FRAME].contributors = ((0, 8),)
     history.recovered_deliveries["second"] = np.array([], DELIVERY)
     assert list_violations(history) == {(Promise.PARTITION, FRAME), (Promise.IMMUTABLE, FRAME)}
+
+
+def list_split_violations(acknowledged, excluded):
+    """Return what two recorders, each with half of the radios, find in an `insufficient` frame."""
+    violations = set()
+    for receiver_ids in (ROSTER[:5], ROSTER[5:]):
+        frames = range(FRAME, FRAME + 1)
+        radios = RadioHistory.allocate(receiver_ids, frames)
+        radios.flags[0, np.isin(receiver_ids, acknowledged)] = SENT | VALID | ACKNOWLEDGED
+        history = History(Roster(frozenset(ROSTER)), PERIOD_S, frames, radios, 0.5)
+        history.add_map(SavedMap(FRAME, "insufficient", None, None, (), excluded))
+        violations |= list_violations(history)
+    return violations
+
+
+@pytest.mark.parametrize(
+    "excluded",
+    [
+        {"offline": ((0, 9),)},
+        {"no_measurement": ((0, 9),)},
+        {"late": ((0, 4),), "no_measurement": ((5, 9),)},
+        {"late": ((3, 6),), "invalid": ((0, 2), (7, 9))},
+    ],
+)
+def test_one_of_two_recorders_fails_if_any_quorum_gets_no_map(excluded):
+    for acknowledged in itertools.combinations(ROSTER, 6):
+        assert (Promise.VERIFIABLE, FRAME) in list_split_violations(acknowledged, excluded)
+
+
+def test_recorders_pass_a_frame_that_one_of_them_did_not_feed():
+    assert not list_split_violations(ROSTER[:5], {"late": ((0, 4),), "no_measurement": ((5, 9),)})
+
+
+@pytest.mark.parametrize(
+    ("contributors", "excluded", "promise"),
+    [
+        (((0, 2), (4, 8)), {"quarantined": ((9, 9),)}, None),
+        (((0, 8),), {"quarantined": ((9, 9),)}, Promise.PARTITION),
+        (((0, 2), (4, 9)), {}, Promise.PARTITION),
+        (((0, 2), (4, 7)), {"quarantined": ((8, 9),)}, Promise.REASONS),
+        (((4, 8),), {"late": ((0, 2),), "quarantined": ((9, 9),)}, Promise.QUORUM),
+    ],
+)
+def test_maps_are_judged_by_the_changed_roster(contributors, excluded, promise):
+    history = create_history()
+    history.roster = Roster(frozenset(ROSTER) - {3}, frozenset({9}))
+    history.add_map(replace(create_map(FRAME), contributors=contributors, excluded=excluded))
+    broken = {item for item, frame in list_violations(history) if frame == FRAME}
+    assert broken == ({promise} if promise else set())
+
+
+def test_quarantined_receivers_count_toward_no_quorum():
+    roster = Roster(frozenset(ROSTER), frozenset({0}))
+    assert not roster.has_quorum(range(6))
+    assert roster.has_quorum(range(7))
+
+
+@pytest.mark.parametrize(
+    ("reason", "outages", "false_count"),
+    [
+        ("offline", [], 1),
+        ("offline", [("receiver", 9, 14, 14.5)], 0),
+        ("offline", [("receiver", 9, 1, 9)], 1),
+        ("offline", [("receiver", 9, 16, 20)], 1),
+        ("offline", [("receiver", 8, 1, 20), ("holder", 9, 1, 20)], 1),
+        ("offline", [("aggregator", 0, 14, 20)], 1),
+        ("offline", [("aggregator", 0, 14, 20), ("aggregator", 1, 14, 20)], 0),
+        ("offline", [("coordinator", 0, 14, 20)], 0),
+        ("late", [], 0),
+        ("late", [("receiver", 9, 9, 20)], 1),
+        ("late", [("receiver", 9, 14, 20)], 0),
+        ("late", [("receiver", 9, 9, 15)], 0),
+    ],
+)
+def test_late_and_offline_are_compared_with_the_injected_outages(reason, outages, false_count):
+    history = create_history()
+    history.add_map(replace(create_map(FRAME), **exclude_last(reason)))
+    counts = count_false_reasons(history, [Outage(*item) for item in outages], FRAMES)
+    assert counts[reason] == counts.total() == false_count

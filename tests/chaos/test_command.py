@@ -2,7 +2,14 @@
 
 import pytest
 
-from tests.live_cluster import SMALL_CLUSTER, run_command, start_command, stop_command
+from tests.live_cluster import (
+    SMALL_CLUSTER,
+    LiveCluster,
+    reserve_ports,
+    run_command,
+    start_command,
+    stop_command,
+)
 
 
 def run_chaos(*arguments):
@@ -21,7 +28,7 @@ def test_promises_hold_under_faults(tmp_path):
 
 def test_records_a_running_cluster(tmp_path):
     directory = tmp_path / "cluster"
-    run_command("init", directory, *SMALL_CLUSTER)
+    run_command("init", directory, *SMALL_CLUSTER, "--base-port", reserve_ports())
     supervisor = start_command("up", directory)
     try:
         options = "--fault", "none", "--duration", 2, "--radios", "4-39"
@@ -30,6 +37,15 @@ def test_records_a_running_cluster(tmp_path):
         assert "needs --fault none" in result.stderr
     finally:
         stop_command(supervisor)
+
+
+def test_earlier_roster_changes_and_the_scenarios_radio_faults_are_no_violation(tmp_path):
+    with LiveCluster(tmp_path / "cluster") as live:
+        run_command("roster", "retire", 5, "-C", live.directory)
+        run_command("roster", "quarantine", 9, "-C", live.directory)
+        stop_command(live.radios)
+        options = "--fault", "none", "--duration", 4, "--scenario", "faulty"
+        assert "of 39 receivers" in run_chaos(*options, "--cluster-directory", live.directory)
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ nothing fitted, and its channels must be as good as SOMP's by the simulation's g
 """
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
 import numpy as np
@@ -23,6 +23,7 @@ from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.simulation.sources import Signals
 
 MIN_MATCH_RATE = 0.99
+MIN_ROSTER_MATCH_RATE = 0.95
 MAX_TERM_ERROR = 1.0
 """How far any channel's sum of terms may be from its recomputed value, beyond the rounding of its
 score. Float32 can move a term to the next code, which is at most 0.5 away at M = 64. A receiver's
@@ -47,6 +48,24 @@ class AccuracyChecker:
         masks = np.array([np.isin(ids, item.list_contributors()) for item in maps])
         results = self._reference.run(measurements, masks)
         return sum(map(self._is_match, maps, results)) / len(maps)
+
+    def compute_roster_match_rate(
+        self, maps: Sequence[SavedMap], receiver_ids: Collection[int]
+    ) -> float:
+        """Return the share of `maps` that equal SOMP over all valid data of `receiver_ids`.
+
+        The match is exact, also for `saturated` maps. An `insufficient` one is a mismatch.
+        """
+        if not maps:
+            return 0
+        measurements, preceding = (
+            np.array([self._signals.get_measurements(item.frame - offset) for item in maps])
+            for offset in (0, 1)
+        )
+        mask = np.isin(np.arange(measurements.shape[1]), list(receiver_ids))
+        results = self._reference.run(measurements, np.tile(mask, (len(maps), 1)), preceding)
+        pairs = zip(maps, results, strict=True)
+        return sum(item.channels == list(result.channels) for item, result in pairs) / len(maps)
 
     def _is_match(self, item: SavedMap, result: ReferenceResult) -> bool:
         channels = item.channels or []

@@ -1,6 +1,7 @@
 """Checks a history against the promises in docs/guarantees.md. It shares no code with any role.
 
-`accuracy.py` checks the two promises that need the measurements' values.
+`accuracy.py` checks the two promises that need the measurements' values, and `connectivity.py` the
+reasons `late` and `offline`.
 """
 
 from collections.abc import Iterator
@@ -17,7 +18,9 @@ from spectrum_watch.chaos.history import (
     SENT,
     VALID,
     History,
+    Roster,
     SavedMap,
+    expand_ranges,
 )
 
 REASONS = ("offline", "late", "no_measurement", "invalid", "quarantined")
@@ -39,6 +42,7 @@ class Promise(StrEnum):
     REASONS = "an excluded measurement has a true reason"
     ACKNOWLEDGEMENTS = "only a correctly stamped measurement is acknowledged"
     RECOVERED = "a frame with 60% of its measurements acknowledged gets a map"
+    VERIFIABLE = "the recorded radios show that a frame without a map was due none"
     RECOVERED_ONCE = "only an insufficient frame has a recovered map, and at most one"
 
 
@@ -68,10 +72,10 @@ def check_history(history: History) -> Iterator[Violation]:
 
 
 def _check_map(item: SavedMap, history: History) -> Iterator[Violation]:
-    if problem := _find_partition_problem(item, history.roster_size):
+    if problem := _find_partition_problem(item, history.roster):
         yield Violation(Promise.PARTITION, item.frame, problem)
     else:
-        yield from _check_quorum(item, history.roster_size)
+        yield from _check_quorum(item, len(history.roster.members))
         yield from _check_measurements(item, history)
 
 
@@ -82,10 +86,30 @@ def _check_recovery(item: SavedMap, history: History) -> Iterator[Violation]:
         if not is_insufficient or recovered.status == "insufficient":
             detail = f"it is {item.status}, and its recovered map is {recovered.status}"
             yield Violation(Promise.RECOVERED_ONCE, item.frame, detail)
-    elif is_insufficient and history.radios.has_acknowledged_quorum(
-        item.frame, history.roster_size
-    ):
+    elif is_insufficient:
+        yield from _check_missing_map(item, history)
+
+
+def _check_missing_map(item: SavedMap, history: History) -> Iterator[Violation]:
+    """Require proof that under 60% of the roster acknowledged valid measurements.
+
+    An unrecorded radio counts as acknowledged, unless the record says that it had no valid
+    measurement. A recorder that sees such a reason overtaken by an acknowledgement trusts none of
+    them. So if a map was due, at least one of the recorders that share the radios fails.
+    """
+    roster, radios = history.roster, history.radios
+    acknowledged = set(radios.list_acknowledged_receivers(item.frame))
+    unrecorded = roster.enabled.difference(radios.receiver_ids)
+    unusable = expand_ranges(
+        item.excluded.get("no_measurement", ()) + item.excluded.get("invalid", ())
+    )
+    if acknowledged.isdisjoint(unusable):
+        unrecorded = unrecorded.difference(unusable)
+    if roster.has_quorum(acknowledged):
         yield Violation(Promise.RECOVERED, item.frame, "it is insufficient and not recovered")
+    elif roster.has_quorum(acknowledged | unrecorded):
+        detail = f"{len(acknowledged)} acknowledged, and {len(unrecorded)} unrecorded radios may be"
+        yield Violation(Promise.VERIFIABLE, item.frame, detail)
 
 
 def _check_recovered_reads(history: History) -> Iterator[Violation]:
@@ -119,15 +143,18 @@ def _check_agreement(deliveries: dict[str, NDArray[Any]]) -> Iterator[Violation]
                 yield Violation(Promise.IMMUTABLE, frame, f"{client} and {other} differ")
 
 
-def _find_partition_problem(item: SavedMap, roster_size: int) -> str | None:
+def _find_partition_problem(item: SavedMap, roster: Roster) -> str | None:
     if unknown := item.excluded.keys() - set(REASONS):
         return f"unknown reasons {sorted(unknown)}"
-    next_id = 0
-    for first, last in sorted(sum(item.excluded.values(), item.contributors)):
-        if first != next_id or last < first:
-            return f"receiver-{min(first, next_id)} is missing or listed twice"
-        next_id = last + 1
-    return None if next_id == roster_size else f"{next_id} receivers, expected {roster_size}"
+    ranges = sum(item.excluded.values(), item.contributors)
+    ids = expand_ranges(ranges)
+    if difference := roster.members.symmetric_difference(ids):
+        return f"receiver-{min(difference)} is missing or not on the roster"
+    if len(ids) > len(roster.members) or any(last < first for first, last in ranges):
+        return "a receiver is listed twice, or a range is reversed"
+    if used := roster.quarantined.difference(expand_ranges(item.excluded.get("quarantined", ()))):
+        return f"receiver-{min(used)} is not listed as quarantined"
+    return None
 
 
 def _check_quorum(item: SavedMap, roster_size: int) -> Iterator[Violation]:
@@ -160,7 +187,7 @@ def _check_measurements(item: SavedMap, history: History) -> Iterator[Violation]
             limit_s = 2 * history.group_commit_s + ACKNOWLEDGEMENT_SLACK_S
             is_false = (flags & required == required) & (delays_s <= limit_s)
         elif reason == "quarantined":
-            is_false = np.ones(len(flags), bool)  # No schedule changes the roster.
+            is_false = ~np.isin(radios.receiver_ids, list(history.roster.quarantined))
         else:
             continue
         if ids := select(ranges, is_false):

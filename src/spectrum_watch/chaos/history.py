@@ -6,9 +6,10 @@ locks or messages. A measurement takes 3 bytes, and a page takes memory only onc
 
 import math
 import mmap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, Self
+from functools import cached_property
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -56,6 +57,30 @@ def allocate_shared(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     return np.frombuffer(memory, dtype).reshape(shape)
 
 
+@dataclass(frozen=True)
+class Roster:
+    """The receiver ids that every map of a run must list. `members` includes `quarantined`."""
+
+    members: frozenset[int]
+    quarantined: frozenset[int] = frozenset()
+
+    @cached_property
+    def enabled(self) -> frozenset[int]:
+        return self.members - self.quarantined
+
+    def has_quorum(self, receiver_ids: Iterable[int]) -> bool:
+        return 100 * len(self.enabled.intersection(receiver_ids)) >= 60 * len(self.members)
+
+
+class Outage(NamedTuple):
+    """The Unix times between which an injected fault kept a node down, frozen or cut off."""
+
+    role: str
+    number: int
+    start_time: float
+    end_time: float
+
+
 @dataclass
 class RadioHistory:
     """The measurements of the radios in `receiver_ids`, indexed [frame - base_frame, radio]."""
@@ -82,18 +107,23 @@ class RadioHistory:
     def get_rows(self, frames: range) -> slice:
         return slice(frames.start - self.base_frame, frames.stop - self.base_frame)
 
-    def has_acknowledged_quorum(self, frame: int, roster_size: int) -> bool:
-        """Whether 60% of the roster acknowledged valid measurements, so that a map is due."""
+    def list_acknowledged_receivers(self, frame: int) -> list[int]:
+        """Return the ids of the receivers that acknowledged a valid measurement of `frame`."""
         required = VALID | ACKNOWLEDGED
-        count = np.count_nonzero(self.flags[frame - self.base_frame] & required == required)
-        return bool(100 * count >= 60 * roster_size)
+        indices = np.flatnonzero(self.flags[frame - self.base_frame] & required == required)
+        return list((indices + self.receiver_ids.start).tolist())
+
+    def is_answered(self, frame: int) -> bool:
+        """Whether every measurement of `frame` that was sent is acknowledged or refused."""
+        flags = self.flags[frame - self.base_frame]
+        return not np.any(flags & (SENT | ACKNOWLEDGED | REFUSED) == SENT)
 
 
 @dataclass
 class History:
     """A finished run over `frames`."""
 
-    roster_size: int
+    roster: Roster
     frame_period_s: float
     frames: range
     radios: RadioHistory
@@ -103,6 +133,8 @@ class History:
     recovered_deliveries: dict[str, NDArray[Any]] = field(default_factory=dict)
     """The same for each read of the recovered maps."""
     recovered_maps: dict[int, SavedMap] = field(default_factory=dict)
+    outages: list[Outage] | None = None
+    """None if the faults were injected from outside."""
     _encoded_maps: dict[int, bytes] = field(default_factory=dict)
 
     def add_map(self, item: SavedMap) -> None:

@@ -5,6 +5,7 @@ ties that process's wall clock and sockets to a row of shared memory that the in
 """
 
 import ctypes
+import math
 import os
 import resource
 import shutil
@@ -23,7 +24,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from spectrum_watch.chaos.history import allocate_shared
+from spectrum_watch.chaos.history import Outage, allocate_shared
 from spectrum_watch.configuration import Cluster, NodeId, Role
 
 Direction = Literal["outbound", "inbound"]
@@ -56,6 +57,8 @@ class Injector:
         rows = allocate_shared((len(nodes),), _CONTROL)
         self._controls = dict(zip(nodes, rows, strict=True))
         self._kill_counts: Counter[NodeId] = Counter()
+        self._outages: list[Outage] = []
+        self._kill_times: dict[NodeId, float] = {}
 
     def prepare_node(self, node: NodeId) -> None:
         control, read_clock = self._controls[node], time.time
@@ -83,11 +86,18 @@ class Injector:
             if control["start_count"] > 1 + self._kill_counts[node]
         ]
 
+    def list_outages(self) -> list[Outage]:
+        return self._outages + [self._get_last_downtime(node) for node in self._kill_times]
+
     def kill(self, node: NodeId) -> None:
         """Send SIGKILL, unless the node is already down. The supervisor restarts it."""
+        previous = [self._get_last_downtime(node)] if node in self._kill_times else []
+        kill_time = time.time()
         if self._send_signal(node, signal.SIGKILL):
             self._controls[node]["pid"] = 0
             self._kill_counts[node] += 1
+            self._kill_times[node] = kill_time
+            self._outages += previous
 
     def kill_every_node(self) -> None:
         for node in self._controls:
@@ -106,7 +116,8 @@ class Injector:
         try:
             for node in nodes:
                 self._send_signal(node, signal.SIGSTOP)
-            yield
+            with self._record_outages(nodes):
+                yield
         finally:
             for node in nodes:
                 self._send_signal(node, signal.SIGCONT)
@@ -129,7 +140,7 @@ class Injector:
     @contextmanager
     def cut_links(self, coordinator: NodeId, direction: Direction) -> Iterator[None]:
         """Block one direction. As with TCP, the bytes arrive afterwards if the link survives."""
-        with self._set_control([coordinator], direction, True):
+        with self._set_control([coordinator], direction, True), self._record_outages([coordinator]):
             yield
 
     @contextmanager
@@ -139,7 +150,8 @@ class Injector:
             for node in receivers:
                 self._send_signal(node, signal.SIGUSR1)
                 stack.callback(self._send_signal, node, signal.SIGUSR1)
-            yield
+            with self._record_outages(receivers):
+                yield
 
     @contextmanager
     def corrupt_answers(self, receiver: NodeId) -> Iterator[None]:
@@ -190,6 +202,19 @@ class Injector:
             while Path(f"/proc/{pid}").exists() and time.monotonic() < deadline:
                 time.sleep(0.01)
             yield self._cluster.get_data_directory(node)
+
+    @contextmanager
+    def _record_outages(self, nodes: Sequence[NodeId]) -> Iterator[None]:
+        start_time = time.time()
+        try:
+            yield
+        finally:
+            self._outages += [Outage(n.role, n.number, start_time, time.time()) for n in nodes]
+
+    def _get_last_downtime(self, node: NodeId) -> Outage:
+        kill_time, start_time = self._kill_times[node], self.get_start_time(node)
+        end_time = start_time if start_time > kill_time else math.inf
+        return Outage(node.role, node.number, kill_time, end_time)
 
     def _get_copy_path(self, node: NodeId) -> Path:
         return self._cluster.directory / "copies" / str(node)
@@ -268,10 +293,16 @@ def _corrupt_answers() -> None:
     from spectrum_watch.receiver import server
     from spectrum_watch.receiver.machine import Receiver
     from spectrum_watch.recovery.pursuit import LocalPursuit
+    from spectrum_watch.recovery.sums import sum_payloads
 
     # The warm-up at a receiver's start would reject its own answer.
     vars(server)["compile_kernels"] = lambda: None
     Receiver.start_express = lambda *_: None  # type: ignore[method-assign]
     answer = LocalPursuit.answer_query
-    # Every term code is in range, so without proposals only the extra byte makes it malformed.
-    LocalPursuit.answer_query = lambda *arguments: b"\xff" * (len(answer(*arguments)) + 1)  # type: ignore[method-assign]
+
+    def corrupt_answer(self: LocalPursuit, query: bytes, measurement: bytes) -> bytes:
+        payload = b"\xff" * len(answer(self, query, measurement))
+        # Every term code is in range, so an answer without proposals needs a wrong length.
+        return payload if sum_payloads(self.shape, query, {0: payload})[1] else payload + b"\xff"
+
+    LocalPursuit.answer_query = corrupt_answer  # type: ignore[method-assign]

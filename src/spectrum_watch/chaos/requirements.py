@@ -48,6 +48,8 @@ class Phase:
     """Measured while the phase ran."""
     requirements: list[Requirement] = field(default_factory=list)
     """Evaluated on the finished history."""
+    is_healthy: bool = False
+    """Whether no node has a fault, so that maps must equal SOMP over the whole roster."""
 
 
 class Window:

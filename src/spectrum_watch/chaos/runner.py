@@ -11,7 +11,15 @@ from random import Random
 import msgspec
 import numpy as np
 
-from spectrum_watch.chaos.history import DELIVERY, History, RadioHistory, SavedMap, allocate_shared
+from spectrum_watch.chaos.checker import ACKNOWLEDGEMENT_SLACK_S
+from spectrum_watch.chaos.history import (
+    DELIVERY,
+    History,
+    RadioHistory,
+    Roster,
+    SavedMap,
+    allocate_shared,
+)
 from spectrum_watch.chaos.injection import Injector
 from spectrum_watch.chaos.recording import (
     RecordingRadio,
@@ -26,14 +34,19 @@ from spectrum_watch.chaos.workload import Workload
 from spectrum_watch.client.subscriber import GatewayUnavailableError
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, Role
-from spectrum_watch.simulation.harness import SimulatedCluster, choose_frames, connect_subscriber
+from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.harness import (
+    READY_TIMEOUT_S,
+    SimulatedCluster,
+    choose_frames,
+    connect_subscriber,
+)
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.radios import RadioFleet
 from spectrum_watch.transport.dialer import Dialer
 
 SPARE_CAPACITY_S = 1800
 """Covers start-up, the schedules' fixed parts and their recoveries."""
-ACKNOWLEDGEMENT_WAIT_S = 1.0
 READ_TIMEOUT_S = 15.0
 
 logger = logging.getLogger(__name__)
@@ -57,17 +70,20 @@ def run_schedules(
 ) -> Run:
     """Start `cluster` and inject faults, or with `external_radios` only feed a running one."""
     band = cluster.configuration.band
-    roster = range(len(cluster.configuration.receivers))
+    receiver_ids = range(len(cluster.configuration.receivers))
+    roster = _read_roster(cluster) if external_radios else Roster(frozenset(receiver_ids))
     capacity_s = SPARE_CAPACITY_S + 4 * len(names) * (duration_s or 0)
     capacity = range(band.get_frame(time.time()), band.get_frame(time.time() + capacity_s))
-    radios = RadioHistory.allocate(external_radios or roster, capacity)
+    radios = RadioHistory.allocate(external_radios or receiver_ids, capacity)
     frame_offsets = allocate_shared((len(radios.receiver_ids),), np.int64)
     create_radio = partial(RecordingRadio, radios, frame_offsets)
     injector = Injector(cluster)
     logging.getLogger(Supervisor.__module__).setLevel(logging.ERROR)  # It warns of every kill.
     with ExitStack() as stack:
         if external_radios:
-            fleet = stack.enter_context(RadioFleet(cluster, source, external_radios, create_radio))
+            if not (member_ids := sorted(roster.members.intersection(external_radios))):
+                raise InputError("--radios names no receiver that is on the roster")
+            fleet = stack.enter_context(RadioFleet(cluster, source, member_ids, create_radio))
             if not wait_until(lambda: fleet.is_ready, RECOVERY_TIMEOUT_S):
                 logger.warning("some receivers do not answer; starting without them")
         else:
@@ -85,23 +101,42 @@ def run_schedules(
         subscribers = stack.enter_context(Subscribers(cluster, frames))
         client = stack.enter_context(connect_subscriber(cluster, 5))
         parts = cluster, source, network, injector, client, subscribers, radios, frame_offsets
-        testbed = Testbed(*parts, duration_s, is_external=bool(external_radios))
+        testbed = Testbed(*parts, roster, duration_s, is_external=bool(external_radios))
         failures = _inject_faults(testbed, names)
         frames = range(frames.start, band.get_frame(time.time()))
-        time.sleep(ACKNOWLEDGEMENT_WAIT_S)
+        commit_s = cluster.configuration.timing.group_commit_ms / 1000
+        time.sleep(2 * commit_s + ACKNOWLEDGEMENT_SLACK_S)
+        is_answered = partial(radios.is_answered, frames.stop - 1)
+        if not failures and not wait_until(is_answered, RECOVERY_TIMEOUT_S):
+            failures.append(f"a measurement has no answer after {RECOVERY_TIMEOUT_S} s")
         wait_until(partial(subscribers.have_received, frames.stop), RECOVERY_TIMEOUT_S)
         with suppress(GatewayUnavailableError):  # The checker reports the missing maps.
             if subscribers.have_received(frames.stop):
                 testbed.wait_for_recovered_maps(frames)
-        commit_s = cluster.configuration.timing.group_commit_ms / 1000
-        history = History(len(roster), band.frame_period_ms / 1000, frames, radios, commit_s)
+        history = History(roster, band.frame_period_ms / 1000, frames, radios, commit_s)
         history.deliveries |= subscribers.collect_deliveries()
         failures += [f"{node} exited by itself" for node in injector.list_crashed_nodes()]
         for number, url in enumerate(cluster.get_api_urls()):
             _read_log(cluster, url, history, f"re-read through gateway-{number}")
         if not external_radios:
+            history.outages = injector.list_outages()
             _read_each_holder(testbed, history)
     return Run(history, testbed.phases, failures)
+
+
+def _read_roster(cluster: Cluster) -> Roster:
+    """Return the roster of a running cluster's current record, which includes earlier changes."""
+    frame = cluster.configuration.band.get_frame(time.time())
+    with connect_subscriber(cluster, 5) as client:
+        if not wait_until(lambda: (client.get_fleet().frame or 0) >= frame, READY_TIMEOUT_S):
+            raise InputError(
+                f"the cluster of {cluster.directory} saved no record in {READY_TIMEOUT_S} s"
+            )
+        states = {item.id: item.state for item in client.get_fleet().receivers}
+    return Roster(
+        frozenset(number for number, state in states.items() if state != "retired"),
+        frozenset(number for number, state in states.items() if state == "quarantined"),
+    )
 
 
 def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:

@@ -47,7 +47,8 @@ def run_without_faults(testbed: Testbed) -> None:
     participation = partial(requirements.require_participation, testbed.network.links)
     limits.append(participation if testbed.network.is_emulated else require_full_maps)
     # Whoever runs an external cluster injects its faults.
-    with testbed.record_phase("no injected fault", recovers=False) as phase:
+    with testbed.record_phase("no injected fault", recovers=testbed.is_external) as phase:
+        phase.is_healthy = not testbed.is_external
         phase.requirements += () if testbed.is_external else limits
         time.sleep(testbed.get_duration(10))
 
@@ -110,7 +111,8 @@ def run_quorum_loss(testbed: Testbed) -> None:
     quorum = math.ceil(60 * roster_size / 100)
     spare_count = roster_size - quorum
     down = testbed.choose_nodes(Role.RECEIVER, max(math.ceil(0.45 * roster_size), spare_count + 1))
-    bound = partial(require_maximum, 6000)
+    timeout_ms = testbed.cluster.configuration.timing.insufficient_timeout_ms
+    bound = partial(require_maximum, timeout_ms + 1000)
     with ExitStack() as outage:
         with testbed.record_phase(f"{quorum} up", bound, require_no_insufficient, recovers=False):
             outage.enter_context(testbed.injector.keep_down(down[:spare_count]))

@@ -67,7 +67,9 @@ def run_co_sited_traffic(testbed: Testbed) -> None:
         ("no slow node", []),
         ("10% of the receivers slow", _choose_tenth(testbed)),
     ):
-        with testbed.record_phase(name, limit, *_list_limits(testbed, nodes), recovers=bool(nodes)):
+        limits = _list_limits(testbed, nodes)
+        with testbed.record_phase(name, limit, *limits, recovers=bool(nodes)) as phase:
+            phase.is_healthy = not nodes
             _throttle_nodes(testbed, nodes, duration_s)
 
 

@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 from prometheus_client.parser import text_string_to_metric_families
 
-from spectrum_watch.chaos.history import RadioHistory
+from spectrum_watch.api import ReceiverReport
+from spectrum_watch.chaos.history import RadioHistory, Roster
 from spectrum_watch.chaos.injection import Injector
 from spectrum_watch.chaos.recording import Subscribers, iterate_recovered_maps
 from spectrum_watch.chaos.requirements import Figure, Phase, Requirement
@@ -22,6 +23,7 @@ from spectrum_watch.chaos.workload import Workload
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.simulation.network import Network
+from spectrum_watch.simulation.scenarios import SCENARIOS
 
 RECOVERY_TIMEOUT_S = 60.0
 MAX_RECOVERED_LAG_S = 0.2
@@ -45,6 +47,7 @@ class Testbed:
     subscribers: Subscribers
     radios: RadioHistory
     radio_frame_offsets: NDArray[np.int64]
+    roster: Roster
     duration_s: float | None
     """Replaces the default duration of each sustained fault."""
     is_external: bool
@@ -107,9 +110,9 @@ class Testbed:
 
     def list_unrecovered_frames(self, frames: range) -> list[int]:
         """Return the `insufficient` frames for which a recovered map is due but not yet saved."""
-        roster_size = len(self.cluster.configuration.receivers)
+        list_receivers = self.radios.list_acknowledged_receivers
         insufficient = self.subscribers.list_insufficient_frames(frames)
-        due = [n for n in insufficient if self.radios.has_acknowledged_quorum(n, roster_size)]
+        due = [n for n in insufficient if self.roster.has_quorum(list_receivers(n))]
         maps = iterate_recovered_maps(self.client, range(due[0], due[-1] + 1)) if due else ()
         return sorted(set(due) - {item.frame for item in maps})
 
@@ -151,14 +154,18 @@ class Testbed:
 
     def _list_problems(self, since: float, contributors: set[int]) -> list[str]:
         """Lossy links make some receiver `late` in most maps, so `contributors` accumulates."""
-        configuration = self.cluster.configuration
-        band = configuration.band
-        frame = band.get_frame(max(since, time.time() - MAX_RECOVERED_LAG_S)) - 1
+        band = self.cluster.configuration.band
+        # An external cluster's latency is not judged. Its status still reports stale maps.
+        max_lag_s = math.inf if self.is_external else MAX_RECOVERED_LAG_S
+        frame = band.get_frame(max(since, time.time() - max_lag_s)) - 1
         try:
             status, fleet = self.client.get_status(), self.client.get_fleet()
         except GatewayUnavailableError as error:
             return [str(error)]
-        problems = [problem for problem in status.problems if "disk is full in" not in problem]
+        expected = self._list_expected_problems()
+        problems = [*status.problems]
+        problems += [f"receiver-{n.id}: {n.problem}" for n in fleet.receivers if n.problem]
+        problems = [item for item in problems if not any(text in item for text in expected)]
         if not self.subscribers.have_received(frame) or (fleet.frame or 0) < frame:
             problems.append("maps are late")
         problems += [
@@ -166,14 +173,35 @@ class Testbed:
             for holder in status.holders
             if (holder.last_saved_frame or 0) < band.get_frame(since)
         ]
-        if self.network.is_emulated and (fleet.frame or 0) >= frame:
+        if (self.network.is_emulated or self.is_external) and (fleet.frame or 0) >= frame:
             contributors.update(item.id for item in fleet.receivers if item.state == "contributing")
         return problems + [
-            f"receiver-{receiver.id} is {receiver.state} ({receiver.problem})"
+            f"receiver-{receiver.id} is {receiver.state}"
             for receiver in fleet.receivers
-            if receiver.state not in ("contributing", "invalid") or receiver.problem
-            if receiver.state != "late" or receiver.id not in contributors or receiver.problem
+            if not self._has_recovered(receiver, contributors)
         ]
+
+    def _has_recovered(self, receiver: ReceiverReport, contributors: set[int]) -> bool:
+        if receiver.id not in self.roster.enabled:
+            return True
+        if receiver.id not in self.radios.receiver_ids:  # Its recorder may have finished.
+            return receiver.connected
+        if receiver.state == "late":
+            return receiver.id in contributors
+        return receiver.state in ("contributing", "invalid")
+
+    def _list_expected_problems(self) -> list[str]:
+        """Return substrings of the problems that are forecasts, or that the workload causes."""
+        # `fleet` has each receiver's problem, so the status line that counts them is redundant.
+        expected = ["disk is full in", "expires on", "more receivers report a problem"]
+        expected.append("the band is saturated")  # The comparison with SOMP judges such maps.
+        if not self.roster.enabled.issubset(self.radios.receiver_ids):
+            expected += ["receivers contribute,", "under half of region"]
+        elif len(self.roster.enabled) < len(self.list_nodes(Role.RECEIVER)):
+            expected.append("under half of region")
+        if SCENARIOS[self.source.scenario.name].faulty_receivers:
+            expected += ["the radio sends", "the radio repeats"]
+        return expected
 
 
 def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
