@@ -5,8 +5,8 @@
 
 **Cause.** That mode awaited only records, and `insufficient` ones kept coming.
 
-**Fix.** It ends with the recovery check of the other schedules, without the limit on latency. Receivers that another
-recorder feeds must only be connected, since that recorder may have finished.
+**Fix.** It ends with the recovery check of the other schedules, without the limit on latency. Each recorder judges the
+servers and the receivers that it feeds, since the other recorders may have finished.
 
 **Cost.** A receiver that was already down fails the run, unless it is quarantined or retired.
 

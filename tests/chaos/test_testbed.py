@@ -56,10 +56,10 @@ def test_external_cluster_must_recover(state):
         record_external_cluster(state)
 
 
-def test_receiver_of_another_recorder_must_only_be_connected():
+def test_each_recorder_requires_the_recovery_of_its_own_receivers():
     record_external_cluster("no_measurement", radio_ids=range(5))
     with pytest.raises(testbed.RecoveryError, match="receiver-9 is offline"):
-        record_external_cluster("offline", radio_ids=range(5))
+        record_external_cluster("offline", radio_ids=range(5, 10))
 
 
 @pytest.mark.parametrize("condition", ["invalid_values", "repeated_buffer"])

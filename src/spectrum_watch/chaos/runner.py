@@ -50,6 +50,7 @@ SPARE_CAPACITY_S = 1800
 READ_TIMEOUT_S = 15.0
 
 logger = logging.getLogger(__name__)
+_convert_map = partial(msgspec.convert, type=SavedMap, from_attributes=True)
 
 
 @dataclass
@@ -116,11 +117,17 @@ def run_schedules(
         history = History(roster, band.frame_period_ms / 1000, frames, radios, commit_s)
         history.deliveries |= subscribers.collect_deliveries()
         failures += [f"{node} exited by itself" for node in injector.list_crashed_nodes()]
+        end_frame = frames.stop
         for number, url in enumerate(cluster.get_api_urls()):
-            _read_log(cluster, url, history, f"re-read through gateway-{number}")
+            name = f"re-read through gateway-{number}"
+            try:
+                end_frame = max(end_frame, _read_recovered_maps(cluster, url, history, name))
+            except GatewayUnavailableError as error:
+                failures.append(f"{name}: {error}")
+            _read_log(cluster, url, history, name, end_frame, is_first=number == 0)
         if not external_radios:
             history.outages = injector.list_outages()
-            _read_each_holder(testbed, history)
+            _read_each_holder(testbed, history, end_frame)
     return Run(history, testbed.phases, failures)
 
 
@@ -158,33 +165,44 @@ def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:
     return []
 
 
-def _read_each_holder(testbed: Testbed, history: History) -> None:
-    """Read the whole log from one holder at a time, through a gateway without a cache."""
+def _read_each_holder(testbed: Testbed, history: History, end_frame: int) -> None:
+    """Read the whole log from one holder at a time, through a gateway without a cache.
+
+    With one holder, a gateway refuses to list recovered maps. The maps' hashes cover their bytes.
+    """
     holders, injector = testbed.list_nodes(Role.HOLDER), testbed.injector
     gateway, url = testbed.list_nodes(Role.GATEWAY)[0], testbed.cluster.get_api_urls()[0]
     for holder in holders:
         with injector.freeze([node for node in holders if node != holder]):
             injector.kill(gateway)
-            _read_log(testbed.cluster, url, history, f"re-read from {holder}")
+            _read_log(testbed.cluster, url, history, f"re-read from {holder}", end_frame)
 
 
-def _read_log(cluster: Cluster, url: str, history: History, name: str) -> None:
+def _read_log(
+    cluster: Cluster, url: str, history: History, name: str, end_frame: int, is_first: bool = False
+) -> None:
     """Add one complete read of the log. The first read also supplies the maps' contents."""
     logger.info("%s", name)
-    is_first = not history.recovered_deliveries
-    convert_map = partial(msgspec.convert, type=SavedMap, from_attributes=True)
-    rows, recovered_rows = [], []
+    rows = []
     with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
         try:
-            for item in client.iterate_maps(history.frames.start, history.frames.stop):
+            for item in client.iterate_maps(history.frames.start, end_frame):
                 rows.append(describe_delivery(item))
                 if is_first:
-                    history.add_map(convert_map(item))
-            for item in iterate_recovered_maps(client, history.frames):
-                recovered_rows.append(describe_delivery(item))
-                if is_first:
-                    history.recovered_maps[item.frame] = convert_map(item)
+                    history.add_map(_convert_map(item))
         except GatewayUnavailableError as error:
             logger.error("%s: %s", name, error)  # The checker reports the missing maps.
     history.deliveries[name] = np.array(rows, DELIVERY)
-    history.recovered_deliveries[name] = np.array(recovered_rows, DELIVERY)
+
+
+def _read_recovered_maps(cluster: Cluster, url: str, history: History, name: str) -> int:
+    """Add one read of the recovered maps. Return the end frame of the records that hold them."""
+    rows, end_frame = [], 0
+    with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
+        for item in iterate_recovered_maps(client, history.frames):
+            rows.append(describe_delivery(item))
+            end_frame = max(end_frame, item.log_frame + 1)
+            if not history.recovered_deliveries:
+                history.recovered_maps[item.frame] = _convert_map(item)
+    history.recovered_deliveries[name] = np.array(rows, DELIVERY)
+    return end_frame

@@ -182,10 +182,9 @@ class Testbed:
         ]
 
     def _has_recovered(self, receiver: ReceiverReport, contributors: set[int]) -> bool:
-        if receiver.id not in self.roster.enabled:
+        """A receiver that this run does not feed is left to its own recorder."""
+        if receiver.id not in self.roster.enabled or receiver.id not in self.radios.receiver_ids:
             return True
-        if receiver.id not in self.radios.receiver_ids:  # Its recorder may have finished.
-            return receiver.connected
         if receiver.state == "late":
             return receiver.id in contributors
         return receiver.state in ("contributing", "invalid")
