@@ -8,6 +8,7 @@ the cluster, including those that the workload causes.
 
 **Fix.** The roster and its quarantines come from the cluster's current record, before the radios start. The recovery
 check accepts a saturated band, a certificate's future expiry, and, in `faulty` only, that scenario's kinds of radio fault.
+It also accepts a suspected spur or dead antenna: one run reported a steady tone at a correct radio, as a local emitter can cause.
 
 **Cost.** A run on an external cluster starts only once it saves records.
 

@@ -82,3 +82,8 @@ SOMP's, which the documented behaviour needs, and nothing else.
 | Correct radios were refused as ahead, on a starved machine | A step judged measurements by the time of its start, and had waited for the CPU since | The time of the read |
 | Simulator, `outage` seed 319: a valid measurement was `invalid` | After 60 refusals by a full log, the receiver compared it with the last stored one, a workload period earlier | A refused measurement also ends the comparison |
 | Simulator, `full` seed 594: an acknowledged measurement was `invalid` | The workload repeats after 61 frames. A radio skipped one period, so it did repeat its buffer | The checker accepts `invalid` only for a measurement that equals its radio's previous one |
+
+## Later changes
+
+[Changed checks](changed-checks.md) has the verdicts on later changes, and
+[this entry](chaos-passed-unchecked.md) the checks of `late`, `offline` and the whole roster.

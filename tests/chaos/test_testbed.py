@@ -68,3 +68,10 @@ def test_radio_fault_is_expected_only_if_the_scenario_has_it(condition):
     for arguments in ((condition, "mixed"), ("clock_ahead", "faulty")):
         with pytest.raises(testbed.RecoveryError, match="receiver-9: the radio"):
             record_external_cluster("invalid", *arguments)
+
+
+def test_suspected_spur_is_no_failure_to_recover(monkeypatch):
+    monkeypatch.setattr("spectrum_watch.coordinator.radio_faults.MAX_FAULTY_SHARE", 1)
+    record_external_cluster("contributing", "spur:170")
+    with pytest.raises(testbed.RecoveryError, match="receiver-9 is late"):
+        record_external_cluster("late", "spur:170")

@@ -194,6 +194,7 @@ class Testbed:
         # `fleet` has each receiver's problem, so the status line that counts them is redundant.
         expected = ["disk is full in", "expires on", "more receivers report a problem"]
         expected.append("the band is saturated")  # The comparison with SOMP judges such maps.
+        expected.append("unlike most of its region")  # A local emitter can resemble a spur.
         if not self.roster.enabled.issubset(self.radios.receiver_ids):
             expected += ["receivers contribute,", "under half of region"]
         elif len(self.roster.enabled) < len(self.list_nodes(Role.RECEIVER)):

@@ -1,0 +1,44 @@
+# Are the changed checks as strict as the promises?
+
+A model that wrote none of these changes read each one's diff.
+
+## Changes before 0.2.0
+
+| Commit | Change | Verdict |
+|---|---|---|
+| d78d09a | The late-receiver test lost its bound of 8 iterations, and one policy | **Weaker.** Restored as `tests/recovery/test_late_receivers.py`; at most 5 iterations |
+| c7d8752 | On lossy links, a healthy simulated map only had to exist | **Weaker.** `tests/simulator/test_healthy_fleet.py` requires p99 ≤ 200 ms and 95% over the whole roster; the worst were 142 ms and 99.4% |
+| 261a640 | A frame was due a map only under every later roster | **Weaker**, and it hid a loss. Removed with [that fix](recovery-used-later-roster.md) |
+| 1194b63 | A `saturated` map may differ from SOMP | Sound for scores. **Weaker** for channels: the whole-roster match exempts nothing, and `test_overfull_band_equals_the_reference` is an expected failure |
+| fabc276 | `quorum` kept a bound of 6 s, although its timeout had fallen from 5 s to 0.5 s | **Weaker.** The bound is the timeout plus 1 s again |
+| fabc276 | On emulated links, 98.5% participation replaced 99% full maps | **Weaker** alone, since that loss can change maps. The whole-roster match now bounds it |
+| 8946c9f | Corrupted answers got an extra byte | **Weaker:** every answer was refusable by its length. The byte is now added only where every value is in range |
+| 2cb03ed, b29ee9e | Simulated blocks grow with the frame rate and `fsync` time | Sound. Only the simulator shrinks blocks; no limit changed |
+| a90f031 | `invalid` passes for a repeated buffer | Sound. The checker compares the bytes itself |
+| cd381e6 | On lossy links, each receiver need only be in some current map | Sound. A receiver that stays late still fails |
+
+## Changes since 0.2.0, up to 3eb25fa
+
+| Test | Verdict |
+|---|---|
+| Simulator: recovery checker | Stricter. Only the new `defect` mode exempts receivers, and it ends with the full check |
+| Simulator: a mapped frame inside a merged range is not open | Sound. The checker tracks saved maps itself |
+| Mutant `unread-log` | Sound. It must also suppress the announcements, a second defence that hides the first |
+| Mutant `reused-epoch`, new seed | Sound: a seed that must fail. But only 1 in 6,000 does |
+| `test_recovery_window.py` | Sound. It asserted the starvation; both responses are now tested |
+| `test_lasting_defects.py`: two workloads rewritten after their first commit | Sound. The assertions are the same or tighter, but one receiver at a time now pauses, not three |
+| Receiver: full log, matrix change, conflicting `send` | Sound. They asserted the losses, and now assert survival |
+| Receiver: refusals need an answered probe; `Setup` is one frame lower | Sound. New tests cover the time before the probe. One case is an expected failure |
+| Receiver: torn writes, other refusals than `log_full`, `gc.collect()` before measuring memory | Sound. Assertions and limits are unchanged, and the property test still tears every write |
+| `test_frame_verifies_if_awaited_receivers_miss_deadlines` pins its contributors | Sound together with the coordinator's test of the pinning |
+| `test_terminates_whatever_the_sums_contain`: 1,000 iterations, not 16 | **Weaker, and necessary:** the bound of 16 published guesses. The measured maximum was 43 |
+| `test_path_of_close_contests_is_verified_in_few_iterations`: mean under 8, not 5 | **Weaker, and kept** as the [cost of a fix](reordering-accepted-wrong-state.md). Its match is still exact, and no latency limit changed |
+| `test_follower.py`: slower rotation of reads, filtered subscriptions | Sound for order and the final failure. It no longer shows a retry within 60 ms |
+| `test_incidents.py`, `test_history.py` | Sound. They asserted replaced behaviour |
+| `test_evidence.py` waits for the index | Sound for evidence. An export just after a gateway's start can get a 503 |
+| `test_backup.py` names its holder | Sound. The default now refuses a log that may lag |
+| Fixtures, signatures, message sizes and texts | No assertion is weaker |
+
+`chaos` no longer lists recovered maps from each holder alone, because a gateway with one holder now refuses that. It
+compares the maps' hashes through the last record that holds one, and any other failed listing now fails the run.
+The author of this page made that change, so it has had no independent check.
