@@ -17,7 +17,7 @@ A model that wrote none of these changes read each one's diff.
 | a90f031 | `invalid` passes for a repeated buffer | Sound. The checker compares the bytes itself |
 | cd381e6 | On lossy links, each receiver need only be in some current map | Sound. A receiver that stays late still fails |
 
-## Changes since 0.2.0, up to 3eb25fa
+## Changes since 0.2.0, up to 12e7d0a
 
 | Test | Verdict |
 |---|---|
