@@ -303,7 +303,6 @@ def test_cluster_time_ignores_one_wrong_clock_and_slow_replies(step_s, down_coun
         assert abs(error_s) < 0.001
 
 
-@pytest.mark.xfail(strict=True, reason="nothing compares the coordinators' round trips")
 def test_leader_whose_links_slow_down_is_replaced():
     cluster = LogCluster()
     world, leader = cluster.world, cluster.get_leader()

@@ -47,12 +47,13 @@ class Coordinator(StateMachine):
         node: NodeId,
         random: Random,
         read_runnable_time: Callable[[float], float] = lambda _: 0.0,
+        read_cpu_time: Callable[[], float] = lambda: 0.0,
     ) -> None:
         super().__init__()
         self._configuration = configuration
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._poll_period_s = configuration.timing.election_timeout_ms / 1000 / POLLS_PER_TIMEOUT
-        self._proposer = Proposer(configuration, node, random, read_runnable_time)
+        self._proposer = Proposer(configuration, node, random, read_runnable_time, read_cpu_time)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
         self._routing = Routing(configuration)
         self._levels = LevelCollector(
@@ -83,6 +84,7 @@ class Coordinator(StateMachine):
             self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
             self._routing.remove_aggregator(peer)
+            self._proposer.round_trips.remove_peer(peer)
         else:
             self._gateways.remove(peer)
 
@@ -95,6 +97,8 @@ class Coordinator(StateMachine):
             self._routing.apply_membership(peer, message, now)
             self._health.apply_membership(peer, message)
             self._aggregator_refusals[peer] = message.refusal
+            if message.poll_sent_at is not None:
+                self._proposer.round_trips.add_sample(peer, message.poll_sent_at, now)
         elif type(message) is ClockProbe:
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
                 self.send(peer, ClockReply(message, round(1000 * cluster_time)))
@@ -131,7 +135,8 @@ class Coordinator(StateMachine):
         routing, health = self._routing, self._health
         if now >= self._poll_time:
             self._poll_time, poll = now + self._poll_period_s, Poll(now)
-            self.outbox += [(aggregator, poll) for aggregator in routing.start_poll(now)]
+            aggregators = routing.start_poll(self._proposer.contention_delay_s, now)
+            self.outbox += [(aggregator, poll) for aggregator in aggregators]
         lost_routes = routing.update_assignments(now)
         roster = self._saved_roster.roster
         if self._scheduler:

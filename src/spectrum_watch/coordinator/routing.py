@@ -84,8 +84,11 @@ class Routing:
     def list_slow_aggregators(self) -> list[NodeId]:
         return [node for node, view in self._views.items() if view.demoted_until is not None]
 
-    def start_poll(self, now: float) -> list[NodeId]:
-        """Judge the aggregators by their earlier polls, and return those to poll again."""
+    def start_poll(self, contention_delay_s: float, now: float) -> list[NodeId]:
+        """Judge the aggregators by their earlier polls, and return those to poll again.
+
+        Under CPU contention, equal peers' delays differ by chance, by up to `contention_delay_s`.
+        """
         usual_s = SLOW_FACTOR * median_low([v.queueing_s for v in self._views.values()] or [0])
         # When an overload begins, the first late answer arrives while the peers' are outstanding.
         delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
@@ -95,7 +98,7 @@ class Routing:
         path_limit_s = SLOW_FACTOR * path_delay_s + DISTANT_BUDGET_FRACTION * self._budget_s
         # Silence proves more, and sooner, while the peers answer.
         silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
-        timeout_s = min(self._timeout_s + 2 * usual_s, silence_s)
+        timeout_s = min(self._timeout_s + 2 * usual_s, silence_s) + contention_delay_s
         is_overloaded = delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
         free_count = 0 if is_overloaded else math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
         free_count -= len(self.list_slow_aggregators())
@@ -103,7 +106,8 @@ class Routing:
             if view.is_responsive and now - view.unanswered_since > timeout_s:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
-            is_slow = view.queueing_s > limit_s or view.path_delay_s > path_limit_s
+            excess_s = max(view.queueing_s - limit_s, view.path_delay_s - path_limit_s)
+            is_slow = excess_s > contention_delay_s
             if is_slow and (free_count > 0 or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1

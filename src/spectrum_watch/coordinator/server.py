@@ -1,6 +1,7 @@
 """The coordinator process. It connects to holders and aggregators; gateways connect to it."""
 
 import random
+import time
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
@@ -14,6 +15,8 @@ def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     compile_fusion_kernels()  # After a fork, this takes the page faults of the first frame.
     configuration = cluster.configuration
     list_widths(configuration.band.projection_count)  # Cached, so that no takeover waits for it.
-    machine = Coordinator(configuration, node, random.SystemRandom(), read_runnable_time)
+    machine = Coordinator(
+        configuration, node, random.SystemRandom(), read_runnable_time, time.thread_time
+    )
     peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     Server(cluster, node, machine, dial=peers, listen=True).run()

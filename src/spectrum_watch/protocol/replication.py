@@ -16,6 +16,7 @@ Seconds = Annotated[float, Meta(ge=0, le=1e11)]
 """The bounds also refuse NaN."""
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
+Slowdown = Annotated[float, Meta(ge=1, le=1e6)]
 
 Epoch = tuple[Annotated[int, Meta(ge=0, lt=2**62)], Annotated[int, Meta(ge=0, le=2**63 - 1)]]
 """(counter, random), fresh for each candidacy."""
@@ -42,6 +43,10 @@ class Probe(Message, frozen=True, tag=30):
     """The sender's `StallMonitor.peak_fraction`."""
     min_lease_s: Seconds = 0.0
     """The sender is this slow itself, so a leader that is silent for less time has not failed."""
+    round_trip_s: Seconds = 0.0
+    """The sender's `RoundTripMonitor.peak_s`."""
+    slowdown: Slowdown = 1.0
+    """The sender's `ContentionMonitor.peak_slowdown`."""
 
 
 class PreVote(Message, frozen=True, tag=31):
@@ -74,6 +79,10 @@ class Prepare(Message, frozen=True, tag=32):
     """The sender's `StallMonitor.fraction`."""
     saved_positions: dict[int, Position] = field(default_factory=dict)
     """Each holder's `Promise.saved`, by id. A candidate sends them if any holder is recovering."""
+    round_trip_s: Seconds = 0.0
+    """The sender's `RoundTripMonitor.sustained_s`."""
+    slowdown: Slowdown = 1.0
+    """The sender's `ContentionMonitor.saturated_slowdown`."""
 
 
 class Promise(Message, frozen=True, tag=33):

@@ -4,7 +4,22 @@ import math
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.replication import NO_EPOCH, Prepare, Probe
+from spectrum_watch.replication.contention import is_much_more_contended
+from spectrum_watch.replication.round_trips import is_much_longer
 from spectrum_watch.replication.stalls import is_much_slower
+
+
+def _should_yield(leader: Prepare, standby: Probe) -> bool:
+    """The criteria have a fixed order, so that no two coordinators each yield to the other."""
+    if leader.yields or is_much_slower(leader.stall_fraction, standby.stall_fraction):
+        return True
+    if is_much_slower(standby.stall_fraction, leader.stall_fraction):
+        return False
+    if is_much_longer(leader.round_trip_s, standby.round_trip_s):
+        return True
+    if is_much_longer(standby.round_trip_s, leader.round_trip_s):
+        return False
+    return is_much_more_contended(leader.slowdown, standby.slowdown)
 
 
 class Lease:
@@ -45,8 +60,7 @@ class Lease:
         leader = self._renewal
         extension_s = max(probe.min_lease_s - leader.lease_s, 0) if self._owner else 0
         if now < self._expires_at + extension_s:
-            yields = leader.yields or is_much_slower(leader.stall_fraction, probe.stall_fraction)
-            return peer == self._owner or (yields and probe.preempts)
+            return peer == self._owner or (probe.preempts and _should_yield(leader, probe))
         # A healthier standby has priority for one timeout only: it may be unable to win.
         oldest_time = now - self._election_timeout_s
         return self._expires_at + extension_s < oldest_time or not any(

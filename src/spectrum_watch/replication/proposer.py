@@ -38,7 +38,9 @@ from spectrum_watch.protocol.replication import (
 from spectrum_watch.replication.adoption import select_log
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
+from spectrum_watch.replication.contention import ContentionMonitor
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
+from spectrum_watch.replication.round_trips import RoundTripMonitor
 from spectrum_watch.replication.stalls import MAX_LATENESS_S, StallMonitor
 
 HEARTBEATS_PER_TIMEOUT = 6
@@ -90,6 +92,7 @@ class Proposer(StateMachine):
         node: NodeId,
         random: Random,
         read_runnable_time: Callable[[float], float] = lambda _: 0.0,
+        read_cpu_time: Callable[[], float] = lambda: 0.0,
     ) -> None:
         super().__init__()
         self.eligible = False
@@ -105,6 +108,10 @@ class Proposer(StateMachine):
         self._majority = compute_majority(len(self._holders))
         self._checkpoints = CheckpointCollector(self._majority)
         self._stalls = StallMonitor(read_runnable_time)
+        self._read_cpu_time = read_cpu_time
+        self._contention = ContentionMonitor()
+        self.round_trips = RoundTripMonitor(self._majority)
+        """The coordinator adds the aggregators' samples."""
         self._deadline = math.inf
         self._clock = ClusterClock(len(self._holders))
         self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
@@ -137,6 +144,11 @@ class Proposer(StateMachine):
         unsaved = self._log.records[self._log.saved_count :] + self._unsent
         return len(unsaved) < MAX_UNSAVED_COUNT and sum(map(len, unsaved)) < MAX_UNSAVED_BYTES
 
+    @property
+    def contention_delay_s(self) -> float:
+        """How much longer than usual a peer may take if it shares this host's overload."""
+        return (self._contention.timeout_factor - 1) * self._base_timeout_s
+
     def get_cluster_time(self, now: float) -> float | None:
         return self._clock.get_time(now)
 
@@ -159,6 +171,7 @@ class Proposer(StateMachine):
         self._pre_votes.pop(peer, None)
         self._probe_delays_s.pop(peer, None)
         self._write_durations_s.pop(peer, None)
+        self.round_trips.remove_peer(peer)
         if self._term:
             self._term.followers.pop(peer, None)
 
@@ -172,6 +185,7 @@ class Proposer(StateMachine):
                 self._highest_epoch = message.promise
                 self._pre_votes.clear()
             self._pre_votes[peer] = message
+            self.round_trips.add_sample(peer, message.sent_at, now)
             self._write_durations_s[peer] = message.write_duration_s
             self._probe_delays_s[peer] = min(now - message.sent_at, MAX_LATENESS_S)
         elif type(message) is SignedPosition:
@@ -219,7 +233,8 @@ class Proposer(StateMachine):
     def _get_min_lease_s(self) -> float:
         probe_delay_s = median_low(self._probe_delays_s.values() or [0.0])
         delays_s = self._stalls.peak_lateness_s, probe_delay_s, self._get_quorum_write_s()
-        return LEASE_PER_LATENESS * max(delays_s)
+        contended_timeout_s = self._base_timeout_s + self.contention_delay_s
+        return max(LEASE_PER_LATENESS * max(delays_s), contended_timeout_s)
 
     def _get_quorum_write_s(self) -> float:
         """Return the latest write's duration at the slowest holder that a quorum needs."""
@@ -238,6 +253,11 @@ class Proposer(StateMachine):
             self._backoff, self._backoff_changed_at = self._backoff // 2, now
 
     def _send_heartbeat(self, now: float) -> None:
+        stalls, is_leader = self._stalls, self._log is not None
+        lateness_s = stalls.peak_lateness_s + self.contention_delay_s
+        self.round_trips.update_estimates(lateness_s, now, is_leader=is_leader)
+        cpu_s = self._read_cpu_time()
+        self._contention.add_sample(stalls.runnable_s, cpu_s, now, is_leader=is_leader)
         if self._log is not None:
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
@@ -251,11 +271,21 @@ class Proposer(StateMachine):
                 holder_count=len(self._holders),
                 stall_fraction=self._stalls.fraction,
                 saved_positions=self._get_unchecked_positions(term),
+                round_trip_s=self.round_trips.sustained_s,
+                slowdown=self._contention.saturated_slowdown,
             )
             self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
-        load = self._stalls.peak_fraction, self._get_min_lease_s()
-        self._broadcast(Probe(now, preempts, len(self._holders), *load))
+        probe = Probe(
+            sent_at=now,
+            preempts=preempts,
+            holder_count=len(self._holders),
+            stall_fraction=stalls.peak_fraction,
+            min_lease_s=self._get_min_lease_s(),
+            round_trip_s=self.round_trips.peak_s,
+            slowdown=self._contention.peak_slowdown,
+        )
+        self._broadcast(probe)
 
     def _get_unchecked_positions(self, term: Term) -> dict[int, Position]:
         followers = term.followers
@@ -280,11 +310,15 @@ class Proposer(StateMachine):
     def _resign(self, term: Term, reason: str, now: float) -> None:
         if self._log is not None:
             logger.warning(
-                "%s resigns epoch %s: %s (stall fraction %.2f, lease %.2f s, eligible %s)",
+                "%s resigns epoch %s: %s "
+                "(stall fraction %.2f, round trip %.2f s, slowdown %.1f, "
+                "lease %.2f s, eligible %s)",
                 self._node,
                 term.epoch,
                 reason,
                 self._stalls.fraction,
+                self.round_trips.sustained_s,
+                self._contention.saturated_slowdown,
                 self._get_lease_s(),
                 self.eligible,
             )

@@ -1,0 +1,155 @@
+"""A slow leader is replaced only by a coordinator that would be faster. All times are simulated."""
+
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
+from spectrum_watch.simulation.links import LinkClass
+from tests.coordinator.scripted_fleet import ScriptedCluster
+from tests.peers import COORDINATOR
+from tests.replication.test_proposer import LogCluster
+
+
+def set_round_trip(process, round_trip_s, role=Role.HOLDER):
+    process.world.access_links[process.node] = LinkClass("slow", round_trip_s, 0, 0)
+    for peer, end in process.links.items():
+        if peer.role is role:
+            end.site = end.other.site = process.node
+
+
+def set_slowdown(world, proposer, get_slowdown):
+    """Give `proposer` the clocks of a process that needs 25% of a CPU as leader, otherwise 4%."""
+    runnable_s = cpu_s = 0
+    read_at = world.now
+
+    def read_runnable_time(now):
+        nonlocal runnable_s, cpu_s, read_at
+        added_s = (now - read_at) * min((0.25 if proposer.epoch else 0.04) * get_slowdown(), 1)
+        runnable_s, cpu_s, read_at = runnable_s + added_s, cpu_s + added_s / get_slowdown(), now
+        return runnable_s
+
+    proposer._stalls._read_runnable_time = read_runnable_time
+    proposer._read_cpu_time = lambda: cpu_s
+
+
+@pytest.mark.parametrize(("pause_s", "run_s"), [(0.5, 0.02), (0.5, 0.5), (0.8, 1.2)])
+def test_leader_whose_pauses_grow_gradually_is_replaced(pause_s, run_s):
+    cluster = LogCluster()
+    leader = cluster.get_leader()
+    for ramp_pause_s in 0.06, 0.075, 0.095, 0.12, 0.16, 0.22, 0.3, 0.4:
+        leader.pause(ramp_pause_s)
+        cluster.world.run_for(ramp_pause_s + 2)
+    for _ in range(4):
+        leader.pause(pause_s)
+        cluster.world.run_for(pause_s + run_s)
+    assert cluster.get_leader() is not leader
+
+
+def test_suspension_during_a_step_is_a_stall():
+    """Every second step is suspended for 0.5 s before it reads the clock, which subtracts that."""
+    readings_s = iter(10 + 0.01 * index - 0.5 * (index % 2) for index in range(8))
+    monitor, now = StallMonitor(lambda _: next(readings_s)), 0
+    for index in range(8):
+        deadline, now = now + 0.01, now + (0.01 if index % 2 else 0.51)
+        monitor.add_sample(deadline, now, is_leader=True)
+    assert is_much_slower(monitor.fraction, 0)
+
+
+@pytest.mark.parametrize("pause_s", [0.05, 0.5, 60])
+def test_single_pause_does_not_make_a_coordinator_slow(pause_s):
+    monitor = StallMonitor(lambda _: 0)
+    for now in 0, pause_s:
+        monitor.add_sample(0, now, is_leader=True)
+    assert not is_much_slower(monitor.peak_fraction, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_distant_leader_yields_to_the_near_standby(seed):
+    cluster = LogCluster(seed)
+    distant_standby, near_standby = cluster.list_standbys()
+    for process in cluster.get_leader(), distant_standby:
+        set_round_trip(process, 0.06)
+    cluster.world.run_for(1.5)
+    epoch = near_standby.machine.proposer.epoch
+    assert cluster.count_saved_frames(3) > 400
+    assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize(("slow_count", "duration_s"), [(1, 0.7), (3, 4)])
+def test_brief_or_shared_network_delay_causes_no_election(slow_count, duration_s):
+    cluster = LogCluster()
+    epoch, processes = cluster.get_epoch(), [cluster.get_leader(), *cluster.list_standbys()]
+    for round_trip_s in 0.08, 0:
+        for process in processes[:slow_count]:
+            set_round_trip(process, round_trip_s)
+        cluster.world.run_for(duration_s)
+    assert cluster.get_epoch() == epoch
+
+
+@pytest.mark.parametrize("cause", ["links", "contention"])
+def test_leadership_does_not_circulate_when_leading_causes_the_delay(cause):
+    cluster, epochs = LogCluster(), set()
+    for process in cluster.coordinators if cause == "contention" else ():
+        proposer = process.machine.proposer
+        set_slowdown(cluster.world, proposer, lambda item=proposer: 8 if item.epoch else 1)
+    for _ in range(300):
+        leaders = cluster.list_leaders()
+        epochs.update(process.machine.proposer.epoch for process in leaders)
+        for process in cluster.coordinators if cause == "links" else ():
+            set_round_trip(process, 0.06 * (process in leaders))
+        cluster.world.run_for(0.1)
+    assert len(epochs) == len(cluster.coordinators)
+
+
+def test_stalled_and_distant_coordinators_do_not_alternate():
+    cluster = LogCluster()
+    standbys = cluster.list_standbys()
+    for process in standbys:
+        set_round_trip(process, 0.06)
+    cluster.throttle(cluster.get_leader(), 8)
+    cluster.world.run_for(2)
+    epoch = cluster.get_epoch()
+    cluster.world.run_for(6)
+    assert cluster.get_leader() in standbys
+    assert cluster.get_epoch() == epoch
+
+
+def test_leader_without_enough_cpu_yields_to_an_uncontended_standby():
+    cluster = LogCluster()
+    contended_standby, free_standby = cluster.list_standbys()
+    for process in cluster.get_leader(), contended_standby:
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 8)
+    cluster.world.run_for(5)
+    assert cluster.get_leader() is free_standby
+
+
+@pytest.mark.parametrize(
+    ("slowdown", "gap_s", "is_replaced"), [(2, 0.22, True), (8, 0.4, False), (8, 0.7, True)]
+)
+def test_election_timeout_grows_with_general_overload(slowdown, gap_s, is_replaced):
+    cluster = LogCluster()
+    epoch = cluster.get_epoch()
+    for process in cluster.coordinators:
+        set_slowdown(cluster.world, process.machine.proposer, lambda: slowdown)
+    cluster.get_leader().pause(gap_s)
+    cluster.world.run_for(8)
+    assert (cluster.get_epoch() != epoch) == is_replaced
+
+
+@pytest.mark.parametrize(("slowdown", "expected"), [(1, [1]), (6, [])])
+def test_uneven_delays_demote_no_aggregator_under_general_overload(slowdown, expected):
+    cluster = ScriptedCluster()
+    proposer = cluster.world.processes[COORDINATOR].machine._proposer
+    set_slowdown(cluster.world, proposer, lambda: slowdown)
+    for _ in range(20):
+        cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == expected
+
+
+def test_round_trip_includes_the_links_to_the_aggregators():
+    cluster = ScriptedCluster()
+    process = cluster.world.processes[COORDINATOR]
+    set_round_trip(process, 0.06, Role.AGGREGATOR)
+    cluster.run_for(1.5)
+    assert process.machine._proposer.round_trips.sustained_s == pytest.approx(0.06, abs=0.005)
