@@ -103,7 +103,7 @@ class Promise(Message, frozen=True, tag=33):
     computed_from_frame: Frame | None = None
     """As in `Synchronize`, or None if the holder cannot vouch for any record."""
     has_lost_log: bool = False
-    """The log is empty because the holder has quarantined its database."""
+    """The holder has quarantined its database, and no leader has synchronized it since."""
 
 
 class Refused(Message, frozen=True, tag=34):

@@ -13,7 +13,7 @@ MAX_STALL_S = 0.05
 """One stall counts for at most this long, so that a single pause never reaches `SLOW_FRACTION`."""
 AVERAGE_DECAY_S = 0.3
 TIME_SCALES = 1, 10
-"""Factors of `MAX_STALL_S` and `AVERAGE_DECAY_S`: for frequent short stalls, and rarer long ones."""
+"""Factors of `MAX_STALL_S` and `AVERAGE_DECAY_S`: for frequent short stalls and rare long ones."""
 PEAK_DECAY_S = 2.0
 LEADER_PEAK_DECAY_S = 120.0
 LATENESS_DECAY_S = 10.0
