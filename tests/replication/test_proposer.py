@@ -315,3 +315,17 @@ def test_leader_whose_links_slow_down_is_replaced():
     leader.machine.handle_message = delay_message
     world.run_for(20)
     assert cluster.get_leader() is not leader
+
+
+@pytest.mark.parametrize(
+    "full_count",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="all must store a promise"))],
+)
+def test_cold_start_tolerates_a_minority_of_full_disks(full_count):
+    cluster = LogCluster()
+    for process in cluster.holders + cluster.coordinators:
+        process.stop(is_power_loss=True)
+    cluster.start_processes()
+    for holder in cluster.holders[:full_count]:
+        holder.store.is_full = True
+    assert cluster.count_saved_frames(5) > 50
