@@ -6,10 +6,9 @@ maps with quarantined receivers or under 60%.
 **Cause.** Recovery jobs took the roster of the next live frame. The simulator's checker exempted the loss.
 
 **Fix.** Unrecovered frames are grouped by the roster of their `insufficient` records, which a new
-coordinator reads from the log. A receiver that has been retired since is asked only if the quorum needs it,
-because its key may be stolen. The checker now requires each frame's own roster.
+coordinator reads from the log. The checker now requires each frame's own roster.
 
 **Cost.** After a failover, recovery first reads the unrecovered frames' records: by calculation 7 s for an
-hour. A stolen key can still contribute to an old frame that has no quorum without it.
+hour. A stolen key can still contribute to a frame before its retirement (`retired-receivers-late.md`).
 
 **Test.** In `tests/coordinator/test_lasting_defects.py`: `test_frame_is_recovered_under_its_own_roster`.

@@ -205,14 +205,23 @@ def test_frame_is_recovered_under_its_own_roster(cluster, action, has_failover):
     check_maps(maps, contributors, no_measurement=((0, first_id - 1),), **excluded)
 
 
-def test_retired_receiver_is_not_asked_for_a_frame_that_has_a_quorum_without_it(cluster):
-    """Its key may have been stolen."""
+def test_retired_receiver_contributes_to_the_frames_before_its_retirement(cluster):
     frames = run_outage(cluster, 1.5)
     cluster.change_roster(RosterAction.RETIRE, 19)
     cluster.set_connected(range(RECEIVER_COUNT))
     cluster.run_for(2)
     maps = [item for item in list_recovered_maps(cluster) if item.frame in frames]
-    check_maps(maps, ((0, 18),), late=((19, 19),))
+    assert len(maps) == len(frames)
+    check_maps(maps, ((0, 19),))
+
+
+@pytest.mark.xfail(strict=True, reason="no command declares a receiver's measurements lost")
+def test_frames_that_need_a_destroyed_receiver_can_be_closed(cluster):
+    cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
+    run_outage(cluster, 1.5)
+    cluster.change_roster(RosterAction.RETIRE, 19)
+    cluster.set_connected(range(19))
+    assert not cluster.run_for(5)[-1].unrecovered
 
 
 def test_later_duplicate_matrix_closes_no_earlier_frame(cluster):

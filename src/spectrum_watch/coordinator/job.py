@@ -64,8 +64,6 @@ class Job:
     """Receivers that this attempt does not ask, because a lower id has their present matrix."""
     proven_duplicates: int = 0
     """Receivers that measured this frame with the matrix with which a lower id measured it."""
-    retired: int = 0
-    """Members that have left the roster since. They are asked only if a quorum needs them."""
     waiting_tick: int | None = None
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
     is_extended: bool = False

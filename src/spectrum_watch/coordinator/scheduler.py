@@ -249,8 +249,7 @@ class Scheduler:
             if (frames := self.backfill.take_range()) is None:
                 break
             roster = self.backfill.get_roster(frames[0])
-            retired = roster.members & ~current.members
-            jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True, retired=retired))
+            jobs.append(Job(*frames, roster, is_recovery=True, is_bulk=True))
             self._recovery_allowance -= 1
 
     def _postpone_recovery(self, job: Job) -> None:
@@ -266,7 +265,7 @@ class Scheduler:
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
             solver.abandon_attempt(job)
-            job.end_time, job.retired = None, 0
+            job.end_time = None
         elif shortfall is Shortfall.SPLIT:
             self._split_range(job)
         elif shortfall is Shortfall.PROVEN:

@@ -120,7 +120,7 @@ class Solver:
         return self._routing.connected & job.roster.enabled & ~job.duplicates
 
     def _choose_receivers(self, job: Job) -> int:
-        asked = self.get_usable_receivers(job) & ~job.retired
+        asked = self.get_usable_receivers(job)
         if len(job.exchanges) > 1:  # A receiver that joins later would need another scan.
             asked &= job.replies.asked
         if job.is_pinned:
