@@ -1,6 +1,6 @@
 """A receiver's estimates of the cluster's time and of its radio's clock offset. No I/O.
 
-An "offset" here is Unix time minus the local monotonic time `now`.
+An "offset" here is Unix time minus the local monotonic time `now`, which NTP does not slew.
 """
 
 import math
@@ -10,8 +10,8 @@ from collections.abc import Callable
 MAX_ASSUMED_DELAY_S = 0.2
 """The longest delay of the fastest request that is assumed without a measured round trip."""
 
-MAX_DRIFT = 5e-5
-"""Seconds per second between the local clock and the cluster's while no request arrives."""
+MAX_DRIFT = 2e-4
+"""Seconds per second between the local oscillator and the cluster while no request arrives."""
 
 STEP_TOLERANCE_S = 0.01
 WINDOW_UPDATE_COUNT = 20

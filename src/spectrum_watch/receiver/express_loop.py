@@ -1,5 +1,6 @@
 """Runs `express_kernel.respond` on the two busy links, without returning to the interpreter."""
 
+from time import CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
 from typing import NamedTuple
 
 import numpy as np
@@ -63,9 +64,10 @@ def follow_requests(
         request_size, was_idle, unsent = 0, status == IDLE, (0, 0)
         if was_idle or poll_links(aggregator, radio, REQUEST_TIMEOUT_S, output):
             request_size = read_link(aggregator, buffers[0])
-        radio_size, now = read_link(radio, buffers[1]), read_monotonic_time(output)
+        radio_size, now = read_link(radio, buffers[1]), read_monotonic_time(CLOCK_MONOTONIC, output)
+        raw_time = read_monotonic_time(CLOCK_MONOTONIC_RAW, output)
         inputs = buffers[1, : max(radio_size, 0)], buffers[0, : max(request_size, 0)]
-        size, status = respond(states, measurements, pursuit, output, *inputs, now)
+        size, status = respond(states, measurements, pursuit, output, *inputs, raw_time)
         if size:
             unsent, sent_at = write_link(aggregator, output, size), now
             message_count, byte_count = message_count + 1, byte_count + size

@@ -76,6 +76,8 @@ class Receiver(StateMachine):
         self.writes: list[Write] = []
         self.is_waiting_for_radio = True
         """Whether data from the radio is urgent. Otherwise it can wait for the next request."""
+        self.slew_s = 0.0
+        """How far NTP has slewed `now`. `ingest` gets the time without it."""
         self.ingest = Ingest(
             configuration,
             receiver_id,
@@ -154,7 +156,7 @@ class Receiver(StateMachine):
             saved_end_frame = progress.saved_end_frame
             closed_end_frame = saved_end_frame - progress.unclosed_frame_count
             self.ingest.observe_cluster(
-                progress.clock_time_ms, closed_end_frame, saved_end_frame, now
+                progress.clock_time_ms, closed_end_frame, saved_end_frame, now - self.slew_s
             )
             self._clock_frame = progress.clock_time_ms // self._frame_period_ms
             self._sequences[peer], self._answers[peer] = message.sequence, ({}, {})
@@ -162,7 +164,7 @@ class Receiver(StateMachine):
                 self._tasks.append((peer, saved_end_frame + task.frame_offset, task))
             return
         if type(message) is ClockReply:
-            self.ingest.observe_reply(message, now)
+            self.ingest.observe_reply(message, now - self.slew_s)
             return
         if type(message) is OpenFrames:
             self.ingest.observe_open_frames(message)
@@ -174,7 +176,7 @@ class Receiver(StateMachine):
             if self.commit_time < now + self._level_period_s:  # Share this wake-up.
                 self.commit_time, self.phase = now, now / self._commit_period_s % 1
             return
-        self.ingest.handle_message(message, now)
+        self.ingest.handle_message(message, now - self.slew_s)
         self._has_radio_data = True
         if not self.ingest.is_radio_ahead:  # Its refused frames are lost, not delayed.
             self._radio_active_at = now
@@ -194,7 +196,7 @@ class Receiver(StateMachine):
             self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
         if not (aggregator and self._express and self._is_radio_sending):
             return None
-        window = ingest.get_window(now)
+        window = ingest.get_window(now - self.slew_s)
         if (
             window is None
             or self._lacks_measurements
@@ -262,8 +264,8 @@ class Receiver(StateMachine):
             self.outbox.append((aggregator, answer))
             self._lacks_measurements = not PROVISIONAL_OUTCOMES.issuperset(outcomes.values())
         self._answers.clear()
-        if self._requester and self.ingest.clock.start_probe(now):
-            self.send(self._requester, ClockProbe(self.radio.number, now))
+        if self._requester and self.ingest.clock.start_probe(now - self.slew_s):
+            self.send(self._requester, ClockProbe(self.radio.number, now - self.slew_s))
         if self._is_radio_sending != (now < self._sending_until):
             self._is_radio_sending = not self._is_radio_sending
             self._report_health()
@@ -273,18 +275,18 @@ class Receiver(StateMachine):
             (bool(self._held) and not self._is_paced)
             or self.ingest.pursuit is None
             or self._setup_deadline is not None
-            or self.ingest.clock.get_request_age(now) > MAX_REQUEST_AGE_S
+            or self.ingest.clock.get_request_age(now - self.slew_s) > MAX_REQUEST_AGE_S
         )
         if now >= self.commit_time and not self.is_committing:
             period = self._commit_period_s
             elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
             self.commit_time = now + period - elapsed_s
             self._run_maintenance(now)
-            self.writes = self.ingest.start_commit(now)
+            self.writes = self.ingest.start_commit(now - self.slew_s)
             self.is_committing = bool(self.writes)
         elif self.is_committing and now >= self._maintained_at + self._commit_period_s:
             self._is_write_stalled = now >= self.commit_time + STALLED_WRITE_S
-            self.ingest.inspect_radio(now)
+            self.ingest.inspect_radio(now - self.slew_s)
             self._run_maintenance(now)
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
@@ -306,7 +308,9 @@ class Receiver(StateMachine):
 
     def _is_setup_due(self, deadline: float, now: float) -> bool:
         clock = self.ingest.clock
-        is_current = clock.has_upper_bound and clock.get_request_age(now) <= MAX_REQUEST_AGE_S
+        is_current = (
+            clock.has_upper_bound and clock.get_request_age(now - self.slew_s) <= MAX_REQUEST_AGE_S
+        )
         return now >= deadline or is_current or self.ingest.pursuit is None
 
     def _send_setup(self, now: float) -> None:

@@ -59,7 +59,13 @@ class _ReceiverServer(Server):
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         # After a pause within a step, `now` precedes the arrival of `data`.
-        return super().deliver_data(link, data, time.monotonic())
+        return super().deliver_data(link, data, self._read_clocks())
+
+    def _read_clocks(self) -> float:
+        """Return the monotonic time, and set `Receiver.slew_s` for it."""
+        now = time.monotonic()
+        self._receiver.slew_s = now - time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+        return now
 
     def step(self, timeout_s: float = 0) -> float:
         # The compiled path reads and writes only whole messages.
@@ -109,7 +115,7 @@ class _ReceiverServer(Server):
         radio = self.peers.get(receiver.radio)
         if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)
-        now = time.monotonic()  # At an earlier time, the frames just read would be in the future.
+        now = self._read_clocks()  # At an earlier time, the frames just read would seem early.
         self._deadline = receiver.advance(now)
         self.send_outbox(now)
         if receiver.writes:

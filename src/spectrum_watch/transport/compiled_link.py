@@ -10,7 +10,6 @@ import ctypes
 import select
 import socket
 import ssl
-import time
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -36,7 +35,7 @@ _clock_gettime = types.ExternalFunction("clock_gettime", _INT(_INT, _WORD))
 _DONT_WAIT, _NO_SIGNAL, _READABLE = map(
     int, (socket.MSG_DONTWAIT, socket.MSG_NOSIGNAL, select.POLLIN)
 )
-_WANT_READ, _MONOTONIC = int(ssl.SSL_ERROR_WANT_READ), time.CLOCK_MONOTONIC
+_WANT_READ = int(ssl.SSL_ERROR_WANT_READ)
 
 _openssl = ctypes.CDLL(getattr(_ssl, "__file__", None))
 _IS_OPENSSL_VISIBLE = hasattr(_openssl, "SSL_read")  # A static build of Python may hide it.
@@ -150,7 +149,7 @@ def poll_links(first: Handle, second: Handle, timeout_s: float, scratch: Bytes) 
 
 
 @_compile
-def read_monotonic_time(scratch: Bytes) -> float:
+def read_monotonic_time(clock_id: int, scratch: Bytes) -> float:
     parts = scratch[:16].view(np.int64)
-    _clock_gettime(_MONOTONIC, parts.ctypes.data)
+    _clock_gettime(clock_id, parts.ctypes.data)
     return float(parts[0] + parts[1] / 1e9)
