@@ -1,4 +1,4 @@
-# General overload deposed leaders and demoted aggregators
+# General overload deposed leaders and demoted aggregators (partly open)
 
 **Found by** the `overload` schedule of `chaos`, in [3 of 5 runs](slow-leader.md#general-overload) with 100 receivers.
 
@@ -15,8 +15,12 @@ also lengthens the lease now; over 0.9 s it had been discarded as a failure.
 and up to 0.14 without.
 
 **Evidence.** With all nodes of a small cluster and 12 to 24 busy loops on one core, 1 of 3 overloads caused an election
-before, and 0 of 3 afterwards. That is too few to prove much. The runs with 100 receivers were not repeated, and a
-demotion was reproduced only in the simulator.
+before, and 0 of 3 afterwards. That is too few to prove much. The runs with 100 receivers were not repeated.
+
+**Still open.** `chaos --fault slow-nodes,overload --receivers 32` on four cores bypassed both aggregators in
+`overload` before the change, with 822 `insufficient` frames. One run afterwards, which began with `coordinator`, had no
+`insufficient` frame but still bypassed one aggregator. That was not traced, so no deterministic test shows it.
+Forbidding every demotion under contention would keep a slow aggregator in use on a busy host.
 
 **Cost.** On a host with a slowdown of S > 2, a frozen leader or aggregator is given up 75 ms × (S − 2) later, at
 most 2.25 s. A closed connection is still noticed at once.
