@@ -23,3 +23,7 @@ cell's number cannot be detected, since CSV needs no final line end.
 
 A second tester (a model) found that the first version refused six valid layouts, dropped an uplink band, and still
 misread four files. Those are cases of the same tests.
+
+A third (a model) found that the second version loaded an assignment at the midpoint of its band as the whole band.
+Special cases by layout had failed twice, so one rule now compares every two ranges of a row: one that holds another
+must be mostly filled by it, or the file is refused. That also refuses a range with an off-centre carrier and no bandwidth.

@@ -198,6 +198,9 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,range MHz,assigned frequency MHz\nA,440-470,450\n", "lies within"),
         ("id,f MHz,bandwidth MHz,bandwidth unit\nA,450,250,kHz\n", "'bandwidth unit'"),
         ("id,f MHz,status,current status\nA,1,granted,inactive\n", "'current status'"),
+        ("id,range MHz,f MHz,bandwidth kHz\nA,1-3,2,25\n", "lies within"),
+        ("id,down frequency band MHz,low MHz,high MHz\nA,791-821,791,801\n", "lies within"),
+        ("A,,,5,6\nid,up low Hz,up high Hz,down low Hz,down high Hz\nL,1,2,,\n", "line 1 .* above"),
         ("id,f MHz\nA,1\n#B,2\n", "line 3 .* comment"),
         ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
         ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),
@@ -217,7 +220,8 @@ def test_file_that_could_license_too_much_or_too_little_is_refused(text, message
         "Records,1,\nid,f MHz,holder\n#1,1,\n",
         "id,f MHz,notes\nA,1\n",
         "id,carrier,frequency band MHz,start,end user\nA,Firm,1-2,2020-01-01,yes\n",
-        "id,range MHz,centre MHz,bandwidth kHz\nA,1-3,2,25\n",
+        "id,range MHz,centre MHz,bandwidth kHz\nA,1-1.025,1.0125,16\n",
+        "id,range MHz,centre MHz\nA,1-1.0125,1.0063\n",
         "id,up frequency band MHz,down centre MHz\nA,1-2,\n",
         "Register;Exported;09.01.2027\nid;holder;f MHz\nA;;1\n",
         "Register,Rows:,1,\nid,holder,low MHz,high MHz\nA,,1,2\n",
@@ -236,6 +240,11 @@ def test_band_column_beside_a_frequency_licenses_nothing(name):
 
 def test_holder_that_starts_with_a_number_sign_is_no_comment():
     assert len(parse_licences(b"holder,id,f MHz\n#1 Taxi,A,1\nFirm,B,2\n")) == 2
+
+
+def test_bare_centre_with_a_bandwidth_is_an_assignment():
+    (licence,) = parse_licences(b"id,frequency band,centre,bandwidth\nA,1-9 kHz,5 kHz,2 kHz\n")
+    assert (licence.low_hz, licence.high_hz) == (4000, 6000)
 
 
 def test_midnight_is_an_instant_in_a_column_of_times():

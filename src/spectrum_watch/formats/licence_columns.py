@@ -132,9 +132,10 @@ def map_columns(line: int, header: list[str]) -> Columns:
 
 
 def _has_assigned_frequency(group: dict[str, Column]) -> bool:
-    """A bare `carrier` or `centre` may also name an operator or a site."""
+    """A bare `carrier` or `centre` without a bandwidth may also name an operator or a site."""
     bare_names = "carrier", "centre", "center", "assigned"
-    return "centre" in group and group["centre"].name.lower() not in bare_names
+    has_width = not group.keys().isdisjoint(WIDTH_FIELDS)
+    return "centre" in group and (has_width or group["centre"].name.lower() not in bare_names)
 
 
 def _select_layouts(group: dict[str, Column]) -> list[tuple[str, ...]]:

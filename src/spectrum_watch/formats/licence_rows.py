@@ -125,12 +125,14 @@ class RegisterTable:
         fields = {found.field for found in map(classify_column, texts) if found}
         if "id" in fields and fields & {"low", "range", "centre"}:
             return False
-        values = [
-            texts[column.position]
-            for column in self.frequency_columns
-            if column in self.columns.ranges[0].values()
-        ]
-        has_frequency = all(map(_FREQUENCY.fullmatch, values))
+        has_frequency = any(
+            all(
+                _FREQUENCY.fullmatch(texts[column.position])
+                for column in group.values()
+                if column in self.frequency_columns
+            )
+            for group in self.columns.ranges
+        )
         has_id = bool(texts[self.columns.fields["id"].position])
         return not (has_id and has_frequency and sum(map(bool, texts)) >= min(len(texts), 3))
 

@@ -3,11 +3,11 @@
 The file is read by column, and each distinct text of a column is parsed once.
 """
 
-import math
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from functools import partial
+from itertools import permutations
 from typing import NamedTuple
 
 from spectrum_watch.api import Licence
@@ -171,26 +171,31 @@ def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterabl
         (_read_edges if "low" in group else _read_centres)(table, group, frequencies)
         for group in groups
     ]
-    mixed_pairs = [
-        (centre_index, edges_index)
-        for centre_index, group in enumerate(groups)
-        for edges_index, other in enumerate(groups)
-        if "centre" in group and "low" in other
-    ]
+    pairs = [pair for pair in permutations(range(len(groups)), 2) if "low" in groups[pair[0]]]
     for index, ranges in enumerate(map(list, zip(*readers, strict=True))):
         if not any(ranges):
             column = groups[0].get("low") or groups[0]["centre"]
             raise table.create_error(column, index, "is empty; fill it in, or delete the row")
-        for centre_index, edges_index in mixed_pairs:
-            column = groups[centre_index]["centre"]
-            edges, centre_hz = ranges[edges_index], frequencies[column][index]
-            if edges and centre_hz and math.isclose(sum(edges) / 2, centre_hz):
-                ranges[centre_index] = None
-            elif edges and centre_hz and edges[0] <= centre_hz <= edges[1]:
-                name = groups[edges_index]["low"].name
+        for outer_index, inner_index in pairs:
+            outer, inner = ranges[outer_index], ranges[inner_index]
+            if not (outer and inner and outer[0] <= sum(inner) / 2 <= outer[1]):
+                continue
+            if not _is_same_assignment(outer, inner):
+                column = groups[inner_index].get("low") or groups[inner_index]["centre"]
+                name = groups[outer_index]["low"].name
                 problem = f"lies within {name!r}, which could be only its band; delete one of them"
                 raise table.create_error(column, index, problem)
+            if outer[0] <= inner[0] and inner[1] <= outer[1]:
+                ranges[inner_index] = None
         yield dict.fromkeys(filter(None, ranges))
+
+
+def _is_same_assignment(outer: Edges, inner: Edges) -> bool:
+    """Return whether `inner` fills most of `outer`, or is its centre without a bandwidth."""
+    outer_hz, inner_hz = outer[1] - outer[0], inner[1] - inner[0]
+    if round(inner_hz) == UNKNOWN_BANDWIDTH_HZ:
+        return abs(sum(outer) / 2 - inner[0]) <= outer_hz / 100
+    return inner_hz > outer_hz / 2
 
 
 def _split_range_column(table: RegisterTable, group: dict[str, Column]) -> dict[str, Column]:
