@@ -57,6 +57,8 @@ def test_leakage_too_weak_for_the_sketches_does_not_make_a_band_overfull():
     )  # fmt: skip
     matrices = np.array([create_matrix(world, receiver) for receiver in range(300)])
     (frame,), (occupied,) = create_frames(world, matrices, 1)
+    # Random column signs change no term, and hide the leakage from the signed correlations.
+    matrices *= np.random.default_rng(0).choice((-1, 1), (300, 1, 1024))
     neighbours = tuple((channel + offset) % 1024 for channel in occupied for offset in (-1, 1))
     states = tuple(
         State(2**20 - 1 & ~(1 << index), REPORT_UNORDERED | REPORT_MEMBERS) for index in range(21)

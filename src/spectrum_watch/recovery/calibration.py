@@ -20,7 +20,7 @@ def calibrate_evidence(shape: Shape, iteration: Iteration) -> Evidence:
     if iteration.calibrated_evidence:
         return iteration.calibrated_evidence
     evidence = iteration.decode_evidence(shape)
-    count, table, records, _ = evidence
+    count, table, records, *_ = evidence
     scale = 1.0
     if records:
         scans = np.frombuffer(records, SCAN_TYPE)

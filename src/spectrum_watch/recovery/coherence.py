@@ -5,6 +5,9 @@ receivers, and none strongly at a few. A column's sketch is the sum of its squar
 with the other columns, each with a pseudo-random sign that the whole fleet shares. If the premise
 holds, its mean over the receivers is 0 and its variance is about 2 N / M^2.
 `kernels/coherence.py` tests both.
+
+Adjacent channels with equal amplitudes add in phase, so their correlation matters long before its
+square shows. Each code therefore also holds the column's signed correlations with its neighbours.
 """
 
 import hashlib
@@ -17,6 +20,10 @@ from spectrum_watch.recovery.query import MAX_COARSE_CODE, MAX_SKETCH_COUNT
 
 _FLEET_SKETCH_COUNT = 12_000
 """Over all candidates and receivers. Fewer receivers average less noise, so each returns more."""
+_NEIGHBOUR_WEIGHTS = (1.0, 0.5, 0.5)
+"""Of the signed correlations with the columns at distances 1, 2 and 3."""
+_FULL_WEIGHT_RATIO = 16
+"""Under this N / M the weights shrink, so that they add less than 10% to a sketch's variance."""
 
 
 def compute_sketches(
@@ -38,9 +45,21 @@ def compute_sketches(
 def compute_sketch_codes(columns: NDArray[np.float32]) -> NDArray[np.uint8]:
     """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch."""
     channel_count, projection_count = columns.shape
-    sketches = compute_sketches(columns, slice(None))
+    sketches = compute_sketches(columns, slice(None)) + _sum_neighbour_correlations(columns)
     fractions = (sketches / compute_sketch_limit(projection_count, channel_count) + 1) / 2
     return np.asarray(np.rint(np.sqrt(fractions.clip(0, 1)) * MAX_COARSE_CODE), np.uint8)
+
+
+def _sum_neighbour_correlations(columns: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return the weighted sum for each of the unit `columns`, with shape [channel, 1]."""
+    channel_count, projection_count = columns.shape
+    scale = min(channel_count / projection_count / _FULL_WEIGHT_RATIO, 1) ** 0.5
+    sums = np.zeros(channel_count, np.float32)
+    for distance, weight in enumerate(_NEIGHBOUR_WEIGHTS, 1):
+        correlations = scale * weight * np.vecdot(columns[:-distance], columns[distance:])
+        sums[:-distance] += correlations
+        sums[distance:] += correlations
+    return sums[:, None]
 
 
 def choose_sketch_count(candidate_count: int, contributor_count: int) -> int:

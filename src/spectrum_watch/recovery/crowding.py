@@ -61,13 +61,13 @@ def measure_spread(deviations: NDArray[np.floating]) -> Spread:
     return Spread(*compute_spread(np.ascontiguousarray(deviations, np.float64)))
 
 
-def compute_max_variance_ratio(shape: Shape, fitted_count: int) -> float:
+def compute_max_variance_ratio(shape: Shape, fitted_count: int, sparsity: float = 1.0) -> float:
     """Return the largest factor by which fitting channels widens an idle term's variance.
 
     With coherent matrices, a fit removes the noise from correlated columns. If it removes all or
-    none, as in the sparsest ones, the variance grows from 2 to 2 + 3 k / (M - k).
+    none, as at a `sparsity` of 1, the variance grows from 2 to 2 + 3 k / (M - k).
     """
-    return 1 + 1.5 * fitted_count / (shape.projection_count - fitted_count)
+    return 1 + 1.5 * sparsity * fitted_count / (shape.projection_count - fitted_count)
 
 
 class Crowding(NamedTuple):

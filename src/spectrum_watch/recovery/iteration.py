@@ -23,6 +23,8 @@ class Evidence(NamedTuple):
     """Records of `kernels.votes.SCAN_TYPE`."""
     is_coherent: bool
     """The ordered candidates' sketches show coherent matrices."""
+    sparsity: float
+    """By the same sketches: 0 for Gaussian matrices, 1 for one non-zero entry per column."""
 
 
 @dataclass(slots=True, eq=False)
@@ -43,11 +45,11 @@ class Iteration:
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
             end = query.layout.coarse_count
             start = end - len(query.ordered_candidates) * query.sketch_count
-            is_coherent = start < end and detect_coherence(
+            is_coherent, sparsity = detect_coherence(
                 total.moments[start:end], total.moments[end + start : 2 * end], query.sketch_count,
                 count, shape.projection_count, shape.channel_count,
             )  # fmt: skip
-            self._evidence = Evidence(count, table, scans, is_coherent)
+            self._evidence = Evidence(count, table, scans, is_coherent, sparsity)
         return self._evidence
 
 

@@ -249,7 +249,7 @@ def _build_model(
     if isinstance(query, _AnnotatedQuery) and query.hints:  # Later iterations measure all that.
         priors = query.hints.derive_priors(history[-1].table.levels_db.item(0))
     history += history[-1:] * (HISTORY_LENGTH - length)  # A kernel has one signature.
-    counts, tables, scans, _ = zip(*history, strict=True)
+    counts, tables, scans, *_ = zip(*history, strict=True)
     model: Model = build_model(
         criterion, counts, tables, scans, length, shape.channel_count, turnover, priors,
         budget.min_vote_sigma,

@@ -154,8 +154,13 @@ def _assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cr
     terms, deviations = describe_others(table, row, *_find_nearest_scan(shape, iterations, size))
     variance = 1.0
     if is_coherent(shape, iterations):
-        variance = compute_max_variance_ratio(shape, size)
-        deviations = deviations.clip(deviations.mean() - CLIP_SIGMA) / math.sqrt(variance)
+        # `max_variance` would hide emitters under the share's floor. Votes show the actual
+        # variance, except for the heavy tail of sparse matrices.
+        sparsity = max(item.decode_evidence(shape).sparsity for item in iterations)
+        min_variance = compute_max_variance_ratio(shape, size, sparsity)
+        max_variance = compute_max_variance_ratio(shape, size)
+        variance = float(np.clip(deviations.var(), min_variance, max_variance))
+        deviations = deviations.clip(deviations.mean() - CLIP_SIGMA) / math.sqrt(max_variance)
     share = estimate_unexplained_share(shape, math.ceil(count / variance), size, terms)
     return assess_crowding(shape, count, deviations, share, _VOTE_SENSITIVITY)
 

@@ -30,8 +30,11 @@ def detect_coherence(
     contributor_count: int,
     projection_count: int,
     channel_count: int,
-) -> bool:
-    """Return whether the sums of `sketch_count` codes per candidate show coherent matrices."""
+) -> tuple[bool, float]:
+    """Return whether the sums of `sketch_count` codes per candidate show coherent matrices, and
+    their sparsity: the sketches' variance, from 0 at a Gaussian matrix's to 1 at N / M."""
+    if not len(squares):
+        return False, 0.0
     limit = compute_sketch_limit(projection_count, channel_count)
     unit = 2 * limit / MAX_COARSE_CODE**2
     variance = mean_energy = max_energy = 0.0
@@ -45,11 +48,13 @@ def detect_coherence(
         max_energy = max(max_energy, energy / sketch_count)
     noise = max(variance / len(squares) / max(contributor_count - 1, 1), 1e-12)
     gaussian_variance = 2 * channel_count / projection_count**2
-    return bool(
+    is_coherent = bool(
         noise * contributor_count > _MAX_VARIANCE_RATIO * gaussian_variance
         or _exceeds_limit(mean_energy, noise, len(squares), _MAX_MEAN_COHERENCE, _MEAN_SIGMA)
         or _exceeds_limit(max_energy, noise, sketch_count, _MAX_COHERENCE, _CANDIDATE_SIGMA)
     )
+    sparsity = (noise * contributor_count / gaussian_variance - 1) / (projection_count / 2 - 1)
+    return is_coherent, min(max(sparsity, 0.0), 1.0)
 
 
 @compile_leaf

@@ -1,0 +1,86 @@
+"""The match, the status and the cost of frames whose matrices have correlated columns."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.fusion import Fleet
+from benchmarks.worlds import World, compare_world, create_frames, create_matrix
+from spectrum_watch.recovery.reference import Reference
+
+CARRIERS = World(
+    0, 100, amplitudes="constant", wide_area_count=0, mast_count=4, mast_db=(1, 1), near_count=100
+)
+"""Four carriers of five channels, at a level where SOMP stops inside a carrier."""
+
+
+def create_matrices(world):
+    return np.array([create_matrix(world, index) for index in range(world.receiver_count)])
+
+
+def count_unsaturated_frames(world, matrices, frame_count):
+    """The first three frames do not count: a small roster pools its evidence over frames."""
+    solutions = Fleet(matrices).solve_stream(create_frames(world, matrices, frame_count)[0])
+    return sum(not solution.occupancy.saturated for solution in solutions[3:])
+
+
+def count_leakage_mismatches(distance):
+    """Each column leaks 0.15 into those at `distance`, which is also the carriers' spacing."""
+    world = replace(CARRIERS, mast_spacing=distance)
+    matrices = create_matrices(world)
+    for matrix in matrices:
+        matrix += 0.15 * (np.roll(matrix, distance, axis=1) + np.roll(matrix, -distance, axis=1))
+    frames, _ = create_frames(world, matrices, 20)
+    expected = Reference(matrices, thread_count=1).run(frames)
+    pairs = zip(Fleet(matrices).solve_stream(frames), expected, strict=True)
+    return sum(solution.occupancy.channels != result.channels for solution, result in pairs)
+
+
+def test_weak_leakage_into_adjacent_channels_matches_the_reference():
+    assert count_leakage_mismatches(distance=1) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="sketches hold signed correlations up to distance 3"
+)
+def test_weak_leakage_into_distant_channels_matches_the_reference():
+    assert count_leakage_mismatches(distance=8) == 0
+
+
+@pytest.mark.parametrize("family", ["filtered", "mirrored", "sparse"])
+def test_band_of_100_channels_is_saturated(family):
+    world = World(3, matrix_family=family, wide_area_count=100, wide_area_db=(10, 60))
+    assert count_unsaturated_frames(world, create_matrices(world), 8) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the allowance for sparse matrices hides emitters"
+)
+def test_band_of_150_channels_is_saturated_with_two_entries_per_column():
+    world = World(3, wide_area_count=150, wide_area_db=(10, 60))
+    matrices = create_matrices(world)
+    mask = np.broadcast_to(np.arange(64)[:, None] < 2, matrices.shape)
+    matrices *= np.random.default_rng(0).permuted(mask, axis=1)
+    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
+    assert count_unsaturated_frames(world, matrices, 40) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the window statistic assumes independent scores"
+)
+def test_empty_band_with_sub_band_matrices_is_not_saturated():
+    world = World(0, matrix_family="sub-band", wide_area_count=1, wide_area_db=(-200, -200))
+    assert compare_world(world, 10).saturated_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="coherent matrices need a scan in every state"
+)
+def test_iteration_count_fits_a_frame_period():
+    """An iteration takes about 1 ms of the coordinator, and a frame period is 10 ms."""
+    world = World(
+        9, matrix_family="sub-band", wide_area_count=5, mast_count=3, mast_db=(20, 30),
+        near_count=20, hop_period=1,
+    )  # fmt: skip
+    assert compare_world(world, 8).mean_iteration_count <= 10
