@@ -41,4 +41,15 @@ A model that wrote none of these changes read each one's diff.
 
 `chaos` no longer lists recovered maps from each holder alone, because a gateway with one holder now refuses that. It
 compares the maps' hashes through the last record that holds one, and any other failed listing now fails the run.
-The author of this page made that change, so it has had no independent check.
+
+## Changes to `chaos` by this page's first author
+
+An independent tester (a model) judged these. Their repairs have had no independent check.
+
+| Change | Verdict and repair |
+|---|---|
+| 3bbf6fd: re-reads by hash, as above | **Weaker:** [a read could stop early](holder-reread-stopped-early.md). Each must now reach that last record |
+| Recovery ignored "the band is saturated" | **Weaker:** false saturation passed. It passes only if the frame's ground truth has at least 3M/4 active channels, a map's capacity. As in 0.2.0, one healthy status ends the wait, so intermittent false saturation is not detected |
+| Recovery ignored "expires on" | **Weaker:** an expired certificate has the same line. The date must be after today |
+| Recovery ignored "unlike most of its region" | **Weaker,** and removed. The report behind it was true: `faulty` gives receiver-11 a spur on channel N // 3, which is 170 of 512. `test_radio_fault_is_expected_only_if_the_scenario_has_it` shows that the diagnostics name only faulty radios |
+| In `faulty`, any receiver could report invalid or repeated data | **Weaker** in the same way, found during the repair. Only the injected fault passes, at its own receiver |

@@ -7,8 +7,8 @@ The scenario `faulty` never counted as healthy either.
 the cluster, including those that the workload causes.
 
 **Fix.** The roster and its quarantines come from the cluster's current record, before the radios start. The recovery
-check accepts a saturated band, a certificate's future expiry, and, in `faulty` only, that scenario's kinds of radio fault.
-It also accepts a suspected spur or dead antenna: one run reported a steady tone at a correct radio, as a local emitter can cause.
+check accepts a certificate's future expiry, saturation that the ground truth confirms, and each fault that `faulty`
+injects, at that receiver only. A first version accepted more: see [the verdicts](changed-checks.md).
 
 **Cost.** A run on an external cluster starts only once it saves records.
 

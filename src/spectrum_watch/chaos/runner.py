@@ -58,7 +58,7 @@ class Run:
     history: History
     phases: list[Phase]
     failures: list[str] = field(default_factory=list)
-    """What went wrong outside the history: a crash, or a cluster that did not recover."""
+    """What went wrong outside the history: a crash, a failed re-read, or no recovery."""
 
 
 def run_schedules(
@@ -124,10 +124,10 @@ def run_schedules(
                 end_frame = max(end_frame, _read_recovered_maps(cluster, url, history, name))
             except GatewayUnavailableError as error:
                 failures.append(f"{name}: {error}")
-            _read_log(cluster, url, history, name, end_frame, is_first=number == 0)
+            failures += _read_log(cluster, url, history, name, end_frame, is_first=number == 0)
         if not external_radios:
             history.outages = injector.list_outages()
-            _read_each_holder(testbed, history, end_frame)
+            failures += _read_each_holder(testbed, history, end_frame)
     return Run(history, testbed.phases, failures)
 
 
@@ -165,34 +165,42 @@ def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:
     return []
 
 
-def _read_each_holder(testbed: Testbed, history: History, end_frame: int) -> None:
+def _read_each_holder(testbed: Testbed, history: History, end_frame: int) -> list[str]:
     """Read the whole log from one holder at a time, through a gateway without a cache.
 
     With one holder, a gateway refuses to list recovered maps. The maps' hashes cover their bytes.
     """
     holders, injector = testbed.list_nodes(Role.HOLDER), testbed.injector
     gateway, url = testbed.list_nodes(Role.GATEWAY)[0], testbed.cluster.get_api_urls()[0]
+    failures = []
     for holder in holders:
         with injector.freeze([node for node in holders if node != holder]):
             injector.kill(gateway)
-            _read_log(testbed.cluster, url, history, f"re-read from {holder}", end_frame)
+            name = f"re-read from {holder}"
+            failures += _read_log(testbed.cluster, url, history, name, end_frame)
+    return failures
 
 
 def _read_log(
     cluster: Cluster, url: str, history: History, name: str, end_frame: int, is_first: bool = False
-) -> None:
-    """Add one complete read of the log. The first read also supplies the maps' contents."""
+) -> list[str]:
+    """Add one read of the log, and return a failure unless it reaches `end_frame`.
+
+    The first read also supplies the maps' contents.
+    """
     logger.info("%s", name)
-    rows = []
+    rows, next_frame = [], history.frames.start
     with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
         try:
             for item in client.iterate_maps(history.frames.start, end_frame):
                 rows.append(describe_delivery(item))
+                next_frame = item.frame + 1
                 if is_first:
                     history.add_map(_convert_map(item))
         except GatewayUnavailableError as error:
-            logger.error("%s: %s", name, error)  # The checker reports the missing maps.
+            logger.error("%s: %s", name, error)
     history.deliveries[name] = np.array(rows, DELIVERY)
+    return [f"{name} stopped before frame {next_frame}"] if next_frame < end_frame else []
 
 
 def _read_recovered_maps(cluster: Cluster, url: str, history: History, name: str) -> int:

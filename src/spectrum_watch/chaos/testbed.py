@@ -4,7 +4,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 from prometheus_client.parser import text_string_to_metric_families
 
-from spectrum_watch.api import ReceiverReport
+from spectrum_watch.api import ClusterStatus, ReceiverReport
+from spectrum_watch.chaos.expected_problems import is_expected_problem, is_injected_fault
 from spectrum_watch.chaos.history import RadioHistory, Roster
 from spectrum_watch.chaos.injection import Injector
 from spectrum_watch.chaos.recording import Subscribers, iterate_recovered_maps
@@ -23,7 +24,6 @@ from spectrum_watch.chaos.workload import Workload
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.simulation.network import Network
-from spectrum_watch.simulation.scenarios import SCENARIOS
 
 RECOVERY_TIMEOUT_S = 60.0
 MAX_RECOVERED_LAG_S = 0.2
@@ -162,10 +162,7 @@ class Testbed:
             status, fleet = self.client.get_status(), self.client.get_fleet()
         except GatewayUnavailableError as error:
             return [str(error)]
-        expected = self._list_expected_problems()
-        problems = [*status.problems]
-        problems += [f"receiver-{n.id}: {n.problem}" for n in fleet.receivers if n.problem]
-        problems = [item for item in problems if not any(text in item for text in expected)]
+        problems = self._list_reported_problems(status, fleet.receivers)
         if not self.subscribers.have_received(frame) or (fleet.frame or 0) < frame:
             problems.append("maps are late")
         problems += [
@@ -182,26 +179,41 @@ class Testbed:
         ]
 
     def _has_recovered(self, receiver: ReceiverReport, contributors: set[int]) -> bool:
-        """A receiver that this run does not feed is left to its own recorder."""
-        if receiver.id not in self.roster.enabled or receiver.id not in self.radios.receiver_ids:
+        if not self._must_recover(receiver.id):
             return True
         if receiver.state == "late":
             return receiver.id in contributors
         return receiver.state in ("contributing", "invalid")
 
-    def _list_expected_problems(self) -> list[str]:
-        """Return substrings of the problems that are forecasts, or that the workload causes."""
-        # `fleet` has each receiver's problem, so the status line that counts them is redundant.
-        expected = ["disk is full in", "expires on", "more receivers report a problem"]
-        expected.append("the band is saturated")  # The comparison with SOMP judges such maps.
-        expected.append("unlike most of its region")  # A local emitter can resemble a spur.
+    def _must_recover(self, receiver_id: int) -> bool:
+        """A receiver that this run does not feed is left to its own recorder."""
+        return receiver_id in self.roster.enabled and receiver_id in self.radios.receiver_ids
+
+    def _list_reported_problems(
+        self, status: ClusterStatus, receivers: Sequence[ReceiverReport]
+    ) -> list[str]:
+        """Return the problems that neither the workload nor the roster explains."""
+        # `receivers` has each one's problem, so the status lines that summarize them are redundant.
+        summary_suffixes = tuple({f": {item.problem}" for item in receivers if item.problem})
+        ignored = ["more receivers report a problem"]
         if not self.roster.enabled.issubset(self.radios.receiver_ids):
-            expected += ["receivers contribute,", "under half of region"]
+            ignored += ["receivers contribute,", "under half of region"]
         elif len(self.roster.enabled) < len(self.list_nodes(Role.RECEIVER)):
-            expected.append("under half of region")
-        if SCENARIOS[self.source.scenario.name].faulty_receivers:
-            expected += ["the radio sends", "the radio repeats"]
-        return expected
+            ignored.append("under half of region")
+        problems = [
+            problem
+            for problem in status.problems
+            if not (problem.startswith("receiver-") and problem.endswith(summary_suffixes))
+            and not any(text in problem for text in ignored)
+            and not is_expected_problem(problem, status, self.source)
+        ]
+        return problems + [
+            f"receiver-{item.id}: {item.problem}"
+            for item in receivers
+            if item.problem
+            and self._must_recover(item.id)
+            and not is_injected_fault(item.problem, item.id, self.source.scenario)
+        ]
 
 
 def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:

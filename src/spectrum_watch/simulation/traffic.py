@@ -8,9 +8,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from spectrum_watch.recovery.kernel_cache import compile_cached
 
 ZIPF_EXPONENT = 1.1
 MAST_COUNT = 6
@@ -108,9 +109,9 @@ class RandomTraffic:
         return expanded.reshape(-1, 4)
 
 
-@numba.vectorize(["uint64(uint64)"], cache=True)
+@compile_cached()
 def mix_bits(key: Any) -> Any:
-    """Hash consecutive 64-bit keys to independent random bits (SplitMix64)."""
+    """Hash a uint64, or an array of them, to independent random bits (SplitMix64)."""
     bits = key * np.uint64(0x9E3779B97F4A7C15)
     bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
