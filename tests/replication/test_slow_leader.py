@@ -123,6 +123,36 @@ def test_leader_without_enough_cpu_yields_to_an_uncontended_standby():
     assert cluster.get_leader() is free_standby
 
 
+ROUND_TRIP_VETO = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Only the leader deducts its contention delay, so equally distant standbys are vetoed",
+)
+
+
+@pytest.mark.parametrize("round_trip_s", [0.02, pytest.param(0.04, marks=ROUND_TRIP_VETO)])
+def test_leader_without_enough_cpu_yields_to_an_equally_distant_standby(round_trip_s):
+    cluster = LogCluster()
+    for process in cluster.coordinators:
+        set_round_trip(process, round_trip_s)
+    cluster.world.run_for(2)
+    leader, standbys = cluster.get_leader(), cluster.list_standbys()
+    set_slowdown(cluster.world, leader.machine.proposer, lambda: 8)
+    cluster.world.run_for(10)
+    assert cluster.get_leader() in standbys
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Round trips outrank contention")
+def test_near_standby_without_enough_cpu_does_not_keep_the_leadership():
+    cluster = LogCluster()
+    distant_standby, near_standby = cluster.list_standbys()
+    set_slowdown(cluster.world, near_standby.machine.proposer, lambda: 12)
+    for process in cluster.get_leader(), distant_standby:
+        set_round_trip(process, 0.1)
+    cluster.world.run_for(15)
+    assert cluster.get_leader() is not near_standby
+
+
 @pytest.mark.parametrize(
     ("slowdown", "gap_s", "is_replaced"), [(2, 0.22, True), (8, 0.4, False), (8, 0.7, True)]
 )
