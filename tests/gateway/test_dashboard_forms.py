@@ -66,6 +66,20 @@ def test_double_click_that_outlasts_the_request_saves_one_action(page, mock, vie
     assert len(mock.coordinator.changes) == change_count + 2
 
 
+def test_key_repeat_that_outlasts_the_request_saves_one_action(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["incident"])
+    page.get_by_label(DURATION_LABEL).fill("2 h")
+    page.get_by_role("button", name="Suppress", exact=True).focus()
+    for _ in range(2):
+        page.keyboard.down("Enter")
+        expect(page.locator("output")).to_contain_text("Saved: suppress")
+    page.keyboard.up("Enter")
+    click_button(page, "Reopen")
+    expect(page.locator("output")).to_contain_text("Saved: reopen")
+    assert len(mock.coordinator.changes) == change_count + 2
+
+
 def test_saved_action_is_named_and_clears_its_reason(page, view_urls):
     page.goto(view_urls["receiver"])
     page.get_by_label("Reason").fill("repaired")

@@ -9,6 +9,7 @@ from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
 from spectrum_watch.gateway.history.database import compress
+from spectrum_watch.gateway.history.incident_cursor import decode_cursor
 from spectrum_watch.gateway.history.incidents import IncidentQuery, list_undelivered, read_incidents
 from spectrum_watch.protocol.records import Status
 from tests.gateway import mock_cluster
@@ -172,6 +173,41 @@ def test_recovered_frame_counts_once_for_all_channels_of_an_incident(log, tmp_pa
     add_frames(log, 1, recovered=list(log.awaited))
     (incident,) = list_incidents(build_index(log, tmp_path))
     assert incident["active_frame_count"] == 11
+
+
+def add_bursts(log, burst_count):
+    for _ in range(burst_count):
+        add_frames(log, 1, [10])
+        add_frames(log, 30)
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("sort", ["start", "duration"])
+def test_cursor_is_bounded_while_an_outage_awaits_recovery(
+    log, tmp_path, monkeypatch, sort, is_descending
+):
+    monkeypatch.setattr("spectrum_watch.gateway.history.incidents.MAX_CURSOR_KEYS", 4)
+    add_bursts(log, 3)
+    add_frames(log, 1, is_outage=True)
+    add_bursts(log, 14)
+    add_frames(log, 1, [20])
+    frames, ids, cursor = range(FIRST_FRAME, log.end_frame), [], None
+    for _ in range(6):
+        query = IncidentQuery(
+            frames, range(64), sort=sort, is_descending=is_descending, cursor=cursor, limit=3
+        )
+        page = json.loads(read_incidents(build_index(log, tmp_path), query))
+        ids += [item["id"] for item in page["incidents"]]
+        if cursor := page["next_cursor"]:
+            assert len(decode_cursor(cursor).listed_keys) <= 4
+        add_frames(log, 1, [20])
+    assert (len(ids), len(set(ids)), cursor) == (18, 18, None)
+
+
+@pytest.mark.xfail(strict=True, reason="past MAX_CURSOR_KEYS, ended incidents count as final")
+def test_long_list_has_each_incident_once_across_a_recovery(log, tmp_path, monkeypatch):
+    monkeypatch.setattr("spectrum_watch.gateway.history.incidents.MAX_CURSOR_KEYS", 1)
+    test_pages_list_each_incident_once_across_a_recovery(log, tmp_path, 30, "start", True)
 
 
 def test_malformed_cursor_is_refused(log, tmp_path):

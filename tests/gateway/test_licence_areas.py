@@ -240,3 +240,31 @@ def test_region_filters_together_list_a_recovered_emission(tmp_path):
     regions = {site.region for site in log.configuration.receivers}
     pages = [read_emissions(*arguments, origin=OriginQuery(region)) for region in regions]
     assert any(json.loads(page)["emissions"] for page in pages)
+
+
+@pytest.mark.xfail(strict=True, reason="a site list does not say when its entries were edited")
+def test_list_with_a_superseded_edit_reverts_nothing(tmp_path):
+    log = create_log(LOCAL)
+    correct, wrong = log.configuration.receivers, create_configuration().receivers
+    for gateway_number, receivers in (0, correct), (1, correct), (0, wrong), (0, correct):
+        add_sites(log, gateway_number, receivers)
+    add_sites(log, 1, wrong)
+    add_window(log, range(100), [(0, 100)])
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
+@pytest.mark.parametrize(
+    "active_count",
+    [101, pytest.param(100, marks=pytest.mark.xfail(strict=True, reason="replays lack levels"))],
+    ids=["active_slot", "idle_slot"],
+)
+def test_area_incident_continues_across_a_recovered_outage(tmp_path, active_count):
+    log = create_log(LOCAL)
+    add_window(log, range(active_count), [(0, 100)])
+    outage = log.append(status=Status.INSUFFICIENT, frame_count=1200)
+    maps = (create_record(outage.frame + offset, [5] * (offset % 4 < 3)) for offset in range(1200))
+    while batch := tuple(islice(maps, 64)):
+        unrecovered = [(batch[-1].end_frame, outage.end_frame)] * (len(batch) == 64)
+        log.append(recovered=batch, unrecovered=tuple(unrecovered))
+    add_window(log, range(100), [(0, 100)])
+    assert len(list_incidents(build_index(log, tmp_path))) == 1

@@ -161,6 +161,10 @@ export function createActionForm(fields, actions) {
   form.onclick = (event) => {
     if (event.detail > 1 && buttons.includes(event.target)) event.preventDefault();
   };
+  // So can the key repeat of Enter.
+  form.onkeydown = (event) => {
+    if (event.repeat && event.key === "Enter") event.preventDefault();
+  };
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (form.ariaBusy) return;

@@ -29,6 +29,7 @@ from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 HOP_ORIGIN_FRAMES = 6000
+MAX_CURSOR_KEYS = 1000
 
 _SORT_EXPRESSIONS: dict[api.IncidentSort, str] = {
     "start": "start_frame",
@@ -113,6 +114,18 @@ def _select_page(
             cursor.position = row[2:]
         else:
             cursor.listed_keys.append(row[3:])
+    if len(cursor.listed_keys) > MAX_CURSOR_KEYS and len(rows) > query.limit:
+        # The cursor must fit in a URL, so `position` replaces the keys of ended incidents.
+        last = rows[query.limit - 1][2:]
+        cursor.position = (min if query.is_descending else max)(last, cursor.position or last)
+        cursor.settled_frame = cursor.end_frame
+        listed_keys.update(cursor.listed_keys)
+        cursor.listed_keys = database.execute(
+            "SELECT log_frame, number FROM incidents WHERE log_frame BETWEEN ? AND ? "
+            f"AND (hold_end_frame >= ? OR ({columns}) {operator} {cursor.position}) "
+            "AND is_listed(log_frame, number)",
+            (min(listed_keys)[0], max(listed_keys)[0], cursor.settled_frame),
+        ).fetchall()
     cursor.listed_keys.sort()
     next_cursor = encode_cursor(cursor) if len(rows) > query.limit else None
     return [decode_incident(row[0]) for row in rows[: query.limit]], next_cursor
