@@ -18,3 +18,6 @@ the backlog grows. The host's steal differed between runs, so none of these sing
 In the third run, two of eight healthy aggregators were demoted most of the time, which loads the others. That is the
 first thing to test, with equal steal; see [overload](overload-deposes-leaders.md). One overloaded loopback run used
 only 77% of the measurements, probably through `insufficient` frames. That was not traced.
+
+`co-sited` on loopback is a regression: the exact verifier saturates the coordinator's core, and the backlog grew in
+both runs, while 0.2.0 kept pace in its one. The fix stays, because the old verifier saved wrong maps.
