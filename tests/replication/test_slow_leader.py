@@ -123,14 +123,7 @@ def test_leader_without_enough_cpu_yields_to_an_uncontended_standby():
     assert cluster.get_leader() is free_standby
 
 
-ROUND_TRIP_VETO = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Only the leader deducts its contention delay, so equally distant standbys are vetoed",
-)
-
-
-@pytest.mark.parametrize("round_trip_s", [0.02, pytest.param(0.04, marks=ROUND_TRIP_VETO)])
+@pytest.mark.parametrize("round_trip_s", [0.02, 0.04])
 def test_leader_without_enough_cpu_yields_to_an_equally_distant_standby(round_trip_s):
     cluster = LogCluster()
     for process in cluster.coordinators:
@@ -142,7 +135,6 @@ def test_leader_without_enough_cpu_yields_to_an_equally_distant_standby(round_tr
     assert cluster.get_leader() in standbys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Round trips outrank contention")
 def test_near_standby_without_enough_cpu_does_not_keep_the_leadership():
     cluster = LogCluster()
     distant_standby, near_standby = cluster.list_standbys()
@@ -151,6 +143,41 @@ def test_near_standby_without_enough_cpu_does_not_keep_the_leadership():
         set_round_trip(process, 0.1)
     cluster.world.run_for(15)
     assert cluster.get_leader() is not near_standby
+
+
+@pytest.mark.parametrize("idle_slowdown", [1, 8])
+def test_contended_and_distant_coordinators_do_not_alternate(idle_slowdown):
+    cluster = LogCluster()
+    proposer, standbys = cluster.get_leader().machine.proposer, cluster.list_standbys()
+    for process in standbys:
+        set_round_trip(process, 0.06)
+    set_slowdown(cluster.world, proposer, lambda: 8 if proposer.epoch else idle_slowdown)
+    cluster.world.run_for(6)
+    epoch = cluster.get_epoch()
+    cluster.world.run_for(20)
+    assert cluster.get_leader() in standbys
+    assert cluster.get_epoch() == epoch
+
+
+def test_distant_leader_with_idle_time_yields_on_equally_contended_hosts():
+    cluster = LogCluster()
+    standbys = cluster.list_standbys()
+    for process in cluster.coordinators:
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 2.5)
+    cluster.world.run_for(3)
+    set_round_trip(cluster.get_leader(), 0.2)
+    cluster.world.run_for(4)
+    assert cluster.get_leader() in standbys
+
+
+def test_runnable_time_is_read_twice_per_heartbeat():
+    read_times = []
+    monitor, deadline = StallMonitor(lambda now: read_times.append(now) or now), 0
+    for index in range(1000):
+        monitor.add_sample(deadline, now := index / 1000, is_leader=True)
+        if now >= deadline:
+            deadline = now + 0.025
+    assert len(read_times) <= 80
 
 
 @pytest.mark.parametrize(

@@ -82,7 +82,9 @@ class Prepare(Message, frozen=True, tag=32):
     round_trip_s: Seconds = 0.0
     """The sender's `RoundTripMonitor.sustained_s`."""
     slowdown: Slowdown = 1.0
-    """The sender's `ContentionMonitor.saturated_slowdown`."""
+    """The sender's `ContentionMonitor.sustained_slowdown`."""
+    is_saturated: bool = False
+    """The sender's `ContentionMonitor.is_saturated`."""
 
 
 class Promise(Message, frozen=True, tag=33):

@@ -22,6 +22,11 @@ def is_much_more_contended(slowdown: float, other_slowdown: float) -> bool:
     return slowdown > MIN_SLOWDOWN_RATIO * other_slowdown
 
 
+def is_more_contended(slowdown: float, other_slowdown: float) -> bool:
+    """The ratio is below `MIN_SLOWDOWN_RATIO`, so that a leader that yielded stays a standby."""
+    return slowdown > TOLERATED_SLOWDOWN * other_slowdown
+
+
 @dataclass(slots=True)
 class _DecayingTotals:
     decay_s: float
@@ -51,10 +56,13 @@ class ContentionMonitor:
         return max(self._recent.slowdown / TOLERATED_SLOWDOWN, 1)
 
     @property
-    def saturated_slowdown(self) -> float:
-        """The sustained slowdown while this process has little idle time, and otherwise 1."""
-        is_saturated = self._sustained.runnable_s > SATURATED_FRACTION * SUSTAINED_DECAY_S
-        return self._sustained.slowdown if is_saturated else 1.0
+    def sustained_slowdown(self) -> float:
+        return self._sustained.slowdown
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether this process has little idle time."""
+        return self._sustained.runnable_s > SATURATED_FRACTION * SUSTAINED_DECAY_S
 
     @property
     def peak_slowdown(self) -> float:
@@ -68,5 +76,5 @@ class ContentionMonitor:
         for totals in self._recent, self._sustained:
             totals.add_interval(elapsed_s, runnable_s - previous_runnable_s, cpu_s - previous_cpu_s)
         self._leader_peak *= math.exp(-elapsed_s / LEADER_PEAK_DECAY_S)
-        if is_leader:
-            self._leader_peak = max(self._leader_peak, self.saturated_slowdown)
+        if is_leader and self.is_saturated:
+            self._leader_peak = max(self._leader_peak, self.sustained_slowdown)

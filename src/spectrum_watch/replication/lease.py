@@ -4,22 +4,25 @@ import math
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.replication import NO_EPOCH, Prepare, Probe
-from spectrum_watch.replication.contention import is_much_more_contended
+from spectrum_watch.replication.contention import is_more_contended, is_much_more_contended
 from spectrum_watch.replication.round_trips import is_much_longer
 from spectrum_watch.replication.stalls import is_much_slower
 
 
 def _should_yield(leader: Prepare, standby: Probe) -> bool:
-    """The criteria have a fixed order, so that no two coordinators each yield to the other."""
+    """The criteria have a fixed order, so that no two coordinators each yield to the other.
+
+    Contention precedes the round trip: distance adds a fixed latency, but a lack of CPU a backlog.
+    """
     if leader.yields or is_much_slower(leader.stall_fraction, standby.stall_fraction):
         return True
     if is_much_slower(standby.stall_fraction, leader.stall_fraction):
         return False
-    if is_much_longer(leader.round_trip_s, standby.round_trip_s):
+    if leader.is_saturated and is_much_more_contended(leader.slowdown, standby.slowdown):
         return True
-    if is_much_longer(standby.round_trip_s, leader.round_trip_s):
+    if is_more_contended(standby.slowdown, leader.slowdown):
         return False
-    return is_much_more_contended(leader.slowdown, standby.slowdown)
+    return is_much_longer(leader.round_trip_s, standby.round_trip_s)
 
 
 class Lease:

@@ -272,7 +272,8 @@ class Proposer(StateMachine):
                 stall_fraction=self._stalls.fraction,
                 saved_positions=self._get_unchecked_positions(term),
                 round_trip_s=self.round_trips.sustained_s,
-                slowdown=self._contention.saturated_slowdown,
+                slowdown=self._contention.sustained_slowdown,
+                is_saturated=self._contention.is_saturated,
             )
             self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
@@ -318,7 +319,7 @@ class Proposer(StateMachine):
                 reason,
                 self._stalls.fraction,
                 self.round_trips.sustained_s,
-                self._contention.saturated_slowdown,
+                self._contention.sustained_slowdown,
                 self._get_lease_s(),
                 self.eligible,
             )

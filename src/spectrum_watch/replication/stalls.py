@@ -7,7 +7,8 @@ own work, or from waiting for a CPU to do it, does not count: a successor would 
 import math
 from collections.abc import Callable
 
-MIN_SAMPLE_INTERVAL_S = 0.008
+MIN_SAMPLE_INTERVAL_S = 0.0125
+"""One sample between two heartbeats. Up to this much work before a stall is deducted from it."""
 TIMER_TOLERANCE_S = 0.005
 MAX_STALL_S = 0.05
 """One stall counts for at most this long, so that a single pause never reaches `SLOW_FRACTION`."""
