@@ -99,6 +99,22 @@ def test_stream_returns_to_the_short_timeout_after_a_stall(monkeypatch):
         events = generate_events(int(request.headers.get("last-event-id", 6)))
         return httpx.Response(200, headers=HEADERS, content=events)
 
-    maps = islice(create_subscriber(handle_request).stream_maps(), 200)
+    maps = islice(create_subscriber(handle_request).stream_maps(7), 200)
     assert [item.frame for item in maps] == list(range(7, 207))
     assert timeouts_s[2:] == [MAX_STALL_TIMEOUT_S, MIN_STALL_TIMEOUT_S]
+
+
+@pytest.mark.parametrize("method", [Subscriber.stream_maps, Subscriber.stream_alerts])
+def test_live_stream_starts_at_the_call(method):
+    log = SimpleNamespace(end_frame=7)
+
+    def handle_request(request):
+        if request.url.path == "/readyz":
+            return httpx.Response(200, headers={api.FROM_FRAME_HEADER: str(log.end_frame)})
+        from_frame = request.url.params.get("from_frame", log.end_frame)
+        return httpx.Response(400, json={"detail": f"started at {from_frame}"})
+
+    items = method(create_subscriber(handle_request))
+    log.end_frame = 9
+    with pytest.raises(InputError, match="started at 7"):
+        next(items)

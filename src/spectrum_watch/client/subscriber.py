@@ -139,17 +139,22 @@ class Subscriber:
         """
         events = self._stream_events(
             "/v1/maps/stream",
-            from_frame,
+            self._resolve_start(from_frame, after),
             str(after.frame) if after else None,
             get_resume_id=lambda last_id: str(int(last_id) - 1),
         )
-        yield from _check_chain(map(_decode_map, events), after)
+        return _check_chain(map(_decode_map, events), after)
 
     def stream_alerts(
         self, from_frame: int | None = None, *, after_id: str | None = None
     ) -> Iterator[Alert]:
         """Yield each alert once: after `after_id`, else from `from_frame`, else from now."""
+        from_frame = self._resolve_start(from_frame, after_id)
         return map(_decode_alert, self._stream_events("/v1/alerts/stream", from_frame, after_id))
+
+    def _resolve_start(self, from_frame: int | None, after: object) -> int | None:
+        """Fix "now" at the call, since a stream connects only at its first iteration."""
+        return self.get_end_frame() if from_frame is None and not after else from_frame
 
     def _stream_events(
         self,
