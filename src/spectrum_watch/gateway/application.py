@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
+from starlette.requests import ClientDisconnect
 from starlette.routing import Match
 from starlette.staticfiles import StaticFiles
 from starlette.types import Scope
@@ -76,7 +77,7 @@ def create_application(gateway: Gateway) -> FastAPI:
         responses=ERROR_RESPONSES,
         generate_unique_id_function=lambda route: route.name,
         exception_handlers=dict.fromkeys(
-            (InputError, RequestValidationError, UnavailableError), _report_error
+            (ClientDisconnect, InputError, RequestValidationError, UnavailableError), _report_error
         ),
     )
     application.add_exception_handler(405, _report_wrong_method)

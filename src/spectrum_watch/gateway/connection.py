@@ -5,8 +5,12 @@ The head arrives before any token is checked, and parsing it holds up the live s
 
 import asyncio
 import select
+import socket
+import struct
+import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 import httptools
 from uvicorn.protocols.http.flow_control import FlowControl
@@ -130,23 +134,51 @@ def is_disconnected(stream: Stream) -> bool:
     return bool(poller.poll(0))
 
 
+@contextmanager
+def delimit_body(stream: Stream) -> Iterator[None]:
+    """Enclose all but the last message of a response whose length is unknown.
+
+    HTTP/1.0 has no chunks, so closing the connection ends the body. Until the body is complete,
+    closing sends a reset instead, even if the process is killed.
+    """
+    if stream.scope["http_version"] != "1.0":
+        yield
+        return
+    stream.chunked_encoding, stream.expected_content_length = False, sys.maxsize
+    _set_reset_on_close(stream, True)
+    try:
+        yield
+    except BaseException:
+        stream.transport.abort()  # `close` would end a TLS session in good order.
+        raise
+    stream.expected_content_length = 0
+    _set_reset_on_close(stream, False)
+
+
+def _set_reset_on_close(stream: Stream, is_enabled: bool) -> None:
+    if not stream.transport.is_closing():
+        client, linger = stream.transport.get_extra_info("socket"), struct.pack("ii", is_enabled, 0)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+
 def write_streams(streams: Iterable[Stream], data: bytes) -> list[Stream]:
     """Append `data` to each started response, and return those skipped as backlogged or closed.
 
     The relays are told first, so that they write while this process does.
     """
-    chunk, skipped, direct = b"%x\r\n%b\r\n" % (len(data), data), [], []
-    relayed: dict[Relay, list[int]] = defaultdict(list)
+    payloads = {True: b"%x\r\n%b\r\n" % (len(data), data), False: data}
+    skipped, direct = [], []
+    relayed: dict[tuple[Relay, bool], list[int]] = defaultdict(list)
     for stream in streams:
         transport = stream.transport
         if stream.flow.write_paused or transport.is_closing():
             skipped.append(stream)
         elif isinstance(transport, RelayTransport):
-            relayed[transport.relay].append(transport.connection_id)
+            relayed[transport.relay, bool(stream.chunked_encoding)].append(transport.connection_id)
         else:
             direct.append(stream)
-    for relay, connection_ids in relayed.items():
-        relay.send_message(("write", connection_ids, chunk))
+    for (relay, is_chunked), connection_ids in relayed.items():
+        relay.send_message(("write", connection_ids, payloads[is_chunked]))
     for stream in direct:
-        stream.transport.write(chunk)
+        stream.transport.write(payloads[bool(stream.chunked_encoding)])
     return skipped

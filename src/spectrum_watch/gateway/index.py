@@ -12,6 +12,7 @@ from spectrum_watch.gateway.history.database import verify_index
 from spectrum_watch.gateway.history.indexer import follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
+from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
@@ -38,7 +39,8 @@ class Index:
 
     def start(self, must_rebuild: bool = False) -> None:
         self.end_frame = 0
-        self._task = asyncio.gather(self._run_indexer(must_rebuild), self._scrub_forever())
+        jobs = self._run_indexer(must_rebuild), self._scrub_forever()
+        self._task = start_detached(asyncio.gather(*jobs))
 
     def stop(self) -> None:
         if self._task is not None:

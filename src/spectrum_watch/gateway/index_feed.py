@@ -8,6 +8,7 @@ from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.stream import HEARTBEAT, generate_heartbeats
+from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.worker import LogReader
 
 PROGRESS_TIMEOUT_S = 10.0
@@ -23,7 +24,7 @@ class IndexFeed:
         self._read_events = read_events
         self._index = index
         self._pool = pool
-        self._jobs: dict[Key, asyncio.Task[tuple[bytes, Key]]] = {}
+        self._jobs: dict[Key, asyncio.Future[tuple[bytes, Key]]] = {}
 
     async def generate_events(self, cursor: Key) -> AsyncGenerator[bytes]:
         """Yield events from `cursor`, or a comment for progress. Ends if the index stalls."""
@@ -40,10 +41,10 @@ class IndexFeed:
         except (UnavailableError, TimeoutError):
             return
 
-    def _get_job(self, cursor: Key) -> asyncio.Task[tuple[bytes, Key]]:
+    def _get_job(self, cursor: Key) -> asyncio.Future[tuple[bytes, Key]]:
         if cursor not in self._jobs:
             end_frame = self._index.end_frame
             job = self._index.query(self._pool, end_frame, self._read_events, cursor, end_frame)
-            self._jobs[cursor] = asyncio.create_task(job)
+            self._jobs[cursor] = start_detached(job)
             self._jobs[cursor].add_done_callback(lambda _: self._jobs.pop(cursor))
         return self._jobs[cursor]

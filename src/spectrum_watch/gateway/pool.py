@@ -11,6 +11,7 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.gateway.child import ChildProcess
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.log import MapLog
+from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module, serve_jobs
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
@@ -34,7 +35,7 @@ class _Worker(ChildProcess):
     def __init__(self, context: WorkerContext) -> None:
         super().__init__(serve_jobs)
         self._context, self._log = context, context.log
-        self._read_ahead: dict[int, asyncio.Task[Segment]] = {}
+        self._read_ahead: dict[int, asyncio.Future[Segment]] = {}
 
     async def submit_job(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
         if self._writer is None:
@@ -69,7 +70,7 @@ class _Worker(ChildProcess):
         segment = await (ahead or self._log.read_segment(frame))
         self.send_message(segment)
         if (end_frame := decode_record(segment.records[-1]).end_frame) < to_frame:
-            self._read_ahead[end_frame] = asyncio.create_task(self._log.read_segment(end_frame))
+            self._read_ahead[end_frame] = start_detached(self._log.read_segment(end_frame))
 
     def _cancel_read_ahead(self) -> None:
         while self._read_ahead:

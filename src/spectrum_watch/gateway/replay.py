@@ -9,6 +9,7 @@ from cachetools import LRUCache
 
 from spectrum_watch.gateway.maps import read_events
 from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.tasks import start_detached
 
 CHUNK_FRAME_COUNT = 500
 CACHE_BYTES = 64 * 2**20
@@ -21,7 +22,7 @@ class ReplayCache:
         self._pool = pool
         self._first_frame = first_frame
         self._chunks: LRUCache[range, bytes] = LRUCache(CACHE_BYTES, getsizeof=len)
-        self._jobs: dict[range, asyncio.Task[bytes]] = {}
+        self._jobs: dict[range, asyncio.Future[bytes]] = {}
         self._job_slots = asyncio.Semaphore(MAX_JOB_COUNT)
 
     async def read_chunk(self, frame: int, saved_end_frame: int) -> tuple[bytes, int]:
@@ -38,7 +39,7 @@ class ReplayCache:
             if self._is_requested(frames):
                 self._job_slots.release()
             else:
-                self._jobs[frames] = asyncio.create_task(self._run_job(frames))
+                self._jobs[frames] = start_detached(self._run_job(frames))
         return self._chunks.get(frames) or await asyncio.shield(self._jobs[frames])
 
     def _is_requested(self, frames: range) -> bool:

@@ -95,7 +95,7 @@ class MapFeed:
                 cursor.set_result(frame)
 
 
-async def generate_heartbeats(task: asyncio.Task[Any]) -> AsyncGenerator[bytes]:
+async def generate_heartbeats(task: asyncio.Future[Any]) -> AsyncGenerator[bytes]:
     """Yield heartbeats until `task` is done."""
     while (await asyncio.wait([task], timeout=REPLAY_HEARTBEAT_INTERVAL_S))[1]:
         yield HEARTBEAT

@@ -10,6 +10,7 @@ from fastapi import Request, Response
 from starlette.types import Receive, Scope, Send
 
 from spectrum_watch.api import ErrorBody
+from spectrum_watch.gateway.connection import Stream, delimit_body
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 
@@ -60,7 +61,7 @@ class ChunkedResponse(Response):
         self.init_headers(headers)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        sender = asyncio.create_task(self._send_chunks(send))
+        sender = asyncio.create_task(self._send_chunks(send, scope["state"]["stream"]))
         watcher = asyncio.create_task(_wait_for_disconnect(receive))
         try:
             await asyncio.wait((sender, watcher), return_when=asyncio.FIRST_COMPLETED)
@@ -74,13 +75,15 @@ class ChunkedResponse(Response):
         """An error up to here becomes a status code. A later one aborts the connection."""
         return await anext(self._chunks)
 
-    async def _send_chunks(self, send: Send) -> None:
+    async def _send_chunks(self, send: Send, stream: Stream) -> None:
         async with aclosing(self._chunks) as chunks:
             chunk = await self._get_first_chunk()
-            await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
-            await send({"type": "http.response.body", "body": chunk, "more_body": True})
-            async for chunk in chunks:
+            head = {"type": "http.response.start", "status": 200, "headers": self.raw_headers}
+            with delimit_body(stream):
+                await send(head)
                 await send({"type": "http.response.body", "body": chunk, "more_body": True})
+                async for chunk in chunks:
+                    await send({"type": "http.response.body", "body": chunk, "more_body": True})
             await send({"type": "http.response.body"})
 
 
