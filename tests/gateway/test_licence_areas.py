@@ -215,23 +215,27 @@ def test_gateway_saves_its_sites_at_start_and_after_an_edit(tmp_path):
         assert get_region(0) == "north"
 
 
-def test_region_filters_report_omitting_items_without_levels(tmp_path):
+def test_region_filters_include_and_mark_items_without_levels(tmp_path):
     log, origin = create_log(), OriginQuery(LOCATIONS[0][2])
     add_window(log, range(100), [(0, 100)])
     outage = log.append(status=Status.INSUFFICIENT)
     log.append(recovered=(create_record(outage.frame, [7, 9]),))
     reader, frames = build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame)
-    for page in (
-        read_emissions(reader, frames, range(64), 1, None, 9, origin=origin),
-        read_alerts(reader, frames, None, 9, origin=origin),
-        read_incidents(reader, IncidentQuery(frames, range(64), origin=origin)),
-    ):
-        assert json.loads(page)["observation"]["omits_unknown_regions"]
+    for name, data in {
+        "emissions": read_emissions(reader, frames, range(64), 1, None, 9, origin=origin),
+        "alerts": read_alerts(reader, frames, None, 9, origin=origin),
+        "incidents": read_incidents(reader, IncidentQuery(frames, range(64), origin=origin)),
+    }.items():
+        page = json.loads(data)
+        assert page["observation"]["includes_unknown_regions"]
+        assert {
+            item["first_channel"]: item["origin"] and item["origin"]["unknown_reason"]
+            for item in page[name]
+        } == {5: None, 7: "not_measured", 9: "not_measured"}
     page = read_emissions(reader, frames, range(6), 1, None, 9, origin=origin)
-    assert "omits_unknown_regions" not in json.loads(page)["observation"]
+    assert "includes_unknown_regions" not in json.loads(page)["observation"]
 
 
-@pytest.mark.xfail(strict=True, reason="recovered maps have no levels, and so no region")
 def test_region_filters_together_list_a_recovered_emission(tmp_path):
     log = create_log()
     outage = log.append(status=Status.INSUFFICIENT)
@@ -242,7 +246,6 @@ def test_region_filters_together_list_a_recovered_emission(tmp_path):
     assert any(json.loads(page)["emissions"] for page in pages)
 
 
-@pytest.mark.xfail(strict=True, reason="a site list does not say when its entries were edited")
 def test_list_with_a_superseded_edit_reverts_nothing(tmp_path):
     log = create_log(LOCAL)
     correct, wrong = log.configuration.receivers, create_configuration().receivers

@@ -24,8 +24,8 @@ class Observation(Struct, omit_defaults=True):
 
     A region is uncovered in a map if under half of its roster contributed. `partial_count` `ok`
     maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
-    the latest map, if that is overdue and the query reaches beyond it. `omits_unknown_regions` is
-    present if this page's `region` filter left out items that have no levels.
+    the latest map, if that is overdue and the query reaches beyond it. `includes_unknown_regions`
+    is present if this page's `region` filter kept items that have no levels.
     """
 
     frame_counts: dict[MapStatus, int]
@@ -34,7 +34,7 @@ class Observation(Struct, omit_defaults=True):
     partial_count: int
     uncovered_regions: dict[str, int]
     stale_s: float | None
-    omits_unknown_regions: bool = False
+    includes_unknown_regions: bool = False
 
 
 def convert_to_frame(band: Band, instant: datetime) -> int:

@@ -146,7 +146,9 @@ def _print_incidents(items: Iterable[api.Incident]) -> int:
 
 def _describe_state(item: api.Incident) -> str:
     hopping = f", hopping on {item.hop_channel_count:,} channels" if item.hop_channel_count else ""
-    return item.state + ", ongoing" * item.ongoing + ", recovered" * item.recovered + hopping
+    region = ", region unknown" if item.origin and item.origin.region is None else ""
+    flags = ", ongoing" * item.ongoing + ", recovered" * item.recovered + hopping + region
+    return item.state + flags
 
 
 for _name in get_args(api.IncidentActionName):

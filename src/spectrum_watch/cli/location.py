@@ -12,7 +12,8 @@ from spectrum_watch.cli.tables import print_table
 from spectrum_watch.client.subscriber import Subscriber
 
 RegionOption = Annotated[
-    str | None, typer.Option(help="Only those whose strongest receiver is in this region.")
+    str | None,
+    typer.Option(help="Only those whose strongest receiver is in this region, or unknown."),
 ]
 LocateOption = Annotated[
     bool, typer.Option("--locate", help="Add the position and the strongest receivers.")

@@ -108,10 +108,11 @@ def print_list(
     limit = _resolve_limit(limit)
     pages = iterate_pages(subscriber, f"/v1/{name}", page_type, parameters, limit)
     first_page = next(pages)
+    observation = first_page.observation
 
     def iterate_items() -> Iterator[Any]:
         for page in chain([first_page], pages):
-            first_page.observation.omits_unknown_regions |= page.observation.omits_unknown_regions
+            observation.includes_unknown_regions |= page.observation.includes_unknown_regions
             yield from getattr(page, name)
 
     items = iterate_items()
@@ -121,7 +122,7 @@ def print_list(
         print(describe_empty(first_page))
     if limit and next(items, None):
         print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
-    print_caveats(first_page.observation)
+    print_caveats(observation)
 
 
 def iterate_pages(

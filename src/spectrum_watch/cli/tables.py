@@ -142,8 +142,8 @@ def list_caveats(observation: Observation) -> Iterator[str]:
         yield f"{count:,} maps are saturated, and list only some of the occupied channels."
     for name, count in observation.uncovered_regions.items():
         yield f"Under half of region {replace_unprintable(name)} contributed to {count:,} maps."
-    if observation.omits_unknown_regions:
-        yield "--region omitted items without levels, whose region is unknown."
+    if observation.includes_unknown_regions:
+        yield "Items without levels are included: their region is unknown."
     if observation.recovered_count:
         yield f"{observation.recovered_count:,} maps were recovered after an outage."
 

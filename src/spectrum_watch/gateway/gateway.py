@@ -16,6 +16,7 @@ from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.revocation import TokenWatcher
 from spectrum_watch.gateway.site_publisher import SitePublisher
 from spectrum_watch.gateway.stream import MapFeed
+from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.webhook import Webhook
 
 logger = logging.getLogger(__name__)
@@ -48,12 +49,13 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
-        self._site_task = asyncio.create_task(self.site_publisher.publish_forever())
+        self._site_task = self.site_publisher.start(self._modified_at_ns / 1e9)
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
-        self._preloads = asyncio.gather(
+        preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),
             self.report_pool.preload("spectrum_watch.gateway.history.occupancy"),
         )
+        self._preloads = start_detached(preloads)
 
     def stop(self) -> None:
         self._preloads.cancel()

@@ -1,7 +1,12 @@
 // The alerts view: unlicensed emissions, live or in an interval.
 
 import { followEvents } from "./api.js";
-import { createOriginLink, createRegionField, FREQUENCY_COLUMNS } from "./columns.js";
+import {
+  createOriginLink,
+  createRegionBadge,
+  createRegionField,
+  FREQUENCY_COLUMNS,
+} from "./columns.js";
 import { createBadge, createElement, createError, createItemTable, createPanel } from "./dom.js";
 import { convertToIso, formatTime } from "./format.js";
 import * as forms from "./forms.js";
@@ -98,6 +103,7 @@ function renderAlerts(band, alerts, emptyText) {
       " ",
       item.outside_licence_area && createBadge("new", "outside its area"),
       item.recovered && createBadge("recovered"),
+      createRegionBadge(item),
     ],
   };
   return createItemTable(columns, alerts, emptyText);

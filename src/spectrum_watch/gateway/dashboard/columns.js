@@ -23,6 +23,10 @@ export const createRegionField = ({ regions }) => ({
   options: [["", "any"], ...regions.names.map((region) => [region, region])],
 });
 
+/** A list has an item's `origin` only if the region filter kept it for lack of levels. */
+export const createRegionBadge = ({ origin }) =>
+  origin?.region === null && createBadge("unknown", "region unknown");
+
 export const createOriginLink = ({ start_time, end_time, ...edges }) =>
   createLink(
     "locate",

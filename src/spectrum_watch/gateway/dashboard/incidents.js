@@ -1,7 +1,7 @@
 // The incidents view: a filtered list, or one incident with its origin, history and actions.
 
 import { ChangeSender, getJson } from "./api.js";
-import { createRegionField, EXTENT_COLUMNS } from "./columns.js";
+import { createRegionBadge, createRegionField, EXTENT_COLUMNS } from "./columns.js";
 import {
   createBadge,
   createElement,
@@ -136,6 +136,7 @@ function renderIncidents(incidents, emptyText) {
       item.hop_channel_count > 0 &&
         createBadge("unknown", `hopping on ${formatCount(item.hop_channel_count)} channels`),
       item.recovered && createBadge("recovered"),
+      createRegionBadge(item),
       item.suppressed_until && `until ${formatTime(item.suppressed_until)}`,
     ],
   };

@@ -18,8 +18,8 @@ function listGaps({ observation, uncheckedFrameCount }) {
   return [
     ...counts.map(([count, text]) => count && `${formatCount(count)} frames ${text}.`),
     stale_s !== null && `The latest map is ${formatDuration(1000 * stale_s)} old.`,
-    observation.omits_unknown_regions &&
-      "Items without levels are omitted: their region is unknown.",
+    observation.includes_unknown_regions &&
+      "Items without levels are included: their region is unknown.",
   ].filter(Boolean);
 }
 

@@ -31,7 +31,7 @@ export function renderPagedList(name, parameters, page, renderItems) {
   const extendPage = async (previous, limit) => {
     const next = await getNextPage(name, { ...parameters, limit }, previous);
     const [observation, items] = [{ ...previous.observation }, previous[name].concat(next[name])];
-    observation.omits_unknown_regions ||= next.observation.omits_unknown_regions;
+    observation.includes_unknown_regions ||= next.observation.includes_unknown_regions;
     return { ...previous, observation, next_cursor: next.next_cursor, [name]: items };
   };
   const loadAllPages = async (maxRowCount) => {

@@ -51,18 +51,17 @@ def read_alerts(
         origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
         origins.check_region(origin.region)
         found, next_key = _find_violations(reader, database, cursor, frames.stop, frames, limit)
-        if (region := origin.region) is not None:
-            found = [row for row in found if origins.find_region(*_get_extent(row[1])) == region]
+        found = [row for row in found if origins.matches_region(origin, _get_extent(row[1]))]
         alerts = _describe_alerts(band, found)
-        for alert, (_, violation) in zip(alerts, found, strict=True) if origin.locate else ():
-            alert.origin = origins.find_origin(*_get_extent(violation))
+        for alert, (_, violation) in zip(alerts, found, strict=True):
+            alert.origin = origins.find_listed_origin(origin, _get_extent(violation))
         page = api.AlertPage(
             api.describe_interval(band, frames),
             alerts,
             format_key(next_key) if next_key else None,
             read_observation(reader, database, frames, stale_s),
         )
-        page.observation.omits_unknown_regions = origins.has_unknown_regions
+        page.observation.includes_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 

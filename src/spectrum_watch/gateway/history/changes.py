@@ -1,6 +1,7 @@
-"""Administrative changes as attachments of log records (version 2).
+"""Administrative changes as attachments of log records (version 3).
 
-Version 2 adds `site_list`. The log's first such attachment also ends its legacy records.
+Version 2 adds `site_list`, and version 3 the time of its edit. The highest version so far is a
+record's rule version. It selects the rules for alerts and incidents, so issued ids stay valid.
 A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
@@ -21,7 +22,7 @@ from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.database import compress, decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
 MAX_LISTED_CHANGE_COUNT = 1000
 
@@ -33,12 +34,16 @@ class SiteList(msgspec.Struct, array_like=True):
 
     gateway_number: int
     sites: list[Site]
+    edit_frame: int = FRAME_LIMIT
+    """The frame in which the file last changed, by the gateway's clock."""
+    is_from_start: bool = True
+    """Whether the gateway found it at its start, so that any entry can be older than that."""
 
 
 class Attachment(msgspec.Struct, omit_defaults=True):
     """Stored as a zstd frame around its MessagePack map."""
 
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3]
     id: bytes
     roster_change: api.RosterChange | None = None
     licences: list[Licence] | None = None
@@ -57,7 +62,7 @@ class Attachment(msgspec.Struct, omit_defaults=True):
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
-    attachment = Attachment(2, change_id or secrets.token_bytes(16), **fields)
+    attachment = Attachment(3, change_id or secrets.token_bytes(16), **fields)
     return compress(msgspec.msgpack.encode(attachment))
 
 
@@ -73,10 +78,15 @@ def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]
             logger.warning("ignored an unknown attachment at frame %d: %s", record.frame, error)
 
 
+def read_rule_version(database: sqlite3.Connection, frame: int) -> int:
+    """Return 1 for a record of releases up to 0.2.0, 2 for one of 0.3.0, and otherwise 3."""
+    query = "SELECT coalesce(max(version), 1) FROM attachment_versions WHERE first_frame <= ?"
+    return int(database.execute(query, (frame,)).fetchone()[0])
+
+
 def is_legacy_frame(database: sqlite3.Connection, frame: int) -> bool:
     """Return whether a gateway of release 0.2.0 can have issued ids for the record at `frame`."""
-    query = "SELECT 1 FROM attachment_versions WHERE version > 1 AND first_frame <= ?"
-    return not database.execute(query, (frame,)).fetchone()
+    return read_rule_version(database, frame) == 1
 
 
 def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:

@@ -1,4 +1,4 @@
-"""The index file (version 5): one SQLite database, which can be deleted at any time.
+"""The index file (version 6): one SQLite database, which can be deleted at any time.
 
 Invariant: its contents are a function of the log before `Position.end_frame`.
 """
@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.checksums import find_damage, install_trigge
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 FILE_NAME = "index.sqlite3"
 MAX_LAG_MS = 2000
 
@@ -30,7 +30,7 @@ CREATE TABLE position (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
 CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
 CREATE TABLE sites (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-CREATE TABLE site_lists (gateway_number INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE site_lists (gateway_number INTEGER PRIMARY KEY, change_count INTEGER, data BLOB);
 CREATE TABLE issued_ids (
     log_frame INTEGER, number INTEGER, PRIMARY KEY (log_frame, number)
 ) WITHOUT ROWID;

@@ -68,7 +68,7 @@ def read_emissions(
             ),
             read_observation(reader, database, frames, stale_s),
         )
-        page.observation.omits_unknown_regions = origins.has_unknown_regions
+        page.observation.includes_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 
@@ -105,7 +105,7 @@ def find_emissions(
         and item.start_frame < frames.stop
         and item.end_frame > frames.start
         and (get_key(item) >= cursor[:2] or search.has_moved(item, cursor))
-        and (origin.region is None or origins.find_region(*_get_extent(item)) == origin.region)
+        and origins.matches_region(origin, _get_extent(item))
     )
     moved = []
     for item in matches:
@@ -118,8 +118,8 @@ def find_emissions(
     next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
     emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
     search.check_complete(found)
-    for emission in emissions if origin.locate else ():
-        emission.origin = origins.find_origin(*_get_extent(emission))
+    for emission in emissions:
+        emission.origin = origins.find_listed_origin(origin, _get_extent(emission))
     return emissions, search.format_cursor(cursor, next_key) if next_key else None
 
 

@@ -62,8 +62,8 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         origins = OriginSearch(reader, database)
         origins.check_region(query.origin.region)
 
-        def find_region(data: bytes) -> str | None:
-            return origins.find_region(*select_levels(band, decode_incident(data)))
+        def matches_region(data: bytes) -> bool:
+            return origins.matches_region(query.origin, select_levels(band, decode_incident(data)))
 
         def uses_channels(data: bytes) -> bool:
             return any(
@@ -71,12 +71,14 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
             )
 
         database.create_function("uses_channels", 1, uses_channels)
-        database.create_function("find_region", 1, find_region)
+        database.create_function("matches_region", 1, matches_region)
         clause, values = _build_filter(query, _get_end_frame(database))
         statement = f"SELECT count(*) FROM incidents WHERE {clause}"
         (total_count,) = database.execute(statement, values).fetchone()
         rows, next_cursor = _select_page(database, query, clause, values)
-        found = _describe_incidents(database, band, rows, origins if query.origin.locate else None)
+        found = _describe_incidents(database, band, rows)
+        for item, row in zip(found, rows, strict=True):
+            item.origin = origins.find_listed_origin(query.origin, select_levels(band, row))
         has_licences = database.execute("SELECT 1 FROM changes WHERE licence_count IS NOT NULL")
         page = api.IncidentPage(
             interval=api.describe_interval(band, frames),
@@ -87,7 +89,7 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
             hold_s=read_settings(database).hold_s,
             licences_loaded=bool(has_licences.fetchone()),
         )
-        page.observation.omits_unknown_regions = origins.has_unknown_regions
+        page.observation.includes_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
 
 
@@ -146,8 +148,10 @@ def _create_cursor(database: sqlite3.Connection) -> IncidentCursor:
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
     with open_snapshot(reader, end_frame) as database:
-        rows, origins = [load_incident(database, incident_id)], OriginSearch(reader, database)
-        return _describe_incidents(database, reader.configuration.band, rows, origins)[0]
+        band, row = reader.configuration.band, load_incident(database, incident_id)
+        (incident,) = _describe_incidents(database, band, [row])
+        incident.origin = OriginSearch(reader, database).find_origin(*select_levels(band, row))
+        return incident
 
 
 def list_undelivered(
@@ -162,7 +166,7 @@ def list_undelivered(
             "ORDER BY delivery_frame, delivery_number LIMIT ?"
         )
         rows = select_incidents(database, clause, *key, *read_first_held_key(database), limit)
-        found = _describe_incidents(database, reader.configuration.band, rows, None)
+        found = _describe_incidents(database, reader.configuration.band, rows)
         return [(row.delivery_key, item) for row, item in zip(rows, found, strict=True)]
 
 
@@ -181,8 +185,7 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
         clause += " AND (hold_end_frame > ?) = ?"
         values += [end_frame, query.ongoing]
     if query.origin.region is not None:
-        clause += " AND find_region(data) = ?"
-        values.append(query.origin.region)
+        clause += " AND matches_region(data)"
     return clause, values
 
 
@@ -210,7 +213,7 @@ def load_incident(database: sqlite3.Connection, incident_id: str) -> Incident:
 
 
 def _describe_incidents(
-    database: sqlite3.Connection, band: Band, rows: list[Incident], origins: OriginSearch | None
+    database: sqlite3.Connection, band: Band, rows: list[Incident]
 ) -> list[api.Incident]:
     end_frame = _get_end_frame(database)
     return [
@@ -233,7 +236,6 @@ def _describe_incidents(
             suppressed_by=format_key(item.suppressed_by) if item.suppressed_by else None,
             actions=list(item.actions),
             hop_channel_count=len(total.channels) if item.is_hopping else 0,
-            origin=origins.find_origin(*select_levels(band, item)) if origins else None,
         )
         for item in rows
         for total in [item.sum_spans()]

@@ -40,6 +40,9 @@ class OriginQuery(NamedTuple):
 
 ANY_ORIGIN = OriginQuery()
 
+LevelExtent = tuple[Sequence[int], range] | tuple[Sequence[int], range, int]
+"""The arguments of `OriginSearch.find_origin`."""
+
 
 class _Row(NamedTuple):
     log_frame: int
@@ -68,7 +71,7 @@ class OriginSearch:
         self._end_frame = position.end_frame if position else 0
         self._get_report = cache(self._read_report)
         self.has_unknown_regions = False
-        """Whether `find_region` has returned None."""
+        """Whether `find_listed_origin` has described an item whose region is unknown."""
 
     def check_region(self, region: str | None) -> None:
         if region is not None and region not in (names := read_regions(self._database).names):
@@ -92,8 +95,17 @@ class OriginSearch:
         sites = self._get_sites(rows[0].site_frame) if rows else []
         if rows and rows[0].strongest_id < len(sites):
             return sites[rows[0].strongest_id].region
-        self.has_unknown_regions = True
         return None
+
+    def matches_region(self, query: OriginQuery, extent: LevelExtent) -> bool:
+        """An item without levels can be in any region, so it matches every one."""
+        return query.region is None or self.find_region(*extent) in (query.region, None)
+
+    def find_listed_origin(self, query: OriginQuery, extent: LevelExtent) -> api.Origin | None:
+        """Return a list item's origin if `query` asks for it, or filters by an unknown region."""
+        is_unknown = query.region is not None and self.find_region(*extent) is None
+        self.has_unknown_regions |= is_unknown
+        return self.find_origin(*extent) if query.locate or is_unknown else None
 
     def list_report_frames(
         self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT

@@ -2,16 +2,19 @@
 
 The log's first list also describes all earlier frames. A later one changes, from its frame on, the
 entries that it adds, and those that differ from its own gateway's previous list. So an outdated
-`cluster.toml` reverts nothing.
+`cluster.toml` reverts nothing. If two gateways edit one entry, the later edit wins, in whichever
+order they are saved.
 
 The first list can differ from the sites with which earlier releases raised alerts. The incident ids
 in the attachments before it (`issued_ids`) prove those alerts, whatever the sites.
 """
 
+import logging
 import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,19 +27,28 @@ from spectrum_watch.gateway.history.database import decode_blob, encode_blob, fe
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
+logger = logging.getLogger(__name__)
+
+
+class SiteChange(NamedTuple):
+    frame: int
+    entries: dict[int, Site]
+    """The changed and added entries, by receiver id."""
+    edit_frame: int
+
 
 class SiteHistory(msgspec.Struct, array_like=True):
     initial_sites: list[Site]
-    changes: list[tuple[int, dict[int, Site]]] = []
-    """Ascending frames, each with the changed and added entries by receiver id."""
+    changes: list[SiteChange] = []
+    """In log order."""
 
     def find_change_frame(self, frame: int) -> int:
         """Return the frame of the last change up to `frame`, or 0."""
-        return max((item[0] for item in self.changes if item[0] <= frame), default=0)
+        return max((item.frame for item in self.changes if item.frame <= frame), default=0)
 
     def list_sites(self, frame: int) -> list[Site]:
         sites = dict(enumerate(self.initial_sites))
-        for change_frame, entries in self.changes:
+        for change_frame, entries, _ in self.changes:
             if change_frame <= frame:
                 sites |= entries
         return list(sites.values())
@@ -54,7 +66,7 @@ def read_regions(database: sqlite3.Connection) -> Regions:
 def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
     history = decode_blob(data, SiteHistory)
     regions = Regions([site.region for site in history.initial_sites])
-    for frame, entries in history.changes:
+    for frame, entries, _ in history.changes:
         regions.assign_receivers(frame, {number: site.region for number, site in entries.items()})
     return history, regions
 
@@ -85,12 +97,12 @@ def _find_first_sites(
 
 
 def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> None:
-    for frame, item in _iterate_site_lists(records):
+    for frame, version, item in _iterate_site_lists(records):
         history = read_site_history(database)
-        lists = dict(database.execute("SELECT gateway_number, data FROM site_lists"))
+        lists = {row[0]: row[1:] for row in database.execute("SELECT * FROM site_lists")}
         if not lists and item.sites != history.initial_sites:
             raise CorruptIndexError("the log's first site list differs from cluster.toml")
-        data = lists.get(item.gateway_number)
+        change_count, data = lists.get(item.gateway_number, (0, None))
         previous = decode_blob(data, list[Site]) if data else []
         current = history.list_sites(FRAME_LIMIT)
         entries = {
@@ -99,19 +111,44 @@ def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> N
             if number >= len(current)
             or (number < len(previous) and site not in (previous[number], current[number]))
         }
-        row = item.gateway_number, encode_blob(item.sites + previous[len(item.sites) :])
-        database.execute("REPLACE INTO site_lists VALUES (?, ?)", row)
+        if version >= 3 and (numbers := _find_superseded(history, change_count, item, entries)):
+            entries = {number: site for number, site in entries.items() if number not in numbers}
+            message = "frame %d: ignored gateway-%d's superseded sites of receivers %s"
+            logger.warning(message, frame, item.gateway_number, sorted(numbers))
         if entries:
-            changes = [*history.changes, (frame, entries)]
-            _write_history(database, SiteHistory(history.initial_sites, changes))
+            change = SiteChange(frame, entries, min(item.edit_frame, frame))
+            history = SiteHistory(history.initial_sites, [*history.changes, change])
+            _write_history(database, history)
+        data = encode_blob(item.sites + previous[len(item.sites) :])
+        row = item.gateway_number, len(history.changes), data
+        database.execute("REPLACE INTO site_lists VALUES (?, ?, ?)", row)
+
+
+def _find_superseded(
+    history: SiteHistory, change_count: int, item: SiteList, entries: dict[int, Site]
+) -> set[int]:
+    """Return the ids in `entries` whose edit precedes a change after the first `change_count`.
+
+    A file's modification time also advances with a copy or an unrelated edit. So at a gateway's
+    start, a site that one of those changes replaced is superseded whatever that time.
+    """
+    sites, numbers = dict(enumerate(history.initial_sites)), set()
+    for index, change in enumerate(history.changes):
+        for number in change.entries.keys() & entries.keys() if index >= change_count else ():
+            was_replaced = item.is_from_start and sites.get(number) == entries[number]
+            if was_replaced or change.edit_frame > item.edit_frame:
+                numbers.add(number)
+        sites |= change.entries
+    return numbers
 
 
 def _write_history(database: sqlite3.Connection, history: SiteHistory) -> None:
     database.execute("REPLACE INTO sites VALUES (0, ?)", (encode_blob(history),))
 
 
-def _iterate_site_lists(records: Iterable[MapRecord]) -> Iterator[tuple[int, SiteList]]:
+def _iterate_site_lists(records: Iterable[MapRecord]) -> Iterator[tuple[int, int, SiteList]]:
+    """Yield each list with its frame and its attachment's version."""
     for record in records:
         for _, attachment in iterate_attachments(record) if record.attachments else ():
             if attachment.site_list:
-                yield record.frame, attachment.site_list
+                yield record.frame, attachment.version, attachment.site_list

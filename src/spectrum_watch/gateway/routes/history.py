@@ -70,7 +70,9 @@ class OccupancyParameters(SpectrumParameters):
 
 
 class OriginParameters(Parameters):
-    region: str | None = Field(None, description="That of the strongest receiver.")
+    region: str | None = Field(
+        None, description="That of the strongest receiver. Items without levels always match."
+    )
     locate: bool = Field(False, description=f"Add `origin`, to {levels.MAX_LOCATED_COUNT} a page.")
 
     def get_origin_query(self) -> levels.OriginQuery:

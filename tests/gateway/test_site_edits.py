@@ -1,0 +1,71 @@
+"""Conflicting edits of one receiver's site in two gateways' `cluster.toml`."""
+
+import os
+
+import msgspec
+import pytest
+
+from spectrum_watch.formats.sites import Site
+from spectrum_watch.gateway.history.changes import Attachment, SiteList, decode_attachment
+from spectrum_watch.gateway.history.database import compress, open_snapshot
+from spectrum_watch.gateway.history.sites import read_site_history
+from tests.gateway.mock_cluster import (
+    BAND,
+    FIRST_FRAME,
+    MemoryLog,
+    MockCluster,
+    create_configuration,
+    wait_until,
+)
+from tests.gateway.test_history import build_index
+
+
+def apply_edits(directory, edits, version=3):
+    """Return the final region. An edit is (gateway, region, edit offset, is_from_start)."""
+    log = MemoryLog(create_configuration())
+    for _ in range(10):
+        log.append()
+    for number, region, offset, is_from_start in [(0, "a", 0, True), (1, "a", 0, True), *edits]:
+        item = SiteList(number, [Site(0, 0, region, False)], FIRST_FRAME + offset, is_from_start)
+        attachment = Attachment(version, b"", site_list=item)
+        log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+    with open_snapshot(build_index(log, directory), log.end_frame) as database:
+        return read_site_history(database).list_sites(log.end_frame)[0].region
+
+
+@pytest.mark.parametrize(
+    ("edits", "expected"),
+    [
+        pytest.param([(0, "c", 2, False), (1, "b", 1, True)], "c", id="older_edit_at_start"),
+        pytest.param([(0, "c", 2, False), (1, "b", 1, False)], "c", id="older_edit_in_partition"),
+        pytest.param([(0, "b", 1, False), (1, "c", 2, True)], "c", id="newer_edit_at_start"),
+        pytest.param([(0, "b", 1, True), (1, "c", 2, True)], "c", id="both_stopped"),
+        pytest.param(
+            [(0, "b", 1, False), (0, "c", 2, False), (1, "b", 3, True)], "c", id="outdated_copy"
+        ),
+        pytest.param(
+            [(0, "b", 1, False), (0, "c", 2, False), (1, "b", 3, False)],
+            "b",
+            id="deliberate_return",
+        ),
+        pytest.param([(0, "b", 2, False), (0, "a", 1, True)], "a", id="own_file_restored"),
+        pytest.param([(0, "b", 10**9, False), (1, "c", 13, False)], "c", id="clock_ahead"),
+    ],
+)
+def test_later_edit_wins(tmp_path, edits, expected):
+    assert apply_edits(tmp_path, edits) == expected
+
+
+def test_lists_of_release_0_3_0_keep_their_effect(tmp_path):
+    edits = [(0, "b", 1, False), (0, "c", 2, False), (1, "b", 1, True)]
+    assert apply_edits(tmp_path, edits, version=2) == "b"
+
+
+def test_list_at_start_has_the_modification_time_of_its_file(tmp_path):
+    with MockCluster(tmp_path) as mock:
+        mock.coordinator.saves_sites = True
+        os.utime(tmp_path / "cluster.toml", (1000, 1000))
+        mock.start_gateways(0)
+        wait_until(lambda: mock.log.records)
+        item = decode_attachment(*mock.log.records[0].attachments).site_list
+        assert (item.edit_frame, item.is_from_start) == (BAND.get_frame(1000), True)
