@@ -1,12 +1,21 @@
-# A destroyed receiver can keep frames open for good (open)
+# A destroyed receiver kept frames open for good
 
 **Found by.** An independent tester (a model). 20 of 34 receivers had stored an outage that filled their
 logs, and a possible 21st never returned. The logs stayed full, so a later outage was not acknowledged.
+A receiver that was retired because its key was stolen also kept answering for earlier frames.
 
-**Cause.** `classify_shortfall` closes a frame only on proof that it can have no quorum.
+**Cause.** `classify_shortfall` closes a frame only on proof that it can have no quorum. No node can tell a
+destroyed receiver from an unreachable one, and operators had no way to say which it is.
 
-**Not fixed.** Taking `roster retire` as that proof would discard acknowledged frames whenever operators
-retire unreachable receivers to resume maps (`recovery-used-later-roster.md`). It needs a new command,
-saved in the log, that declares a receiver's measurements lost.
+**Fix.** A retired receiver can be quarantined, which was an error before. Every later record lists it, and
+recovery treats it as quarantined in each frame's own roster. Results that were computed without that quarantine
+and are not yet in a record are dropped. `roster add` ends it.
 
-**Test.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`, expected to fail.
+Retirement alone cannot be the proof: operators retire unreachable receivers to resume maps, and those may
+return (`recovery-used-later-roster.md`). Closing frames when the logs fill would evict acknowledged
+measurements (`full-log-eviction.md`).
+
+**Cost.** One more record field, and a second command for the operator.
+
+**Tests.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`,
+`test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine`.

@@ -9,7 +9,6 @@ only the live maps' counts. It now asks for `recovered=true`. The API's default 
 **Frames awaiting recovery.** Beyond 32 ranges a record merges the rest, and an observation counted that whole
 range. It now subtracts the frames that have maps or never could, and is capped by the record's total.
 
-**Still open.** The log does not say which frames inside the merged range were closed later. An interval that
-covers only a part of that range can still count them. An exact count needs another record field.
+Frames that closed later inside that range: `merged-range-hid-closed-frames.md`.
 
-**Tests.** `tests/gateway/test_recovery_counts.py`; the last is an expected failure.
+**Tests.** `tests/gateway/test_recovery_counts.py`.

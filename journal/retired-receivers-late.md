@@ -8,6 +8,6 @@
 **Fix.** Recovery asks every enabled member of the frame's own roster.
 
 **Cost.** A stolen key can answer for the unrecovered frames before its retirement, as it could have
-while they were live.
+while they were live, until it is quarantined (`destroyed-receiver-keeps-frames-open.md`).
 
 **Test.** `test_retired_receiver_contributes_to_the_frames_before_its_retirement`.

@@ -40,13 +40,13 @@ class BackfillDriver:
             for _ in range(2):
                 backfill.handle_segment(holder, Segment(0, b"", records), now)
 
-    def run_frame(self, has_quorum, is_solvable):
+    def run_frame(self, has_quorum, is_solvable, status=Status.OK):
         self.serve_read()
         backfill = self.backfill
         backfill.start_pass(len(self.log), self.now)
         while frames := backfill.take_range():
             for frame in filter(is_solvable, range(*frames)):
-                backfill.add_map(MapRecord(frame, 1, Status.OK, (), ()))
+                backfill.add_result(MapRecord(frame, 1, status, (), ()))
         status = Status.OK if has_quorum else Status.INSUFFICIENT
         record = MapRecord(len(self.log), 1, status, (), ())
         record = backfill.annotate_record(record, not has_quorum)
@@ -77,6 +77,33 @@ def test_every_frame_of_600_outages_gets_one_map_across_failovers(seed):
     for _ in range(200):
         record = driver.run_frame(True, lambda _: True)
     assert record.unrecovered == ()
+    assert driver.list_mapped_frames() == list(range(len(driver.log)))
+
+
+def test_frames_that_closed_without_a_map_stay_closed_after_a_failover():
+    driver = BackfillDriver()
+    for frame in range(300):
+        driver.run_frame(frame % 3 == 2, lambda key: key % 3 == 1, Status.INSUFFICIENT)
+    driver.replace_coordinator()
+    for _ in range(50):
+        record = driver.run_frame(True, lambda _: False)
+        assert record.count_unrecovered_frames() == 100
+    for _ in range(5):
+        driver.run_frame(True, lambda _: True)
+    recovered = [item.frame for data in driver.log for item in decode_record(data).recovered]
+    assert recovered == list(range(0, 300, 3))
+
+
+@pytest.mark.parametrize("range_count", [40, 600])
+def test_reading_after_a_failover_does_not_grow_with_the_age_of_a_merged_range(range_count):
+    driver = BackfillDriver()
+    for frame in range(20_000):
+        is_outage = frame < 2 * range_count and frame % 2 == 0
+        record = MapRecord(frame, 1, Status.INSUFFICIENT if is_outage else Status.OK, (), ())
+        driver.log.append(encode_record(driver.backfill.annotate_record(record, is_outage)))
+    driver.replace_coordinator()
+    for _ in range(7000 // SEGMENT_RECORD_COUNT):
+        driver.run_frame(True, lambda _: True)
     assert driver.list_mapped_frames() == list(range(len(driver.log)))
 
 

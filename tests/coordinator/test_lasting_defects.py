@@ -215,13 +215,36 @@ def test_retired_receiver_contributes_to_the_frames_before_its_retirement(cluste
     check_maps(maps, ((0, 19),))
 
 
-@pytest.mark.xfail(strict=True, reason="no command declares a receiver's measurements lost")
 def test_frames_that_need_a_destroyed_receiver_can_be_closed(cluster):
     cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
-    run_outage(cluster, 1.5)
+    frames = run_outage(cluster, 1.5)
     cluster.change_roster(RosterAction.RETIRE, 19)
     cluster.set_connected(range(19))
+    assert cluster.run_for(5)[-1].unrecovered
+    assert "19 is not in the roster" in cluster.change_roster(RosterAction.QUARANTINE, 0, 19).error
+    assert cluster.change_roster(RosterAction.QUARANTINE, 19).error is None
     assert not cluster.run_for(5)[-1].unrecovered
+    assert cluster.closed_end_frames[0] > frames[-1]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine(cluster, has_failover):
+    frames = run_outage(cluster, 8)
+    cluster.change_roster(RosterAction.RETIRE, 19)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.run_for(0.5)
+    change_frame = cluster.change_roster(RosterAction.QUARANTINE, 19).frame
+    cluster.change_roster(RosterAction.RETIRE, 19)
+    if has_failover:
+        restart_coordinator(cluster)
+    cluster.run_for(6)
+    records = [record for record in cluster.observer.records if record.frame >= change_frame]
+    maps = [item for record in records for item in record.recovered if item.frame in frames]
+    assert 100 < len(maps) < len(frames)
+    check_maps(maps, ((0, 18),), quarantined=((19, 19),))
+    assert {item.frame for item in list_recovered_maps(cluster)} >= set(frames)
+    cluster.change_roster(RosterAction.ADD, 19)
+    check_maps(cluster.run_for(0.5), ((0, 19),))
 
 
 def test_later_duplicate_matrix_closes_no_earlier_frame(cluster):

@@ -80,9 +80,11 @@ def test_merged_range_counts_only_the_frames_that_await_recovery(tmp_path):
     assert [count_awaiting(reader, *item) for item in [(0, 16), (3, 8), (7, 12)]] == [8, 2, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="the log does not say which frames of a merged range closed")
-def test_frames_that_close_inside_a_merged_range_are_not_counted(tmp_path):
+@pytest.mark.parametrize("closed_offsets", [[(2, 4)], [(2, 4), (6, 8)], [(2, 4), (7, 10)]])
+def test_frames_that_close_inside_a_merged_range_are_not_counted(tmp_path, closed_offsets):
     log = create_merged_log()
-    log.append(unrecovered=log.records[-1].unrecovered, unrecovered_count=6)
+    build_index(log, tmp_path)
+    closed = tuple((FIRST_FRAME + start, FIRST_FRAME + stop) for start, stop in closed_offsets)
+    log.append(unrecovered=log.records[-1].unrecovered, unrecovered_count=6, closed=closed)
     reader = build_index(log, tmp_path)
-    assert count_awaiting(reader, 0, 8) + count_awaiting(reader, 8, 16) == 6
+    assert (count_awaiting(reader, 0, 8), count_awaiting(reader, 8, 16)) == (2, 4)

@@ -29,7 +29,10 @@ LATE_ROW_COUNT = 20
 _ACTION_HELP = {
     "add": "Put configured receivers on the roster.",
     "retire": "Take receivers off the roster, which lowers the count that a map needs.",
-    "quarantine": "Exclude receivers from maps. They stay on the roster.",
+    "quarantine": (
+        "Exclude receivers from maps. They stay on the roster. Retired ones are excluded from the "
+        "recovery of earlier frames, and frames that need them can then never get a map."
+    ),
     "release": "End receivers' quarantine.",
 }
 

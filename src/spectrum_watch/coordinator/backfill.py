@@ -2,11 +2,12 @@
 
 Every record lists them, and a frame leaves the list in the record that carries its map, so it can
 never get a second one. A record merges the newest ranges into one if there are too many. A new
-coordinator continues from the last record, and reads the log for each frame's roster, and to take a
-merged range apart.
+coordinator continues from the last record. It takes a merged range apart by reading the log from
+its end until the frame count matches, and then reads each frame's roster.
 """
 
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Container
@@ -17,11 +18,14 @@ from spectrum_watch.configuration import NodeId
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
 from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import (
     MAX_RECOVERED_COUNT,
+    MAX_UNRECOVERED_RANGE_COUNT,
+    FrameRanges,
     MapRecord,
     Status,
     decode_record,
@@ -30,6 +34,8 @@ from spectrum_watch.protocol.records import (
 
 MAX_LISTED_RANGE_COUNT = 32
 ANNOUNCEMENT_PERIOD_S = 0.5
+PAGE_RECORD_COUNT = 512
+"""One record in this many has an `unrecovered_page`."""
 
 
 class Backfill:
@@ -47,12 +53,17 @@ class Backfill:
         self.unrecovered_count = record.count_unrecovered_frames() if record else 0
         self._by_roster: defaultdict[Roster, FrameSet] = defaultdict(FrameSet)
         """Partitions `_unrecovered`, once `_scan` is complete."""
+        self._retired_quarantined = record.retired_quarantined if record else ()
         self._scan = LogScan(holders, self._unrecovered.list_ranges())
         self._merged_frame: int | None = None
         """From this frame on, `_unrecovered` may have frames whose maps `_scan` has yet to find."""
+        self._searched = range(0)
+        """The end of the log, as far as it is being searched for those."""
         if record and record.unrecovered_count:
             self._merged_frame = record.unrecovered[-1][0]
-            self._scan.unread.add_range(self._merged_frame, record.end_frame)
+            self._searched = range(record.frame, record.end_frame)
+            self._scan.unread = FrameSet(((record.frame, record.end_frame),))
+        self._merged_record_count = self._unpaged_frame = 0
         self._unlisted = range(0)
         """The end of a format 1 log, as far as it is being searched for its last map."""
         if (
@@ -67,6 +78,8 @@ class Backfill:
         """A heap of the ranges that the current pass has yet to try."""
         self._pass_time = -math.inf
         self._maps: list[MapRecord] = []
+        self._closing = FrameSet()
+        """The frames that can get no map, until a record says so."""
         self._closed_end_frame = 0
         self._unsaved: deque[MapRecord] = deque([record] if record and not self._unlisted else [])
         self._announcement: tuple[int, OpenFrames] | None = None
@@ -80,6 +93,14 @@ class Backfill:
         """Whether the next record can list the unrecovered frames."""
         return not self._unlisted
 
+    @property
+    def members(self) -> int:
+        """The receivers that are, or may be, in the roster of an unrecovered frame."""
+        members = 0 if self._scan.is_complete else -1
+        for roster in self._by_roster:
+            members |= roster.members
+        return members
+
     def create_read(self, connected: Container[NodeId], now: float) -> tuple[NodeId, Read] | None:
         return self._scan.create_read(connected, now)
 
@@ -88,25 +109,30 @@ class Backfill:
             return
         for record in records:
             self._apply_saved_record(record)
+        if self._merged_frame is not None:
+            self._continue_search(self._merged_frame)
         if not self._scan.is_complete:
             return
         start_frame = self._unlisted.start
         if start_frame > self._first_frame and start_frame in self._unrecovered:
             self._extend_search(max(start_frame - len(self._unlisted), self._first_frame))
         else:
-            self._unlisted, self._merged_frame = range(0), None
+            self._unlisted = range(0)
             self.unrecovered_count = self._unrecovered.count_frames()
 
     def list_rosters(self) -> list[Roster]:
         return list(self._by_roster)
 
     def get_roster(self, frame: int) -> Roster:
-        """Return the roster at an unrecovered `frame`."""
-        return next(roster for roster, frames in self._by_roster.items() if frame in frames)
+        """Return the roster at an unrecovered `frame`, with retired receivers' quarantines."""
+        roster = next(roster for roster, frames in self._by_roster.items() if frame in frames)
+        quarantined = roster.quarantined | convert_to_bitmap(self._retired_quarantined)
+        return Roster(roster.members, quarantined & roster.members)
 
     def start_pass(self, saved_end_frame: int, now: float) -> None:
         """Queue every unrecovered range again, if the previous pass is over. No job is open."""
-        if self._scan.is_complete and not (self._queue or self._maps) and now >= self._pass_time:
+        is_idle = not (self._queue or self._maps or self._closing.range_count)
+        if self._scan.is_complete and is_idle and now >= self._pass_time:
             self._pass_time = now + STABILITY_PERIOD_S
             self._queue = sorted(
                 item
@@ -125,13 +151,22 @@ class Backfill:
     def add_map(self, record: MapRecord) -> None:
         self._maps.append(record)
 
-    def close_range(self, frame: int, end_frame: int) -> None:
-        """The frames must be from `take_range`."""
-        self._remove_range(frame, end_frame)
-        self.unrecovered_count -= end_frame - frame
+    def add_result(self, record: MapRecord) -> None:
+        """`record` has frames from `take_range`. If it is `insufficient`, they can get no map."""
+        if record.status is Status.INSUFFICIENT:
+            self._closing.add_range(record.frame, record.end_frame)
+        else:
+            self.add_map(record)
 
     def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
+        if record.retired_quarantined != self._retired_quarantined:
+            self._retired_quarantined = record.retired_quarantined
+            self._maps, self._closing = [], FrameSet()  # The next pass uses the new rosters.
+        closed = self._closing.list_ranges(MAX_UNRECOVERED_RANGE_COUNT - 1)
+        for bounds in closed:
+            self._closing.remove_range(*bounds)
+            self.close_range(*bounds)
         if maps := sorted(self._maps[:MAX_RECOVERED_COUNT], key=lambda item: item.frame):
             del self._maps[:MAX_RECOVERED_COUNT]
             for item in maps:
@@ -142,8 +177,10 @@ class Backfill:
             self._unrecovered.add_range(record.frame, record.end_frame)
             self._by_roster[Roster.from_record(record)].add_range(record.frame, record.end_frame)
             self.unrecovered_count += record.frame_count
+        elif record.status is Status.INSUFFICIENT:
+            closed = *closed, (record.frame, record.end_frame)
         if self._unrecovered.range_count:
-            record = self._list_unrecovered_frames(record)
+            record = self._list_unrecovered_frames(replace(record, closed=closed))
         self._unsaved.append(record)
         if self._is_announcement_due and record.unrecovered and self._announcement is None:
             self._announcement = record.end_frame, self._describe_open_frames(record.end_frame)
@@ -172,6 +209,21 @@ class Backfill:
             frames.add_range(start_frame, self._unlisted.start)
         self._unlisted = range(start_frame, self._unlisted.stop)
 
+    def _continue_search(self, merged_frame: int) -> None:
+        """`_unrecovered` is a superset of the true frames, so an equal count makes it exact."""
+        start_frame, scan = self._searched.start, self._scan
+        is_exact = self._unrecovered.count_frames() == self.unrecovered_count
+        if is_exact or (scan.is_complete and start_frame <= merged_frame):
+            self._merged_frame, self.unrecovered_count = None, self._unrecovered.count_frames()
+            scan.unread = FrameSet(self._unrecovered.list_ranges())
+            for frames in self._by_roster.values():
+                for bounds in frames.list_ranges():
+                    scan.unread.remove_range(*bounds)
+        elif scan.is_complete:
+            first_frame = start_frame - max(len(self._searched), PAGE_RECORD_COUNT)
+            self._searched = range(max(first_frame, merged_frame), self._searched.stop)
+            scan.unread.add_range(self._searched.start, start_frame)
+
     def _apply_saved_record(self, record: MapRecord) -> None:
         if record.status is Status.INSUFFICIENT:
             frames = self._unrecovered.intersect_range(record.frame, record.end_frame)
@@ -181,6 +233,14 @@ class Backfill:
             self._remove_range(0 if self._unlisted else record.frame, record.end_frame)
         for item in record.recovered:
             self._remove_range(item.frame, item.end_frame)
+        if self._merged_frame is not None:
+            gaps = [(a[1], b[0]) for a, b in itertools.pairwise(record.unrecovered_page)]
+            for bounds in (*record.closed, *gaps):
+                self._remove_range(*bounds)
+
+    def close_range(self, frame: int, end_frame: int) -> None:
+        self._remove_range(frame, end_frame)
+        self.unrecovered_count -= end_frame - frame
 
     def _remove_range(self, frame: int, end_frame: int) -> None:
         self._unrecovered.remove_range(frame, end_frame)
@@ -207,4 +267,17 @@ class Backfill:
             merged_frame = min(merged_frame, self._merged_frame)
         exact_ranges = [item for item in ranges if item[0] < merged_frame]
         ranges = *exact_ranges, (merged_frame, self._unrecovered.end_frame)
-        return replace(record, unrecovered=ranges, unrecovered_count=self.unrecovered_count)
+        page = self._take_page(merged_frame)
+        count = self.unrecovered_count
+        return replace(record, unrecovered=ranges, unrecovered_count=count, unrecovered_page=page)
+
+    def _take_page(self, merged_frame: int) -> FrameRanges:
+        """Successive pages overlap by one range, and cycle through the merged one."""
+        self._merged_record_count += 1
+        if self._merged_record_count % PAGE_RECORD_COUNT:
+            return ()
+        start_frame = max(self._unpaged_frame, merged_frame)
+        frames = self._unrecovered.intersect_range(start_frame, self._unrecovered.end_frame)
+        page = frames.list_ranges(MAX_UNRECOVERED_RANGE_COUNT)
+        self._unpaged_frame = page[-1][0] if len(page) < frames.range_count else 0
+        return page

@@ -71,7 +71,9 @@ class ChangeSchedule:
         """The last frame in which each has priority."""
         self._deferred_requests: dict[tuple[NodeId, int], None] = {}
 
-    def accept(self, gateway: NodeId, change: Change, earliest_frame: int) -> None:
+    def accept(
+        self, gateway: NodeId, change: Change, earliest_frame: int, recovery_members: int = 0
+    ) -> None:
         """Schedule `change` at `earliest_frame` or later. No such frame may be open yet.
 
         A change that cannot be scheduled now gets no reply, and the gateway repeats it.
@@ -91,7 +93,9 @@ class ChangeSchedule:
         if change.action is not None:
             receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
             try:
-                roster = self.get_roster(frame).apply_action(change.action, receivers, self._band)
+                roster = self.get_roster(frame).apply_action(
+                    change.action, receivers, self._band, recovery_members
+                )
             except InputError as error:
                 self._add_result(gateway, change, None, str(error))
                 return

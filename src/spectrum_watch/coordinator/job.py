@@ -120,6 +120,7 @@ class Job:
             Status.INSUFFICIENT,
             convert_to_ranges(answered),
             self._list_exclusions(answered, connected),
+            retired_quarantined=self.roster.retired_quarantined,
         )
 
     def create_map(self, occupancy: Occupancy, contributors: int, connected: int) -> MapRecord:
@@ -134,6 +135,7 @@ class Job:
             supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
             iterations=len(self.exchanges),
+            retired_quarantined=self.roster.retired_quarantined,
         )
 
     def _list_exclusions(

@@ -221,7 +221,8 @@ class Coordinator(StateMachine):
         cluster_time = self._proposer.get_cluster_time(now)
         if self._scheduler and cluster_time is not None:  # Otherwise the gateway repeats it.
             next_frame = self._configuration.band.get_frame(cluster_time) + 1
-            self._changes.accept(gateway, change, max(self._scheduler.next_frame, next_frame))
+            next_frame = max(self._scheduler.next_frame, next_frame)
+            self._changes.accept(gateway, change, next_frame, self._scheduler.backfill.members)
 
     def _report_status(self) -> None:
         routing = self._routing

@@ -9,7 +9,7 @@ from typing import Self
 
 from spectrum_watch.configuration import Band, Configuration
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.bitmaps import convert_to_ranges
+from spectrum_watch.protocol.bitmaps import Ranges, convert_to_bitmap, convert_to_ranges
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Exclusion, MapRecord, compute_quorum
 from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
@@ -19,6 +19,7 @@ from spectrum_watch.recovery.statistics import Shape, get_minimum_roster_size
 class Roster:
     members: int
     quarantined: int = 0
+    """Those that are not `members` are excluded from the recovery of earlier frames."""
 
     @classmethod
     def from_configuration(cls, configuration: Configuration) -> Self:
@@ -28,7 +29,12 @@ class Roster:
 
     @classmethod
     def from_record(cls, record: MapRecord) -> Self:
-        return cls(record.get_roster(), record.get_excluded(Exclusion.QUARANTINED))
+        retired = convert_to_bitmap(record.retired_quarantined)
+        return cls(record.get_roster(), record.get_excluded(Exclusion.QUARANTINED) | retired)
+
+    @cached_property
+    def retired_quarantined(self) -> Ranges:
+        return convert_to_ranges(self.quarantined & ~self.members)
 
     @cached_property
     def enabled(self) -> int:
@@ -41,16 +47,25 @@ class Roster:
     def has_quorum(self, receivers: int) -> bool:
         return (receivers & self.enabled).bit_count() >= self.quorum
 
-    def apply_action(self, action: RosterAction, receivers: int, band: Band) -> "Roster":
-        """Return the changed roster, unless it could never produce a trustworthy map."""
-        unknown = receivers & ~self.members
-        if unknown and action in (RosterAction.QUARANTINE, RosterAction.RELEASE):
+    def apply_action(
+        self, action: RosterAction, receivers: int, band: Band, recovery_members: int = 0
+    ) -> "Roster":
+        """Return the changed roster, unless it could never produce a trustworthy map.
+
+        `recovery_members` are in the rosters of unrecovered frames. Retired ones among them can be
+        quarantined. That can close frames for good, so `receivers` must then have no member.
+        """
+        listed, unlisted = receivers & self.members, receivers & ~self.members
+        unknown = unlisted if action in (RosterAction.QUARANTINE, RosterAction.RELEASE) else 0
+        if action is RosterAction.QUARANTINE and not listed:
+            unknown &= ~(recovery_members | self.quarantined)
+        if unknown:
             raise InputError(f"receiver {convert_to_ranges(unknown)[0][0]} is not in the roster")
         match action:
             case RosterAction.ADD:
-                roster = Roster(self.members | receivers, self.quarantined)
+                roster = Roster(self.members | receivers, self.quarantined & ~unlisted)
             case RosterAction.RETIRE:
-                roster = Roster(self.members & ~receivers, self.quarantined & ~receivers)
+                roster = Roster(self.members & ~receivers, self.quarantined & ~listed)
             case RosterAction.QUARANTINE:
                 roster = Roster(self.members, self.quarantined | receivers)
             case RosterAction.RELEASE:

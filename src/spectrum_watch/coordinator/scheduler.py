@@ -130,10 +130,8 @@ class Scheduler:
     def take_records(self, now: float) -> list[MapRecord]:
         """Remove the finished frames at the head, and return their records."""
         for job in self._recovery_jobs:
-            if job.record and job.record.status is Status.INSUFFICIENT:
-                self.backfill.close_range(job.frame, job.end_frame)
-            elif job.record:
-                self.backfill.add_map(job.record)
+            if job.record and job.roster == self.backfill.get_roster(job.frame):
+                self.backfill.add_result(job.record)
         self._recovery_jobs = [job for job in self._recovery_jobs if job.record is None]
         records, jobs = [], self._jobs
         while jobs and (record := jobs[0].record):

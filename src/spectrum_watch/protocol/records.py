@@ -29,6 +29,7 @@ FRAME_LIMIT = 2**48
 Frame = Annotated[int, Meta(ge=0, lt=FRAME_LIMIT)]
 FrameRanges = tuple[tuple[Frame, Frame], ...]
 """Ascending, disjoint, half-open ranges."""
+_FrameRanges = Annotated[FrameRanges, Meta(max_length=MAX_UNRECOVERED_RANGE_COUNT)]
 _Ranges = Annotated[tuple[tuple[ReceiverId, ReceiverId], ...], Meta(max_length=MAX_RECEIVER_COUNT)]
 _PerChannel = Annotated[tuple[int, ...], Meta(max_length=32_768)]
 
@@ -68,7 +69,7 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     iterations: int = 0
     attachments: Annotated[tuple[bytes, ...], Meta(max_length=MAX_ATTACHMENT_COUNT)] = ()
     """Administrative changes that take effect at `frame`. Only gateways interpret them."""
-    unrecovered: Annotated[FrameRanges, Meta(max_length=MAX_UNRECOVERED_RANGE_COUNT)] = ()
+    unrecovered: _FrameRanges = ()
     """The `insufficient` frames, up to this record's end, that may still get a recovered map.
     If `unrecovered_count` is set, the last range also has other frames between those."""
     recovered: Annotated[tuple["MapRecord", ...], Meta(max_length=MAX_RECOVERED_COUNT)] = ()
@@ -82,6 +83,13 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """An encoded `Checkpoint` of earlier records."""
     unrecovered_count: Frame = 0
     """How many frames may still get a recovered map, or 0 if `unrecovered` has only those."""
+    retired_quarantined: _Ranges = ()
+    """Receivers that were quarantined after their retirement. No recovered map uses them."""
+    closed: _FrameRanges = ()
+    """`insufficient` frames that can get no map from this record on. It is complete whenever
+    `unrecovered` is not empty, except in the records of release 0.3.0 and earlier."""
+    unrecovered_page: _FrameRanges = ()
+    """Consecutive ranges from within a merged one. No frame between them can get a map."""
 
     @property
     def end_frame(self) -> int:

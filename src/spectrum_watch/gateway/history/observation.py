@@ -7,19 +7,29 @@ from spectrum_watch.gateway.history import counts
 from spectrum_watch.gateway.history.database import read_position
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.records import MapRecord, Status
 
 
 def index_unrecoverable(database: sqlite3.Connection, records: list[MapRecord]) -> None:
-    """Note the `insufficient` records that can get no map, since a merged range may span them."""
-    rows = [
-        (record.frame, record.end_frame)
-        for record in records
-        if record.status is Status.INSUFFICIENT
-        and record.unrecovered
-        and record.unrecovered[-1][1] <= record.frame
-    ]
-    database.executemany("INSERT INTO unrecoverable VALUES (?, ?)", rows)
+    """Note the `insufficient` frames that can get no map, since a merged range may span them."""
+    frames = FrameSet()
+    for record in records:
+        for bounds in record.closed:
+            frames.add_range(*bounds)
+        is_unlisted = record.unrecovered and record.unrecovered[-1][1] <= record.frame
+        if record.status is Status.INSUFFICIENT and is_unlisted:  # 0.3.0 has no `closed`.
+            frames.add_range(record.frame, record.end_frame)
+    for start, stop in frames.list_ranges():
+        # A failover reopens the frames that 0.3.0 closed, so rows can overlap the new range.
+        rows = database.execute(
+            "SELECT * FROM unrecoverable WHERE frame < :stop AND end_frame > :start AND frame >= "
+            "(SELECT coalesce(max(frame), 0) FROM unrecoverable WHERE frame <= :start)",
+            {"start": start, "stop": stop},
+        ).fetchall()
+        database.executemany("DELETE FROM unrecoverable WHERE frame = ? AND end_frame = ?", rows)
+        starts, stops = zip((start, stop), *rows, strict=True)
+        database.execute("INSERT INTO unrecoverable VALUES (?, ?)", (min(starts), max(stops)))
 
 
 def read_observation(
