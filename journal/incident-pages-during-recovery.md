@@ -11,6 +11,6 @@ change both.
 lists the others by key.
 
 **Cost.** The cursor grows by a few bytes for each listed incident that is ongoing or follows such an outage, in
-every sort.
+every sort. [A later fix](incident-cursor-exceeded-url-limit.md) replaced this.
 
 **Test.** `test_pages_list_each_incident_once_across_a_recovery` in `tests/gateway/test_incident_rules.py`.

@@ -183,10 +183,7 @@ def add_bursts(log, burst_count):
 
 @pytest.mark.parametrize("is_descending", [False, True])
 @pytest.mark.parametrize("sort", ["start", "duration"])
-def test_cursor_is_bounded_while_an_outage_awaits_recovery(
-    log, tmp_path, monkeypatch, sort, is_descending
-):
-    monkeypatch.setattr("spectrum_watch.gateway.history.incidents.MAX_CURSOR_KEYS", 4)
+def test_cursor_is_bounded_while_an_outage_awaits_recovery(log, tmp_path, sort, is_descending):
     add_bursts(log, 3)
     add_frames(log, 1, is_outage=True)
     add_bursts(log, 14)
@@ -204,10 +201,24 @@ def test_cursor_is_bounded_while_an_outage_awaits_recovery(
     assert (len(ids), len(set(ids)), cursor) == (18, 18, None)
 
 
-@pytest.mark.xfail(strict=True, reason="past MAX_CURSOR_KEYS, ended incidents count as final")
-def test_long_list_has_each_incident_once_across_a_recovery(log, tmp_path, monkeypatch):
-    monkeypatch.setattr("spectrum_watch.gateway.history.incidents.MAX_CURSOR_KEYS", 1)
-    test_pages_list_each_incident_once_across_a_recovery(log, tmp_path, 30, "start", True)
+@pytest.mark.parametrize(("sort", "is_descending"), [("start", True), ("duration", False)])
+def test_long_list_has_each_incident_once_across_a_recovery(
+    log, tmp_path_factory, sort, is_descending
+):
+    """Recovery moves 1,500 ended incidents. The second page comes from another gateway."""
+    channels = range(0, 60, 2)
+    for _ in range(50):
+        add_frames(log, 1, channels[::2], is_outage=True)
+        add_frames(log, 1, channels)
+        add_frames(log, 22)
+    options = {"sort": sort, "is_descending": is_descending}
+    query = IncidentQuery(range(FIRST_FRAME, log.end_frame), range(64), limit=1210, **options)
+    page = json.loads(read_incidents(build_index(log, tmp_path_factory.mktemp("index")), query))
+    add_frames(log, 1, recovered=list(log.awaited))
+    reader = build_index(log, tmp_path_factory.mktemp("index"), seed=1)
+    remaining = list_incidents(reader, cursor=page["next_cursor"], **options)
+    ids = [item["id"] for item in page["incidents"] + remaining]
+    assert len(ids) == len(set(ids)) == page["total_count"] == 1500
 
 
 def test_malformed_cursor_is_refused(log, tmp_path):

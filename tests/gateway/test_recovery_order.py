@@ -1,8 +1,11 @@
 """Whatever the order of recovery, alerts and incidents end up as one pass over the maps gives."""
 
+import dataclasses
 import json
 import random
 from collections import Counter
+from itertools import islice
+from typing import get_args
 
 import pytest
 from msgspec.structs import replace
@@ -20,6 +23,7 @@ FIRST_FRAME, FRAME_COUNT, HOLD_FRAMES = 1_000_700, 900, 20
 SLOW_BAND = replace(BAND, frame_period_ms=100)
 SINGLE_CHANNELS, ADJACENT_CHANNELS = (2, 5, 8, 11), (20, 21)
 CHANNELS = SINGLE_CHANNELS + ADJACENT_CHANNELS
+STATES = get_args(api.IncidentState)
 
 
 def list_alerts(reader):
@@ -30,7 +34,7 @@ def list_alerts(reader):
 def list_incidents(reader, **options):
     frames = range(reader.configuration.first_frame, reader.get_end_frame())
     defaults = {"frames": frames, "channels": range(64), "is_descending": False}
-    query = IncidentQuery(states=("new", "acknowledged", "suppressed"), **defaults | options)
+    query = IncidentQuery(states=STATES, **defaults | options)
     return json.loads(read_incidents(reader, query))["incidents"]
 
 
@@ -162,3 +166,31 @@ def test_alerts_and_incidents_agree_with_the_final_maps(tmp_path_factory, seed):
     assert saved_notes == Counter(list(scenario.notes))
     rebuilt = build_index(log, tmp_path_factory.mktemp("rebuilt"), seed)
     assert (list_alerts(rebuilt), list_incidents(rebuilt)) == (alerts, incidents)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_pages_list_each_incident_once_while_the_log_grows(tmp_path_factory, seed):
+    """Pages alternate between two gateways, whose batches differ."""
+    scenario, generator = Scenario(seed, tmp_path_factory.mktemp("index")), random.Random(seed)
+    log = MemoryLog(scenario.log.configuration)
+    directories = [tmp_path_factory.mktemp("index") for _ in range(2)]
+    records, lists = iter(scenario.log.records), []
+    for number in range(FRAME_COUNT // 10):
+        for record in islice(records, 10):
+            log.append_record(record)
+        reader = build_index(log, directories[number % 2], number)
+        sort = generator.choice(get_args(api.IncidentSort))
+        query = IncidentQuery(
+            range(FIRST_FRAME, log.end_frame), range(64), STATES, sort=sort, limit=3
+        )
+        query = dataclasses.replace(query, is_descending=generator.random() < 0.5)
+        current_ids = {item["id"] for item in list_incidents(reader)}
+        unfinished, lists = [*lists, (query, current_ids, [])], []
+        for query, initial_ids, ids in unfinished:
+            page = json.loads(read_incidents(reader, query))
+            ids += [item["id"] for item in page["incidents"]]
+            if cursor := page["next_cursor"]:
+                lists.append((dataclasses.replace(query, cursor=cursor), initial_ids, ids))
+            else:
+                assert len(ids) == len(set(ids))
+                assert initial_ids & current_ids <= set(ids) <= initial_ids

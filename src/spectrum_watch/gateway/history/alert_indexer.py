@@ -77,7 +77,7 @@ class AlertIndexer:
         row = block_frame, compress(self._live.encode_checkpoint())
         database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
         for record in records:
-            self._keys.start_record(record.frame)
+            self._incidents.start_record(record.frame)
             if record.attachments:
                 attachments = index_attachments(database, record)
                 self._keys.is_legacy = is_legacy_frame(database, record.frame)

@@ -82,6 +82,11 @@ CREATE INDEX incidents_by_end ON incidents (hold_end_frame);
 CREATE INDEX suppressions ON incidents (suppressed_until_frame)
     WHERE suppressed_until_frame IS NOT NULL;
 CREATE INDEX incidents_by_delivery ON incidents (delivery_frame, delivery_number);
+CREATE TABLE incident_revisions (
+    change_frame INTEGER, log_frame INTEGER, number INTEGER, start_frame INTEGER,
+    end_frame INTEGER, hold_end_frame INTEGER, first_channel INTEGER, peak_score_tenths INTEGER,
+    alert_count INTEGER, PRIMARY KEY (change_frame, log_frame, number)
+) WITHOUT ROWID;
 CREATE TABLE incident_aliases (
     frame INTEGER, number INTEGER, target_frame INTEGER, target_number INTEGER,
     PRIMARY KEY (frame, number)

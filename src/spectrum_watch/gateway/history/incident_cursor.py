@@ -16,12 +16,10 @@ MAX_DECODED_BYTES = 1 << 20
 class IncidentCursor(msgspec.Struct, array_like=True):
     end_frame: Frame
     """The index's end at the first page. Incidents that were opened later are not listed."""
-    settled_frame: Frame
-    """An incident whose hold ended before it cannot change, through live or recovered maps."""
     position: tuple[Frame, Frame, Frame] | None = None
-    """The sort value and key of the last listed incident whose sort value is final."""
+    """The sort value at `end_frame` and the key of the last listed incident that had ended then."""
     listed_keys: list[tuple[Frame, Frame]] = []
-    """The other listed incidents."""
+    """The listed incidents that were ongoing then: about one per channel at most."""
 
 
 def encode_cursor(cursor: IncidentCursor) -> str:

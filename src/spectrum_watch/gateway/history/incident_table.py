@@ -4,6 +4,7 @@ import sqlite3
 from bisect import bisect_right
 from itertools import pairwise
 from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -87,6 +88,17 @@ class Suppression(msgspec.Struct, array_like=True, gc=False):
     last_channel: int
 
 
+class Revision(NamedTuple):
+    """The values of an incident that decide its position in a list."""
+
+    start_frame: int
+    end_frame: int
+    hold_end_frame: int
+    first_channel: int
+    peak_score_tenths: int
+    alert_count: int
+
+
 class Incident(msgspec.Struct, array_like=True, gc=False):
     key: Key
     spans: list[Span]
@@ -121,6 +133,14 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
         for span in self.spans[1:]:
             total.add_part(span)
         return total
+
+    def compute_revision(self) -> Revision:
+        return Revision(
+            *(self.start_frame, self.end_frame, self.hold_end_frame),
+            min(min(span.channels) for span in self.spans),
+            max(span.peak_score_tenths for span in self.spans),
+            sum(span.alert_count for span in self.spans),
+        )
 
     def get_channel_range(self) -> range:
         channels = self.sum_spans().channels
@@ -180,6 +200,28 @@ class IncidentTable:
         self._database = database
         self._loaded: dict[Key, Incident] = {}
         self._latest: dict[int, Incident | None] = {}
+        self._log_frame = 0
+        self._revisions: dict[Key, Revision] = {}
+        """The incidents that the record at `_log_frame` can change, as they were before."""
+
+    def start_record(self, log_frame: int) -> None:
+        self.write_revisions()
+        self._log_frame = log_frame
+
+    def write_revisions(self) -> None:
+        """Keep the previous values of each changed incident that had ended, or now has."""
+        for key, previous in self._revisions.items():
+            current = self._loaded[key].compute_revision() if key in self._loaded else previous
+            has_ended = min(previous.hold_end_frame, current.hold_end_frame) < self._log_frame
+            if has_ended and current != previous:
+                statement = "INSERT INTO incident_revisions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
+                self._database.execute(statement, (self._log_frame, *key, *previous))
+        self._revisions.clear()
+
+    def _track_incident(self, incident: Incident) -> Incident:
+        if incident.key not in self._revisions:
+            self._revisions[incident.key] = incident.compute_revision()
+        return incident
 
     def write_loaded(self) -> None:
         for incident in self._loaded.values():
@@ -202,14 +244,14 @@ class IncidentTable:
 
     def load_incident(self, key: Key) -> Incident | None:
         if key in self._loaded:
-            return self._loaded[key]
+            return self._track_incident(self._loaded[key])
         key = resolve_alias(self._database, key)
         return next(iter(self.load_incidents("log_frame = ? AND number = ?", *key)), None)
 
     def load_incidents(self, clause: str, *values: object) -> list[Incident]:
         """`clause` sees each incident as it was last written."""
         stored = select_incidents(self._database, clause, *values)
-        return [self._loaded.setdefault(item.key, item) for item in stored]
+        return [self._track_incident(self._loaded.setdefault(item.key, item)) for item in stored]
 
     def replace_with_alias(self, key: Key, target_key: Key) -> None:
         del self._loaded[key]
@@ -246,7 +288,10 @@ class IncidentTable:
     def find_latest(self, channel: int) -> Incident | None:
         if channel not in self._latest:
             self._latest[channel] = self.find_previous(channel, FRAME_LIMIT)
-        return self._latest[channel]
+        incident = self._latest[channel]
+        if incident and incident.hold_end_frame < self._log_frame:
+            self._track_incident(incident)
+        return incident
 
 
 def read_settings(database: sqlite3.Connection) -> Settings:

@@ -48,7 +48,12 @@ class IncidentTracker:
         self._states = IncidentStates(self._table, keys)
         self.regrouper = IncidentRegrouper(self._table, self._states, keys)
 
+    def start_record(self, log_frame: int) -> None:
+        self._keys.start_record(log_frame)
+        self._table.start_record(log_frame)
+
     def save(self) -> None:
+        self._table.write_revisions()
         self._table.write_loaded()
 
     def add_attachment(self, frame: int, attachment: Attachment, hops: HopFilter) -> None:

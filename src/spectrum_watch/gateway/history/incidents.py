@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
 from spectrum_watch.gateway.history.hopping import count_hop_frames, read_first_held_key
@@ -29,7 +30,6 @@ from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 HOP_ORIGIN_FRAMES = 6000
-MAX_CURSOR_KEYS = 1000
 
 _SORT_EXPRESSIONS: dict[api.IncidentSort, str] = {
     "start": "start_frame",
@@ -96,54 +96,40 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
 def _select_page(
     database: sqlite3.Connection, query: IncidentQuery, clause: str, values: list[object]
 ) -> tuple[list[Incident], str | None]:
-    """Return the next incidents that match `clause`, and the cursor after them."""
-    cursor = decode_cursor(query.cursor) if query.cursor else _create_cursor(database)
+    """Return the next incidents that match `clause`, and the cursor after them.
+
+    An incident that had ended at the first page is sorted by its values of that time.
+    """
+    end_frame = _get_end_frame(database)
+    cursor = decode_cursor(query.cursor) if query.cursor else IncidentCursor(end_frame)
+    if cursor.end_frame > end_frame:
+        raise UnavailableError("this gateway's index has not reached the list's first page")
     listed_keys = set(cursor.listed_keys)
     database.create_function("is_listed", 2, lambda *key: key in listed_keys)
-    columns = f"{_SORT_EXPRESSIONS[query.sort]}, log_frame, number"
-    order = f"{columns.replace(',', ' DESC,')} DESC" if query.is_descending else columns
-    is_final = f"hold_end_frame < {cursor.settled_frame}"
-    operator = "<" if query.is_descending else ">"
+    value = _SORT_EXPRESSIONS[query.sort]
+    columns = "coalesce(previous_value, current_value), log_frame, number"
+    direction, operator = ("DESC", "<") if query.is_descending else ("ASC", ">")
+    had_ended = f"coalesce(previous_hold_end_frame, hold_end_frame) < {cursor.end_frame}"
     is_ahead = f"({columns}) {operator} {cursor.position}" if cursor.position else "1"
     rows = database.execute(
-        f"SELECT data, {is_final}, {columns} FROM incidents WHERE {clause} AND log_frame < ? "
-        f"AND ({is_ahead} OR NOT {is_final}) AND NOT is_listed(log_frame, number) "
-        f"ORDER BY {order} LIMIT ?",
-        (*values, cursor.end_frame, query.limit + 1),
+        f"SELECT data, {had_ended}, {columns} "
+        f"FROM (SELECT *, {value} AS current_value FROM incidents) LEFT JOIN ("
+        f"SELECT min(change_frame), log_frame, number, {value} AS previous_value, "
+        "hold_end_frame AS previous_hold_end_frame FROM incident_revisions "
+        f"WHERE change_frame >= {cursor.end_frame} GROUP BY log_frame, number"
+        f") USING (log_frame, number) WHERE {clause} AND log_frame < {cursor.end_frame} "
+        f"AND ({is_ahead} OR NOT {had_ended}) AND NOT is_listed(log_frame, number) "
+        f"ORDER BY 3 {direction}, 4 {direction}, 5 {direction} LIMIT ?",
+        (*values, query.limit + 1),
     ).fetchall()
     for row in rows[: query.limit]:
         if row[1]:
             cursor.position = row[2:]
         else:
             cursor.listed_keys.append(row[3:])
-    if len(cursor.listed_keys) > MAX_CURSOR_KEYS and len(rows) > query.limit:
-        # The cursor must fit in a URL, so `position` replaces the keys of ended incidents.
-        last = rows[query.limit - 1][2:]
-        cursor.position = (min if query.is_descending else max)(last, cursor.position or last)
-        cursor.settled_frame = cursor.end_frame
-        listed_keys.update(cursor.listed_keys)
-        cursor.listed_keys = database.execute(
-            "SELECT log_frame, number FROM incidents WHERE log_frame BETWEEN ? AND ? "
-            f"AND (hold_end_frame >= ? OR ({columns}) {operator} {cursor.position}) "
-            "AND is_listed(log_frame, number)",
-            (min(listed_keys)[0], max(listed_keys)[0], cursor.settled_frame),
-        ).fetchall()
     cursor.listed_keys.sort()
     next_cursor = encode_cursor(cursor) if len(rows) > query.limit else None
     return [decode_incident(row[0]) for row in rows[: query.limit]], next_cursor
-
-
-def _create_cursor(database: sqlite3.Connection) -> IncidentCursor:
-    """Incidents are settled up to the first outage that awaits a map or a replay."""
-    position = read_position(database)
-    assert position is not None
-    frames = [frame for (frame,) in database.execute("SELECT frame FROM replays")]
-    frames += [frame for frame, _ in position.unrecovered]
-    (settled_frame,) = database.execute(
-        "SELECT coalesce(max(frame), ?) FROM outages WHERE frame <= ?",
-        (position.end_frame, min(frames, default=None)),
-    ).fetchone()
-    return IncidentCursor(position.end_frame, settled_frame)
 
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
