@@ -25,27 +25,35 @@ def count_unsaturated_frames(world, matrices, frame_count):
     return sum(not solution.occupancy.saturated for solution in solutions[3:])
 
 
-def count_leakage_mismatches(distance):
-    """Each column leaks 0.15 into those at `distance`, which is also the carriers' spacing."""
-    world = replace(CARRIERS, mast_spacing=distance)
-    matrices = create_matrices(world)
-    for matrix in matrices:
-        matrix += 0.15 * (np.roll(matrix, distance, axis=1) + np.roll(matrix, -distance, axis=1))
-    frames, _ = create_frames(world, matrices, 20)
+def add_leakage(matrices, distance):
+    matrices += 0.15 * (np.roll(matrices, distance, axis=2) + np.roll(matrices, -distance, axis=2))
+
+
+def count_mismatches(matrices, frames):
     expected = Reference(matrices, thread_count=1).run(frames)
     pairs = zip(Fleet(matrices).solve_stream(frames), expected, strict=True)
     return sum(solution.occupancy.channels != result.channels for solution, result in pairs)
 
 
-def test_weak_leakage_into_adjacent_channels_matches_the_reference():
-    assert count_leakage_mismatches(distance=1) == 0
+@pytest.mark.parametrize(("distance", "is_shuffled"), [(1, False), (8, False), (8, True)])
+def test_weak_leakage_matches_the_reference(distance, is_shuffled):
+    """`distance` is also the carriers' spacing. Shuffled channels leak at no common distance."""
+    world = replace(CARRIERS, mast_spacing=distance)
+    matrices = create_matrices(world)
+    add_leakage(matrices, distance)
+    frames, _ = create_frames(world, matrices, 20)
+    if is_shuffled:
+        matrices = matrices[:, :, np.random.default_rng(0).permutation(world.channel_count)]
+    assert count_mismatches(matrices, frames) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="sketches hold signed correlations up to distance 3"
-)
-def test_weak_leakage_into_distant_channels_matches_the_reference():
-    assert count_leakage_mismatches(distance=8) == 0
+def test_weak_channel_that_wins_by_leakage_matches_the_reference():
+    """Channel 140 wins SOMP's first step, and looks idle once 100 and 180 are fitted."""
+    matrices = create_matrices(replace(CARRIERS, channel_count=1024))
+    add_leakage(matrices, 40)
+    noise = np.random.default_rng(0).standard_normal((20, *matrices.shape[:2]), np.float32)
+    frames = noise + matrices[:, :, [100, 140, 180]] @ np.array([1.2, 0.6, 1.2], np.float32)
+    assert count_mismatches(matrices, frames) == 0
 
 
 @pytest.mark.parametrize("family", ["filtered", "mirrored", "sparse"])

@@ -6,8 +6,10 @@ with the other columns, each with a pseudo-random sign that the whole fleet shar
 holds, its mean over the receivers is 0 and its variance is about 2 N / M^2.
 `kernels/coherence.py` tests both.
 
-Adjacent channels with equal amplitudes add in phase, so their correlation matters long before its
-square shows. Each code therefore also holds the column's signed correlations with its neighbours.
+Channels with equal amplitudes add in phase, so their correlation matters long before its square
+shows. Each code therefore also holds the column's signed correlations with its neighbours, and at
+any distance where the whole matrix leaks. Other pairs are covered by the *candidate sketches*
+(`kernels/answers.py`), which sum only over a query's candidates, and so have little noise.
 """
 
 import hashlib
@@ -22,6 +24,9 @@ _FLEET_SKETCH_COUNT = 12_000
 """Over all candidates and receivers. Fewer receivers average less noise, so each returns more."""
 _NEIGHBOUR_WEIGHTS = (1.0, 0.5, 0.5)
 """Of the signed correlations with the columns at distances 1, 2 and 3."""
+_MAX_LEAKING_DISTANCE_COUNT = 2
+_LEAKAGE_FACTOR = 9.0
+"""A distance leaks if its summed correlation is this multiple of the median one's: 6 sigma."""
 _FULL_WEIGHT_RATIO = 16
 """Under this N / M the weights shrink, so that they add less than 10% to a sketch's variance."""
 
@@ -55,11 +60,24 @@ def _sum_neighbour_correlations(columns: NDArray[np.float32]) -> NDArray[np.floa
     channel_count, projection_count = columns.shape
     scale = min(channel_count / projection_count / _FULL_WEIGHT_RATIO, 1) ** 0.5
     sums = np.zeros(channel_count, np.float32)
-    for distance, weight in enumerate(_NEIGHBOUR_WEIGHTS, 1):
+    weights = dict(enumerate(_NEIGHBOUR_WEIGHTS, 1))
+    weights |= dict.fromkeys(_find_leaking_distances(columns), 1.0)
+    for distance, weight in weights.items():
         correlations = scale * weight * np.vecdot(columns[:-distance], columns[distance:])
         sums[:-distance] += correlations
         sums[distance:] += correlations
     return sums[:, None]
+
+
+def _find_leaking_distances(columns: NDArray[np.float32]) -> list[int]:
+    """Return the distances at which the columns' mean correlation stands out from all others."""
+    count = len(columns)
+    spectra = np.fft.rfft(columns - columns.mean(axis=0), 2 * count, axis=0)
+    totals = np.fft.irfft(np.vecdot(spectra, spectra).real)[1:count]
+    magnitudes = np.abs(totals) / np.sqrt(np.arange(count - 1, 0, -1))
+    limit = _LEAKAGE_FACTOR * np.median(magnitudes)
+    indices = np.argsort(-magnitudes)[:_MAX_LEAKING_DISTANCE_COUNT].tolist()
+    return [index + 1 for index in indices if magnitudes[index] > limit]
 
 
 def choose_sketch_count(candidate_count: int, contributor_count: int) -> int:

@@ -44,7 +44,7 @@ class Iteration:
                 law = build_width(shape.projection_count, query.proposal_threshold).law
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
             end = query.layout.coarse_count
-            start = end - len(query.ordered_candidates) * query.sketch_count
+            start = end - 2 * len(query.ordered_candidates) * query.sketch_count
             is_coherent, sparsity = detect_coherence(
                 total.moments[start:end], total.moments[end + start : 2 * end], query.sketch_count,
                 count, shape.projection_count, shape.channel_count,

@@ -10,6 +10,7 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     per ordered candidate: its term with only its predecessors fitted
     uint8     MEMBERS: each member's leave-one-out term. UNORDERED: each unordered candidate's term
     uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
+    uint8     per ordered candidate: as many sketches of its correlations with the other candidates
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -48,6 +49,8 @@ MAX_COARSE_CODE = 255
 MAX_LEVEL_CODE = 65535
 MAX_PRECISE_CODE = 2**24 - 1
 """As fine as the reference's float32 arithmetic. The squares of 65,536 codes sum within uint64."""
+CANDIDATE_SKETCH_LIMIT = 4.0
+"""The largest magnitude of a candidate sketch: 4 sigma with M candidates."""
 LEVEL_OFFSET_DB = 1100
 LEVEL_CODES_PER_DB = 32
 THRESHOLD_CODES_PER_TERM = 256
@@ -102,7 +105,7 @@ class Query:
     @cached_property
     def layout(self) -> Layout:
         ordered_count = len(self.ordered_candidates)
-        coarse_count = ordered_count * (1 + self.sketch_count)
+        coarse_count = ordered_count * (1 + 2 * self.sketch_count)
         level_count = precise_count = scan_count = 0
         for members, reports in self.states:
             if reports & REPORT_MEMBERS:

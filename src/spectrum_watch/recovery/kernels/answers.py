@@ -30,6 +30,7 @@ from spectrum_watch.recovery.kernels.proposals import (
     write_proposals,
 )
 from spectrum_watch.recovery.query import (
+    CANDIDATE_SKETCH_LIMIT,
     HEADER_FIELD_COUNT,
     LEVEL_CODES_PER_DB,
     LEVEL_OFFSET_DB,
@@ -50,6 +51,9 @@ from spectrum_watch.recovery.query import (
     THRESHOLD_CODES_PER_TERM,
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
+
+_MAX_SKETCHED_UNORDERED_COUNT = 24
+"""A query lists those that stand out first. Each one adds noise to the candidate sketches."""
 
 
 def compute_max_answer_size(channel_count: int) -> int:
@@ -137,6 +141,7 @@ def write_answer(
     for channel in ordered:
         for index in range(words[5]):
             output[coarse_offset], coarse_offset = sketches[channel, index], coarse_offset + 1
+    _write_candidate_sketches(words, columns, residual, output[coarse_offset:])
     return int(size)
 
 
@@ -175,7 +180,8 @@ def _measure_answer(
     is_valid = True
     for index in range(len(ordered) + len(unordered)):
         is_valid &= words[HEADER_FIELD_COUNT + index] < channel_count
-    coarse_count, level_count, precise_count, scan_count = len(ordered) * (1 + words[5]), 0, 0, 0
+    coarse_count = len(ordered) * (1 + 2 * words[5])
+    level_count = precise_count = scan_count = 0
     for state in states:
         member_count = 0
         for index in range(16 * len(state) - 16):
@@ -274,3 +280,33 @@ def _write_unordered_terms(
     for index in range(len(unordered)):
         cosine = compute_dot(residual, columns[unordered[index]]) * scale
         output[index] = _encode_term(cosine, MAX_COARSE_CODE)
+
+
+@compile_leaf
+def _write_candidate_sketches(words: Words, columns: Columns, total: Floats, output: Bytes) -> None:
+    """Correlate each ordered candidate with signed sums of the other candidates' columns.
+
+    The signs are odd Walsh functions of the index. They sum to about 0, which cancels the
+    correlation of 1 / M that all whitened non-negative columns have. `total` is scratch space.
+    """
+    ordered_count, sketch_count = words[0] + 0, words[5] + 0
+    count = ordered_count + min(words[1] + 0, _MAX_SKETCHED_UNORDERED_COUNT)
+    channels = words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + count]
+    for sketch in range(sketch_count):
+        for row in range(len(total)):
+            total[row] = 0
+        for index, channel in enumerate(channels):
+            sign, column = _get_sign(index, sketch), columns[channel]
+            for row in range(len(total)):
+                total[row] += sign * column[row]
+        for index in range(ordered_count):
+            value = compute_dot(total, columns[channels[index]]) - _get_sign(index, sketch)
+            fraction = max(value / CANDIDATE_SKETCH_LIMIT + 1, 0.0) / 2
+            code = _encode_term(math.sqrt(fraction), MAX_COARSE_CODE)
+            output[index * sketch_count + sketch] = code
+
+
+@compile_leaf
+def _get_sign(index: int, sketch: int) -> float:
+    bits = index & (2 * sketch + 1)
+    return 1.0 - 2 * ((bits ^ bits >> 1 ^ bits >> 2 ^ bits >> 3) & 1)
