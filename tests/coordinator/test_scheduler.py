@@ -382,6 +382,15 @@ def test_frozen_aggregator_is_given_up_within_the_budget(cluster):
     check_history(cluster)
 
 
+@pytest.mark.parametrize("pause_s", [0.06, 0.15, 0.5])
+def test_isolated_pauses_demote_no_aggregator(cluster, pause_s):
+    for _ in range(3):
+        cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].pause(pause_s)
+        cluster.run_for(1)
+        assert cluster.observer.status.slow_aggregators == []
+    check_history(cluster)
+
+
 def test_slow_aggregator_loses_its_receivers_until_it_has_recovered(cluster):
     for _ in range(20):
         cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)

@@ -5,7 +5,8 @@ are disjoint by construction and an aggregator loses its work without any receiv
 """
 
 import math
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 from statistics import median_low
 
 from spectrum_watch.aggregation.deadline import Deadlines
@@ -16,6 +17,8 @@ from spectrum_watch.protocol.fusion import Membership
 
 QUEUEING_WEIGHT = 1 / 8
 """Of each poll in an aggregator's mean queueing delay."""
+POLL_SAMPLE_COUNT, RECURRENCE_COUNT = 16, 4
+"""A delay is recurrent if `RECURRENCE_COUNT` of the latest independent polls had it."""
 SLOW_FACTOR = 3
 SLOW_BUDGET_FRACTION = 1 / 25
 """An aggregator is slow if that delay exceeds `SLOW_FACTOR` times its peers' by this much."""
@@ -45,6 +48,12 @@ class _AggregatorView:
     is_responsive: bool = True
     min_round_trip_s: float = math.inf
     queueing_s: float = 0.0
+    samples_s: deque[float] = field(
+        default_factory=lambda: deque([0.0] * POLL_SAMPLE_COUNT, POLL_SAMPLE_COUNT)
+    )
+    """Queueing delays of polls that were not in flight together, so that a pause gives one."""
+    sampled_at: float = -math.inf
+    recurrent_delay_s: float = 0.0
     path_delay_s: float = 0.0
     """The round trip through it to its median receiver, without queueing."""
     receiver_queueing_s: float | None = None
@@ -93,20 +102,22 @@ class Routing:
         # When an overload begins, the first late answer arrives while the peers' are outstanding.
         delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
         delay_s = median_low(delays_s or [0])
-        limit_s = SLOW_FACTOR * delay_s + SLOW_BUDGET_FRACTION * self._budget_s
+        recurrent_delay_s = median_low([v.recurrent_delay_s for v in self._views.values()] or [0])
+        peer_delay_s = max(delay_s, recurrent_delay_s)
+        limit_s = SLOW_FACTOR * peer_delay_s + SLOW_BUDGET_FRACTION * self._budget_s
         path_delay_s = median_low([v.path_delay_s for v in self._views.values()] or [0])
         path_limit_s = SLOW_FACTOR * path_delay_s + DISTANT_BUDGET_FRACTION * self._budget_s
         # Silence proves more, and sooner, while the peers answer.
         silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
         timeout_s = min(self._timeout_s + 2 * usual_s, silence_s) + contention_delay_s
-        is_overloaded = delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
+        is_overloaded = peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
         free_count = 0 if is_overloaded else math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
         free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
-            excess_s = max(view.queueing_s - limit_s, view.path_delay_s - path_limit_s)
+            excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
             is_slow = excess_s > contention_delay_s
             if is_slow and (free_count > 0 or view.demoted_until is not None):
                 if view.demoted_until is None:
@@ -141,6 +152,10 @@ class Routing:
             view.path_delay_s = view.min_round_trip_s + membership.path_delay_s
             queueing_s = round_trip_s - view.min_round_trip_s
             view.queueing_s += QUEUEING_WEIGHT * (queueing_s - view.queueing_s)
+            if membership.poll_sent_at >= view.sampled_at:
+                view.samples_s.append(queueing_s)
+                view.sampled_at = now
+                view.recurrent_delay_s = sorted(view.samples_s)[-RECURRENCE_COUNT]
         if membership.round_trips_ms:
             self.round_trips_ms |= membership.round_trips_ms
             self._has_new_round_trips = True
