@@ -339,13 +339,24 @@ def test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttle
     assert get_backlog_s(cluster) < 1
 
 
-@pytest.mark.xfail(strict=True, reason="live frames that take 2 s fill the window of 192")
 def test_recovery_advances_while_a_throttled_fleet_solves_hard_frames(monkeypatch, cluster):
     run_outage(cluster, 3)
     require_iterations(monkeypatch, 7)
     cluster.set_connected(range(RECEIVER_COUNT))
     run_throttled(cluster, 15)
     assert cluster.observer.records[-1].unrecovered == ()
+    assert get_backlog_s(cluster) < 3
+
+
+def test_recovery_keeps_pace_while_every_radio_is_too_late_for_live_maps(monkeypatch, cluster):
+    require_iterations(monkeypatch, 2)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.3)
+    cluster.get_outcome = lambda _, frame: (
+        Outcome.STORED if frame < cluster.current_frame - 200 else Outcome.DELAYED
+    )
+    records = cluster.run_for(15)
+    assert records[-1].status is Status.INSUFFICIENT
+    assert records[-1].count_unrecovered_frames() < 450
 
 
 def test_backlogs_outages_and_elections_leave_no_state_behind():

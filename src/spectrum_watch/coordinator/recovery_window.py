@@ -55,5 +55,9 @@ class RecoveryWindow:
             self._size, self._baseline_s, self._probe_start_time = MIN_SIZE, 0.0, math.inf
         elif latency_s > max(self._limit_s, BASELINE_FACTOR * self._baseline_s):
             self._size = max(DECREASE_FACTOR * self._size, MIN_SIZE)
-        elif 2 * recovery_count >= self._size:  # An unused window proves no capacity.
+        else:
+            self.increase_size(recovery_count)
+
+    def increase_size(self, recovery_count: int) -> None:
+        if 2 * recovery_count >= self._size:  # An unused window proves no capacity.
             self._size = min(self._size + 1, MAX_SIZE)

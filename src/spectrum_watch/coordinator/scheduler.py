@@ -26,15 +26,17 @@ from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Task
 from spectrum_watch.protocol.records import MapRecord, Status
 
-MAX_UNFINISHED_COUNT = 96
-MAX_UNCONGESTED_COUNT = 192
-"""Replaces that limit if CPU allows. More would overflow the receivers' caches of measurements."""
+MAX_UNFINISHED_COUNT = 192
+"""More would overflow the receivers' caches of measurements."""
 MAX_IN_FLIGHT_COUNT = 512
-"""Frames that await only stragglers use no capacity, and count only toward this limit."""
+"""Frames that await only stragglers use no capacity, and count only toward this limit. So do pinned
+frames: they are unfinished because of their iteration count, not because of a queue."""
 MAX_STRAGGLER_FRACTION = 0.1
 """More overdue receivers than this, apart from the slow ones, indicate an overload."""
 MAX_JOB_COUNT = 2000
 """No further frame opens while this many wait behind an unfinished one, or for the holders."""
+MIN_RANGE_BACKLOG_COUNT = 96
+"""After an `insufficient` frame, a longer backlog opens as one range."""
 
 BACKLOG_SPEED = 6
 RECOVERY_SPEED = 2.75
@@ -93,7 +95,8 @@ class Scheduler:
         # Splitting a range can exceed the limit under which frames open.
         live = [job for job in self._jobs if job.record is None and self._is_active(job)]
         recovery = [job for job in self._recovery_jobs if job.record is None]
-        due = [job for job in live[:MAX_UNCONGESTED_COUNT] + recovery if job.needs_task]
+        live_limit = MAX_UNFINISHED_COUNT + sum(job.is_pinned for job in live)
+        due = [job for job in live[:live_limit] + recovery if job.needs_task]
         del due[MAX_TASK_COUNT:]
         for job in due:
             if job.waiting_tick is None:
@@ -138,8 +141,10 @@ class Scheduler:
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
                 continue
-            if (end_time := jobs[0].end_time) is not None and not self._follows_insufficient:
-                recovery_count = self._count_active_jobs(self._recovery_jobs)
+            recovery_count = self._count_active_jobs(self._recovery_jobs)
+            if self._follows_insufficient:
+                self._recovery_window.increase_size(recovery_count)  # No live map is delayed.
+            elif (end_time := jobs[0].end_time) is not None:
                 self._recovery_window.note_live_frame(now - end_time, recovery_count, now)
             elif jobs[0].is_bulk and self._recovery_jobs:
                 self._recovery_window.note_backlog()
@@ -197,10 +202,9 @@ class Scheduler:
 
     def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
         unfinished = [job for job in self._jobs if job.record is None]
-        has_capacity = not self._routing.pacing.is_congested
+        unpinned = [job for job in unfinished if not job.is_pinned]
         free_slot_count = min(
-            (MAX_UNCONGESTED_COUNT if has_capacity else MAX_UNFINISHED_COUNT)
-            - self._count_active_jobs(unfinished),
+            MAX_UNFINISHED_COUNT - self._count_active_jobs(unpinned),
             MAX_IN_FLIGHT_COUNT - len(unfinished),
             MAX_JOB_COUNT - len(self._jobs),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
@@ -214,7 +218,7 @@ class Scheduler:
             job.is_bulk = is_bulk_frame(age_s, self._budget_s)
             if not job.is_bulk:
                 job.end_time = now - age_s
-            elif self._follows_insufficient and end_frame - frame > MAX_UNFINISHED_COUNT:
+            elif self._follows_insufficient and end_frame - frame > MIN_RANGE_BACKLOG_COUNT:
                 # After an outage of any length, one range query can close the whole backlog.
                 job.end_frame = self._band.get_frame(cluster_time - self._budget_s)
                 job.end_frame = min(job.end_frame, self._changes.get_next_change_frame(frame))
