@@ -1,16 +1,20 @@
-# Clocks that are ahead at a cold start close future frames
+# Clocks that were ahead at a cold start closed future frames
 
 **Found** by an independent tester (a model). With three of five holders' clocks 40 s ahead, 1,108
 frames were published as `insufficient` before their end.
 
 **Cause.** Until a live map confirmed the cluster's clock, nothing limited which frames could time out.
+A first fix made the second-earliest holder's clock the limit, which failed with four or five ahead.
 
-**Fix, in part.** Until then, the second-earliest holder's clock is the limit. It is right with one
-clock behind, or with all but two ahead.
+**Fix.** A frame must also have ended by half of the other clocks: the coordinator's, the aggregators'
+and the connected receivers' (`aggregation/clocks.py`). A receiver reports the later of its clock and its
+newest measurement, so a fleet that boots with late clocks follows its radios. Frames that 60% of the
+radios have passed [need no clock](two-late-clocks-stopped-maps.md), so late clocks delay no map.
 
-**Open.** With four or five clocks ahead, future frames still close. The receivers' clocks were
-rejected as a limit on paper: a fleet that boots with late clocks looks the same, and would then
-block every map.
+**Cost.** If most receivers have a late clock and no radio, a new leader's `insufficient` records wait
+for the radios or the clocks. Each receiver repeats its `Health` every 10 s.
 
-**Test.** `test_clocks_ahead_at_a_cold_start_close_no_future_frame`, whose second case is an expected
-failure.
+**No fix exists** if the holders' clocks and most other connected clocks are ahead together, such as all
+servers on one wrong time source before any receiver connects: no node can then tell.
+
+**Tests.** `tests/replication/test_wrong_settings.py`.

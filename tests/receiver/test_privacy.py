@@ -14,6 +14,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from spectrum_watch.protocol.fusion import Answer, Health
 from spectrum_watch.protocol.ingest import Measurement
@@ -47,10 +48,10 @@ QUERIES = [
 @pytest.fixture(scope="module")
 def capture_uplink(tmp_path_factory):
     def capture(matrix, measurements):
-        """Return the uplink's bytes, its first `Health`, and the answers."""
+        """Return the uplink's bytes, its first `Health` without the time, and the answers."""
         cluster = create_tiny_cluster(tmp_path_factory.mktemp("privacy"))
         with connect_receiver(cluster, matrix) as (radio, aggregator, _):
-            health = aggregator.receive(Health)
+            health = replace(aggregator.receive(Health), unix_time=None)
             answers = list(ask_queries(radio, aggregator, measurements))
             return aggregator.received_bytes, health, answers
 

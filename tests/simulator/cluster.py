@@ -116,7 +116,8 @@ class SimulatedCluster:
 
         def create_coordinator(process):
             if settings.is_full:
-                return Coordinator(configuration, process.node, world.random)
+                clock = process.read_wall_clock
+                return Coordinator(configuration, process.node, world.random, read_wall_clock=clock)
             proposer = Proposer(configuration, process.node, world.random)
             interval_s = settings.append_interval_s
             return clients.LogWriter(configuration, proposer, world.random, interval_s)
@@ -143,7 +144,7 @@ class SimulatedCluster:
             return clients.Radio(configuration.band, self.workload, number, clock)
 
         for node in configuration.list_nodes(Role.AGGREGATOR):
-            Process(world, node, lambda _: Aggregator(configuration))
+            Process(world, node, lambda item: Aggregator(configuration, item.read_wall_clock))
         for node in configuration.list_nodes(Role.RECEIVER):
             aggregators = configuration.get_aggregators(node.number)
             ReceiverProcess(world, node, create_receiver, aggregators)

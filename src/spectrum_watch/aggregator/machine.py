@@ -2,12 +2,14 @@
 
 import math
 from collections import defaultdict, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from statistics import median_low
 
 from msgspec.structs import replace
 
+from spectrum_watch.aggregation.clocks import ClockMedian
 from spectrum_watch.aggregation.credits import CREDIT_COUNT, CreditWindow
 from spectrum_watch.aggregation.deadline import is_bulk_frame
 from spectrum_watch.aggregation.pacing import LinkPacing
@@ -21,6 +23,7 @@ from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
     Answer,
     ClockProbe,
+    ClockReading,
     ClockReply,
     Health,
     Membership,
@@ -65,8 +68,11 @@ def _decode_ids(bitmap: bytes) -> set[int]:
 
 
 class Aggregator(StateMachine):
-    def __init__(self, configuration: Configuration) -> None:
+    def __init__(
+        self, configuration: Configuration, read_wall_clock: Callable[[], float] | None = None
+    ) -> None:
         super().__init__()
+        self._clocks = ClockMedian(read_wall_clock)
         self._band = band = configuration.band
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._latency_budget_s = configuration.timing.latency_budget_ms / 1000
@@ -105,6 +111,7 @@ class Aggregator(StateMachine):
                 self._table.close_all_tasks()
         elif self._links.pop(peer.number, None):
             self._table.remove_receiver(peer.number)
+            self._clocks.remove_peer(peer)
             self._record_change(peer.number, None)
             for coordinator in self._unreported:  # At once, so that no frame waits for it.
                 self._report_membership(coordinator, None, now)
@@ -137,15 +144,20 @@ class Aggregator(StateMachine):
         elif type(message) is LevelQuery:
             self._levels.handle_query(peer, message, now)
         elif type(message) is Health:
-            message = replace(message, package_version=self.peer_versions.get(peer, ""))
-            link = _ReceiverLink(peer, message, self._table.next_id)
-            link = self._links.setdefault(peer.number, link)
-            previous, link.health = link.health.fingerprint, message
-            self._record_change(peer.number, message)
-            if self._coordinator and previous not in (None, message.fingerprint):
-                self._report_membership(
-                    self._coordinator, None, now
-                )  # Before any sum that uses it.
+            self._handle_health(peer, message, now)
+
+    def _handle_health(self, peer: NodeId, health: Health, now: float) -> None:
+        if health.unix_time is not None:
+            self._clocks.add_reading(peer, ClockReading(health.unix_time), now)
+        health = replace(health, package_version=self.peer_versions.get(peer, ""), unix_time=None)
+        if (link := self._links.get(peer.number)) is None:
+            link = self._links[peer.number] = _ReceiverLink(peer, health, self._table.next_id)
+        elif link.health == health:
+            return
+        previous, link.health = link.health.fingerprint, health
+        self._record_change(peer.number, health)
+        if self._coordinator and previous not in (None, health.fingerprint):
+            self._report_membership(self._coordinator, None, now)  # Before any sum that uses it.
 
     def advance(self, now: float) -> float:
         if progress := self._progress:
@@ -289,5 +301,6 @@ class Aggregator(StateMachine):
             median_low(samples_s) if is_leader and samples_s and self._assigned else None,
             min(self.peer_refusals.values(), default=None),
             self._get_path_delay_s() if is_leader else 0.0,
+            self._clocks.compute_reading(now),
         )
         self.send(coordinator, membership)

@@ -15,7 +15,7 @@ class _AggregatorServer(Server):
     """Wakes only for a coordinator soon after a step, since a wake-up costs more than an answer."""
 
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
-        super().__init__(cluster, node, Aggregator(cluster.configuration), listen=True)
+        super().__init__(cluster, node, Aggregator(cluster.configuration, time.time), listen=True)
         self._coordinators = cluster.configuration.list_nodes(Role.COORDINATOR)
         self._next_step_time = 0.0
 

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 from random import Random
 
+from spectrum_watch.aggregation.clocks import ClockMedian
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
@@ -48,6 +49,7 @@ class Coordinator(StateMachine):
         random: Random,
         read_runnable_time: Callable[[float], float] = lambda _: 0.0,
         read_cpu_time: Callable[[], float] = lambda: 0.0,
+        read_wall_clock: Callable[[], float] | None = None,
     ) -> None:
         super().__init__()
         self._configuration = configuration
@@ -60,7 +62,8 @@ class Coordinator(StateMachine):
             configuration.band, self.send, lambda: self._routing.assignments
         )
         self._health = FleetHealth(configuration)
-        self._outage_timer = OutageTimer(configuration, self._proposer.get_min_cluster_time)
+        self._clocks = ClockMedian(read_wall_clock)
+        self._outage_timer = OutageTimer(configuration, self._get_min_time)
         self._changes = ChangeSchedule(configuration, None)
         first_frame = configuration.first_frame
         self._saved_roster = RosterReader(self._changes.get_roster(first_frame), first_frame)
@@ -84,6 +87,7 @@ class Coordinator(StateMachine):
             self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
             self._routing.remove_aggregator(peer)
+            self._clocks.remove_peer(peer)
             self._proposer.round_trips.remove_peer(peer)
         else:
             self._gateways.remove(peer)
@@ -97,6 +101,7 @@ class Coordinator(StateMachine):
             self._routing.apply_membership(peer, message, now)
             self._health.apply_membership(peer, message)
             self._aggregator_refusals[peer] = message.refusal
+            self._clocks.add_reading(peer, message.clock, now)
             if message.poll_sent_at is not None:
                 self._proposer.round_trips.add_sample(peer, message.poll_sent_at, now)
         elif type(message) is ClockProbe:
@@ -130,6 +135,11 @@ class Coordinator(StateMachine):
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
         return min(deadline, self._tick_time) if self._scheduler else deadline
+
+    def _get_min_time(self, now: float) -> float | None:
+        """Return a time that both the holders' clocks and half of the other nodes' have reached."""
+        time, reading = self._proposer.get_min_cluster_time(now), self._clocks.compute_reading(now)
+        return time if time is None or reading is None else min(time, reading.unix_time)
 
     def _follow_fleet(self, now: float) -> None:
         routing, health = self._routing, self._health

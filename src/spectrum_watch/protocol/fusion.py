@@ -13,7 +13,7 @@ from spectrum_watch.protocol.control import ReceiverId
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery, LevelRequest, LevelSummary
 from spectrum_watch.protocol.records import FRAME_LIMIT, Frame, FrameRanges
-from spectrum_watch.protocol.replication import Epoch
+from spectrum_watch.protocol.replication import Epoch, Seconds
 
 MAX_TASK_COUNT = 64
 MAX_OPEN_RANGE_COUNT = 256
@@ -116,8 +116,15 @@ Fingerprint = Annotated[bytes, Meta(max_length=128)]
 FingerprintRanges = Annotated[tuple[tuple[Frame, Frame, Fingerprint], ...], Meta(max_length=64)]
 
 
+class ClockReading(Struct, array_like=True, frozen=True, gc=False):
+    unix_time: Annotated[float, Meta(ge=0, le=1e12)]
+    """When the message was sent. The upper bound exceeds that of `Health.unix_time`."""
+    clock_count: Annotated[int, Meta(ge=1, lt=2**31)] = 1
+    """Of how many nodes' clocks `unix_time` is the median."""
+
+
 class Health(Message, frozen=True, tag=24):
-    """A receiver's state, sent on connection and on change."""
+    """A receiver's state, sent on connection, on change, and to refresh `unix_time`."""
 
     fingerprint: Fingerprint | None
     """None until the radio has supplied a matrix."""
@@ -130,6 +137,8 @@ class Health(Message, frozen=True, tag=24):
     """Set by the aggregator, from the receiver's `Hello`."""
     previous_fingerprints: FingerprintRanges = ()
     """(first frame, end frame, fingerprint) of the open frames measured with an earlier matrix."""
+    unix_time: Seconds | None = None
+    """The later of the wall clock and the newest measurement's end. Aggregators remove it."""
 
 
 class Poll(Message, frozen=True, tag=25):
@@ -155,6 +164,8 @@ class Membership(Message, frozen=True, tag=26):
     """Why the aggregator currently refuses one of its peers."""
     path_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     """The median of the receiver links' shortest recent round trips."""
+    clock: ClockReading | None = None
+    """Of the aggregator and its receivers."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):

@@ -7,6 +7,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
@@ -25,6 +27,7 @@ from spectrum_watch.protocol.fusion import (
 from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.replication import MAX_SECONDS
 from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.levels import LevelMeter
@@ -43,6 +46,7 @@ spares a returning radio nearly all of its resends. TLS handshakes can queue for
 
 MAX_REQUEST_AGE_S = 0.2
 
+CLOCK_REPORT_PERIOD_S = 10.0
 STALLED_WRITE_S = 5.0
 """A write that delays the next commit by this long is reported."""
 
@@ -95,6 +99,8 @@ class Receiver(StateMachine):
         self._level_period_s = get_window_size(configuration.band) * period_ms / 1000
         self._level_source = self.ingest.pursuit, self.ingest.invalidation_count
         self._clock_frame = 0
+        self._read_wall_clock = read_wall_clock
+        self._clock_report_time = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
         self.phase = receiver_id * _GOLDEN_RATIO % 1
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
@@ -294,6 +300,9 @@ class Receiver(StateMachine):
     def _run_maintenance(self, now: float) -> None:
         self._maintained_at, saved_end_frame = now, self.ingest.saved_end_frame
         self._held = [item for item in self._held[-MAX_HELD_COUNT:] if item[1] >= saved_end_frame]
+        if now >= self._clock_report_time:
+            self._clock_report_time = now + CLOCK_REPORT_PERIOD_S
+            self._aggregators = dict.fromkeys(self._aggregators)
         self._report_health()
 
     def _add_level_sample(self, frame: int) -> None:
@@ -377,4 +386,6 @@ class Receiver(StateMachine):
         for aggregator, reported in self._aggregators.items():
             if reported != health:
                 self._aggregators[aggregator] = health
-                self.send(aggregator, health)
+                measured_time = (ingest.newest_frame + 1) * self._frame_period_ms / 1000
+                unix_time = min(max(self._read_wall_clock(), measured_time), MAX_SECONDS)
+                self.send(aggregator, replace(health, unix_time=unix_time))
