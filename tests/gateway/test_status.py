@@ -1,5 +1,7 @@
+import asyncio
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +16,8 @@ from spectrum_watch.gateway.problems import (
 )
 from spectrum_watch.gateway.status import build_status, estimate_growth
 from spectrum_watch.protocol.control import CoordinatorStatus
-from spectrum_watch.protocol.reads import HolderStatus
+from spectrum_watch.protocol.reads import HolderStatus, Segment
+from spectrum_watch.protocol.records import MapRecord, Status, compute_genesis_hash, encode_record
 from spectrum_watch.transport import sockets
 from tests.peers import create_tiny_cluster, is_listening
 
@@ -88,6 +91,37 @@ def test_receivers_outside_the_roster_do_not_count_as_connected(tmp_path):
     gateway.log.follower.handle_message(NodeId(Role.COORDINATOR, 0), message, 0)
     status = build_status(gateway, 0)
     assert status.connected_receiver_count == status.roster_size - 1
+
+
+def test_disconnected_receivers_are_a_problem_once_a_coordinator_reports(tmp_path):
+    gateway = Gateway(create_tiny_cluster(tmp_path), GATEWAY)
+    assert not any("not connected" in text for text in build_status(gateway, 0).problems)
+    message = CoordinatorStatus(True, [], ((1, 999),), (), {}, {})
+    gateway.log.follower.handle_message(NodeId(Role.COORDINATOR, 0), message, 0)
+    assert "receiver-0: not connected" in build_status(gateway, 0).problems
+
+
+def test_latest_frame_and_recovery_count_are_from_one_record(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    gateway, frame = Gateway(cluster, GATEWAY), cluster.configuration.first_frame
+    follower, holder = gateway.log.follower, NodeId(Role.HOLDER, 0)
+    record = encode_record(MapRecord(frame, 1, Status.OK, ((0, 0),), ()))
+    genesis_hash = compute_genesis_hash(cluster.configuration)
+    follower.handle_message(holder, Segment(0, genesis_hash, [record]), 0)
+    assert asyncio.run(gateway.log.wait_for_tail())
+    follower.handle_message(holder, HolderStatus(False, frame + 500, 0, 0, None, {}), 0)
+    assert build_status(gateway, 0).last_saved_frame == frame
+    assert not asyncio.run(gateway.log.wait_for_tail())
+
+
+@pytest.mark.parametrize(("received_at", "state"), [(0, "unreachable"), (1.5, "recovering")])
+def test_holder_in_a_slow_write_is_not_unreachable(tmp_path, received_at, state):
+    gateway, holder = Gateway(create_tiny_cluster(tmp_path), GATEWAY), NodeId(Role.HOLDER, 0)
+    gateway.log.follower.handle_message(holder, HolderStatus(False, 0, 0, 0, None, {}), 0)
+    gateway.log._server.peers[holder] = SimpleNamespace(received_at=received_at)
+    status = build_status(gateway, 1.9)
+    assert status.holders[0].state == state
+    assert any("check its disk" in text for text in status.problems) == bool(received_at)
 
 
 def test_first_frame_in_the_future_is_reported(tmp_path):

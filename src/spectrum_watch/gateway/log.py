@@ -12,7 +12,7 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.follower import Follower, Result
+from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
@@ -20,6 +20,7 @@ from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
 LAG_TIMEOUT_S = 2.0
+TAIL_TIMEOUT_S = 0.5
 ISOLATION_TIMEOUT_S = 10.0
 """How long streams wait at a gateway that the holders do not reach, or that was paused."""
 SEGMENT_RECORD_COUNT = 1024
@@ -90,6 +91,25 @@ class MapLog:
             f"frame {frame} has not reached this gateway, whose log ends before frame "
             f"{self.follower.saved_end_frame}"
         )
+
+    async def wait_for_tail(self) -> bool:
+        """Return whether the tail has, within a timeout, every frame now known to be saved."""
+        end_frame = self.follower.saved_end_frame
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TAIL_TIMEOUT_S):
+                while self.tail.end_frame < end_frame:
+                    await self.changed.wait()
+        return self.tail.end_frame >= end_frame
+
+    def list_blocked_holders(self, now: float) -> list[int]:
+        """Return the holders that send only their links' heartbeats, as they do in a slow write."""
+        return [
+            peer.number
+            for peer, link in self._server.peers.items()
+            if peer.role is Role.HOLDER
+            and now - link.received_at < STATUS_TIMEOUT_S
+            and not self.follower.holders[peer.number].is_reachable(now)
+        ]
 
     async def read_segment(self, frame: int) -> Segment:
         """Return consecutive saved records, one of which holds `frame`."""

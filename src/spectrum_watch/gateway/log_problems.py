@@ -1,6 +1,6 @@
 """Problems of the holders as a group, each with the step that ends it."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.follower import Follower, HolderView
@@ -21,7 +21,10 @@ def list_holder_lags(follower: Follower, band: Band, now: float) -> dict[int, fl
     return {number: lag_s for number, lag_s in lags.items() if lag_s > MAX_HOLDER_LAG_S}
 
 
-def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: float) -> list[str]:
+def list_log_problems(
+    holders: Sequence[HolderView], now: float, unix_time: float, blocked: Container[int] = ()
+) -> list[str]:
+    """`blocked` are the ids of the holders that are connected, but in a slow write."""
     problems, unsigned_names = [], []
     for number, holder in enumerate(holders):
         if (status := holder.status) is None or not holder.is_reachable(now):
@@ -51,15 +54,18 @@ def list_log_problems(holders: Sequence[HolderView], now: float, unix_time: floa
             f"{', '.join(unsigned_names)}: no certificate for signing checkpoints; "
             "run `spectrum-watch certify`, and restart with the new ones"
         )
-    if stall := _describe_stall(holders, now):
+    if stall := _describe_stall(holders, blocked, now):
         problems.append(stall)
     return list(dict.fromkeys(problems))
 
 
-def _describe_stall(holders: Sequence[HolderView], now: float) -> str | None:
+def _describe_stall(
+    holders: Sequence[HolderView], blocked: Container[int], now: float
+) -> str | None:
     majority = compute_majority(len(holders))
-    missing = [number for number, holder in enumerate(holders) if not holder.is_reachable(now)]
-    serving_count = sum(holder.is_serving(now) for holder in holders)
+    silent = [number for number, holder in enumerate(holders) if not holder.is_reachable(now)]
+    missing = [number for number in silent if number not in blocked]
+    serving_count = sum(holder.is_serving(now) for holder in holders) + len(silent) - len(missing)
     if serving_count >= majority or len(missing) in (0, len(holders)):
         return None
     if any(holder.is_serving(now) and holder.end_report.is_confirmed for holder in holders):

@@ -9,8 +9,9 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.log_problems import list_holder_lags, list_log_problems
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 LOW_DISK_DAYS = 7
 MAX_INDEX_LAG = 6000
@@ -23,7 +24,7 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     record, unix_time = follower.tail.get_last_record(), time.time()
     problems: list[str | None] = [
         *_list_node_problems(configuration, status, record, follower.get_fleet_status(now)),
-        *list_log_problems(follower.holders, now, unix_time),
+        *list_log_problems(follower.holders, now, unix_time, gateway.log.list_blocked_holders(now)),
         *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
         *follower.get_fleet_status(now).refusals,
     ]
@@ -110,7 +111,16 @@ def _list_node_problems(
             problems.append(f"holder-{holder.id}: {holder.problem}")
         if holder.days_until_full is not None and holder.days_until_full < LOW_DISK_DAYS:
             problems.append(f"holder-{holder.id}: disk is full in {holder.days_until_full} days")
-    return problems + describe_receiver_problems(active.problems)
+    absent = 0
+    if any(item.state != "unreachable" for item in status.coordinators):
+        roster = record.get_roster() if record else (1 << status.roster_size) - 1
+        quarantined = record.get_excluded(Exclusion.QUARANTINED) if record else 0
+        absent = roster & ~quarantined & ~convert_to_bitmap(active.connected)
+    return [
+        *problems,
+        *describe_receiver_problems(dict.fromkeys(iterate_bits(absent), "not connected")),
+        *describe_receiver_problems(active.problems),
+    ]
 
 
 def describe_receiver_problems(problems: Mapping[int, str]) -> list[str]:

@@ -18,16 +18,18 @@ from spectrum_watch.protocol.versions import group_versions
 SECONDS_PER_DAY = 86_400
 MIN_DISK_SAMPLE_COUNT = 12
 OFTEN_LATE_SHARE = 0.1
+_BLOCKED_PROBLEM = "connected, but blocked for over 1 s; check its disk"
 
 
 def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
+    """Every field about the latest map is from one record, the last of the tail."""
     configuration, follower = gateway.log.configuration, gateway.log.follower
     record = follower.tail.get_last_record()
     roster = record.get_roster() if record else (1 << len(configuration.receivers)) - 1
     roster_size = roster.bit_count()
     quorum = compute_quorum(roster_size)
     contributor_count = api.count_ids(record.contributors) if record else None
-    last_frame = _get_last_frame(configuration, follower.saved_end_frame)
+    last_frame = _get_last_frame(configuration, follower.tail.end_frame)
     active_number, active = follower.get_active_coordinator(now), follower.get_fleet_status(now)
     reachable = follower.get_coordinators(now)
     regions = Regions([site.region for site in gateway.load_configuration().receivers])
@@ -72,6 +74,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     )
     for number in list_holder_lags(follower, configuration.band, now):
         status.holders[number].state = "recovering"
+    for number in gateway.log.list_blocked_holders(now):
+        status.holders[number] = api.HolderReport(number, "recovering", problem=_BLOCKED_PROBLEM)
     status.problems = list_problems(gateway, status, now)
     return status
 

@@ -25,7 +25,10 @@ health_router = APIRouter(tags=["operations"])
 )
 async def get_status(gateway: CurrentGateway) -> Response:
     """Return the cluster's state as this gateway sees it. Answers even if all else is down."""
-    return JsonResponse(build_status(gateway, time.monotonic()))
+    is_tail_current = await gateway.log.wait_for_tail()
+    status = build_status(gateway, time.monotonic())
+    status.serving &= is_tail_current
+    return JsonResponse(status)
 
 
 @router.get(
