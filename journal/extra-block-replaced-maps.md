@@ -8,7 +8,7 @@ saw a row between two keys. The scrub did not check the links between blocks eit
 
 **Fix.** Every block read checks that the next row starts at its end, which costs one more query. A
 copy refuses any row outside the chain. Several linked rows that are written directly into a
-holder's database are detected only when the scrub or a read reaches a broken link.
+holder's database need [a check with its peers](forged-blocks-in-a-database.md).
 
 **Test.** `test_backup_with_an_extra_block_is_not_installed`,
 `test_block_outside_the_chain_is_never_returned`.

@@ -1,14 +1,26 @@
-# One full holder disk blocks a cold start (open)
+# One full holder disk blocked a cold start
 
-**Found by** reading the code, and confirmed in the simulator only. After a power loss of every node, no map is
-saved while one holder cannot write. Nothing saved is lost.
+**Found by** a model, by reading the code. After a power loss of every node, no map was saved while one holder could
+not write. Nothing saved was lost.
 
-**Cause.** An election among recovering holders needs all of them, and a holder that cannot write neither grants a
-pre-vote nor promises.
+**Cause.** An election among recovering holders needs all of them, and a holder that could not write neither granted a
+pre-vote nor promised. After a clean stop it did not even start: SQLite could not create its shared-memory file.
 
-**Not attempted.** The election needs every holder's log, but probably only a majority's stored promise. So the full
-holder could send a `Promise` marked as unstored, which counts toward "every holder" while a majority has stored its
-own. That changes the rule that protects saved maps, whose weaker variants fail on a few simulator seeds in 10,000.
-There was no time for a campaign of that size and an independent test.
+**Fix.** Such a holder opens its database without writing, and answers `Prepare` with its log and a promise that it keeps
+in memory. That reply counts only toward "every holder", and only while a majority's promises are stored.
 
-**Test** (expected to fail): `test_cold_start_tolerates_a_minority_of_full_disks` in `tests/replication/test_proposer.py`.
+**Why it is safe.** When the successful round was sent, every holder enforced the promise, and a majority had stored it
+(a change of `is_writable` restarts a holder's count of rounds, as a new nonce does). A holder forgets it only by
+restarting, and then accepts nothing until a leader's round succeeds. An earlier leader cannot get a non-recovering
+majority, since those holders refuse it. It cannot get every holder either, since one stored promise outlasts any minority
+of old disks. So a full disk does not count as one of the two damaged ones. The log that such a holder reports may have
+unwritten records, but they are a leader's proposals, and safe to adopt like any others.
+
+**Evidence.** The simulator passed 20,000 seeds with more full disks, restarts and power losses than usual. That says
+little about the majority of stored promises: 6,000 such seeds also passed without that condition, so it rests on the
+argument above and on its own test.
+
+**Cost.** Two fields in the protocol. The `recovery-without-round` mutant needed new seeds.
+
+**Tests.** The three `test_cold_start_*` in `tests/replication/test_proposer.py`, and
+`test_holder_starts_on_a_full_disk_and_reports_its_log`.

@@ -1,4 +1,5 @@
 import os
+import socket
 import sqlite3
 from contextlib import closing, contextmanager
 
@@ -17,8 +18,11 @@ from spectrum_watch.gateway.history.changes import encode_attachment, index_atta
 from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.holder.backup import create_backup
 from spectrum_watch.holder.log import HolderLog
-from spectrum_watch.holder.store import DATABASE_NAME
+from spectrum_watch.holder.store import DATABASE_NAME, get_genesis
+from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import encode_record
+from spectrum_watch.protocol.replication import Position
+from spectrum_watch.transport.sockets import EndpointUse, get_endpoint_use
 from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
 from tests.holder.test_store import (
@@ -30,10 +34,16 @@ from tests.holder.test_store import (
 )
 
 
+def get_configured_use(endpoint):
+    """The ports and host names of `CONFIGURATION` belong to no test."""
+    return EndpointUse.FREE if endpoint.is_loopback else EndpointUse.REMOTE
+
+
 @pytest.fixture
 def directory(tmp_path, monkeypatch):
     """A stopped cluster, of which only holder-0 has data here."""
-    monkeypatch.setattr(backup_source, "fetch_saved_end_frame", lambda _: None)
+    monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: None)
+    monkeypatch.setattr(backup_source, "get_endpoint_use", get_configured_use)
     monkeypatch.setattr(backup_source, "CATCH_UP_TIMEOUT_S", 0)
     directory = tmp_path / "cluster #1?"
     create_history(directory / "data/holder-0", 1600)
@@ -127,7 +137,9 @@ def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path,
         for _ in range(20):
             mock.log.append([9])
         mock.start_gateways(0)
-        wait_until(lambda: backup_source.fetch_saved_end_frame(mock.cluster) == mock.log.end_frame)
+        expected = LogWindow(get_genesis(mock.cluster.configuration))
+        expected.extend(map(encode_record, mock.log.records))
+        wait_until(lambda: backup_source.fetch_saved_end(mock.cluster) == expected.end)
         arguments = mock.cluster.configuration, tmp_path / "data/holder-0"
         write_history(*arguments, mock.log.records[:19])
         with pytest.raises(InputError, match="has saved later maps"):
@@ -214,24 +226,83 @@ def test_backup_with_an_extra_block_is_not_installed(directory, record_count, of
 
 
 @pytest.mark.parametrize(
-    ("saved_end_frame", "message"),
-    [(GENESIS.frame + 1700, "has saved later maps"), (None, "no gateway confirms")],
+    ("saved_end", "message"),
+    [(Position(GENESIS.frame + 1700, b""), "has saved later maps"), (None, "no gateway confirms")],
 )
-def test_databases_of_moved_holders_are_no_majority(
-    directory, monkeypatch, saved_end_frame, message
-):
+def test_databases_of_moved_holders_are_no_majority(directory, monkeypatch, saved_end, message):
     holders = list(CONFIGURATION.holders)
     for number in range(1, len(holders)):
         create_history(directory / f"data/holder-{number}", 100)
         holders[number] = Endpoint(f"server-{number}.example", holders[number].port)
     configuration = msgspec.structs.replace(CONFIGURATION, holders=tuple(holders), tls=True)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
-    monkeypatch.setattr(backup_source, "fetch_saved_end_frame", lambda _: saved_end_frame)
+    monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: saved_end)
     monkeypatch.setattr(
         "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
     )
     with pytest.raises(InputError, match=message):
         back_up_log(directory, directory / "maps.backup")
+
+
+def write_configuration(directory, holders):
+    configuration = msgspec.structs.replace(CONFIGURATION, holders=tuple(holders), tls=True)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+
+
+@pytest.mark.parametrize("holder", [None, 0])
+def test_majority_that_moved_to_one_other_machine_is_not_trusted(directory, monkeypatch, holder):
+    for number in 1, 2:
+        create_history(directory / f"data/holder-{number}", 1600)
+    write_configuration(directory, [Endpoint("server.example", 200 + port) for port in range(3)])
+    monkeypatch.setattr(
+        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
+    )
+    with pytest.raises(InputError, match="no gateway confirms"):
+        back_up_log(directory, directory / "maps.backup", holder)
+    back_up_log(directory, directory / "maps.backup", holder, allow_incomplete=True)
+
+
+def test_holder_that_runs_on_another_directory_is_not_trusted(directory, monkeypatch):
+    create_history(directory / "data/holder-1", 1600)
+    monkeypatch.setattr(backup_source, "get_endpoint_use", get_endpoint_use)
+    monkeypatch.setattr(
+        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
+    )
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as unused:
+        unused.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        unused.bind(("127.0.0.1", 0))
+        holders = [Endpoint(*item.getsockname()) for item in (unused, listener)]
+        write_configuration(directory, [*holders, CONFIGURATION.holders[2]])
+        with pytest.raises(InputError, match="no gateway confirms"):
+            back_up_log(directory, directory / "maps.backup")
+        descriptor = lock_directory(directory / "data/holder-1")
+        back_up_log(directory, directory / "maps.backup")
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_longer_log_on_another_chain_is_not_copied(directory, monkeypatch, capsys, has_gateway):
+    write_history(CONFIGURATION, directory / "data/holder-2", generate_records(1700, seed=1))
+    if has_gateway:
+        end = LogWindow(GENESIS, map(encode_record, generate_records(1600))).end
+        monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: end)
+    else:
+        with pytest.raises(InputError, match="holder-0 and holder-2 differ"):
+            back_up_log(directory, directory / "maps.backup")
+        create_history(directory / "data/holder-1", 1600)
+    with pytest.raises(InputError, match="holder-2 differ from the cluster's"):
+        back_up_log(directory, directory / "maps.backup", 2)
+    back_up_log(directory, directory / "maps.backup")
+    assert "1,600 saved frames" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("holder", [None, 0])
+def test_log_with_an_unreadable_end_is_copied_only_on_request(directory, capsys, holder):
+    execute_statement(directory / "data/holder-0" / DATABASE_NAME, KEY_DAMAGE_STATEMENTS[-1])
+    with pytest.raises(InputError, match="cannot read where the log of holder-0 ends"):
+        back_up_log(directory, directory / "maps.backup", holder)
+    back_up_log(directory, directory / "maps.backup", holder, allow_incomplete=True)
+    assert "1,600 saved frames" in capsys.readouterr().out
 
 
 def test_holder_moves_only_while_the_configuration_is_locked(directory, monkeypatch):

@@ -27,6 +27,8 @@ from spectrum_watch.protocol.records import encode_record
 from spectrum_watch.protocol.replication import (
     Accepted,
     Append,
+    ChainQuery,
+    ChainReply,
     Commit,
     Prepare,
     Probe,
@@ -57,10 +59,17 @@ class Driver:
             self.holder.handle_message(peer, message, self.now)
         while self.holder.advance(self.now) <= self.now:
             pass
+        self.confirm_positions()
         replies = [message for _, message in self.holder.outbox]
         self.holder.outbox.clear()
         self.status = next(item for item in replies if type(item) is HolderStatus)
         return [item for item in replies if item is not self.status]
+
+    def confirm_positions(self):
+        """Answer each `ChainQuery` as a peer with the same log."""
+        for item in [item for item in self.holder.outbox if type(item[1]) is ChainQuery]:
+            self.holder.outbox.remove(item)
+            self.holder.handle_message(PEER, ChainReply(item[1].position, True), self.now)
 
     def synchronize(self, records=()):
         promise = self.exchange(LEADER, Prepare(EPOCH, 1, 0, 0.15, False, 3))[0]
@@ -126,6 +135,24 @@ def test_file_size_limit_stops_acknowledgements_until_it_is_lifted(tmp_path):
     assert driver.synchronize(LOG.records) == [Accepted(EPOCH, LOG.end)]
     assert driver.status.problem is None
     assert driver.store.load()[1].records == LOG.records
+
+
+def test_holder_starts_on_a_full_disk_and_reports_its_log(tmp_path):
+    records = create_history(tmp_path, 600)
+    prepare = Prepare(EPOCH, 1, 0, 0.15, False, 3)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        driver = Driver(tmp_path)
+        (promise,) = driver.exchange(LEADER, prepare) + driver.exchange(LEADER, prepare)
+        driver.exchange(LEADER, Commit(promise.saved))
+        replies = driver.exchange(PEER, Read(1, GENESIS.frame))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (promise.is_writable, promise.end) == (False, LogWindow(GENESIS, records).end)
+    assert replies == [Segment(1, GENESIS.hash, records[:512])]
+    driver.exchange(LEADER)
+    assert driver.synchronize() == [Accepted(EPOCH, promise.end)]
 
 
 def test_truncated_database_is_quarantined_and_fetched_again(tmp_path):
@@ -231,6 +258,7 @@ def test_continuous_writes_starve_neither_reads_nor_compaction(tmp_path):
         for message in Commit(position), Append(EPOCH, position, [log.records[index]]):
             holder.handle_message(LEADER, message, driver.now)
         holder.advance(driver.now)
+    driver.confirm_positions()
     assert (GATEWAY, Segment(1, GENESIS.hash, log.records[:512])) in holder.outbox
     assert driver.store.load()[0].start == log.positions[512]
 

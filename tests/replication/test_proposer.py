@@ -317,10 +317,7 @@ def test_leader_whose_links_slow_down_is_replaced():
     assert cluster.get_leader() is not leader
 
 
-@pytest.mark.parametrize(
-    "full_count",
-    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="all must store a promise"))],
-)
+@pytest.mark.parametrize("full_count", [0, 1, 2])
 def test_cold_start_tolerates_a_minority_of_full_disks(full_count):
     cluster = LogCluster()
     for process in cluster.holders + cluster.coordinators:
@@ -328,4 +325,32 @@ def test_cold_start_tolerates_a_minority_of_full_disks(full_count):
     cluster.start_processes()
     for holder in cluster.holders[:full_count]:
         holder.store.is_full = True
+    assert cluster.count_saved_frames(5) > 50
+
+
+def test_cold_start_elects_nobody_until_a_majority_can_store_its_promise():
+    cluster = LogCluster()
+    for process in cluster.holders + cluster.coordinators:
+        process.stop(is_power_loss=True)
+    cluster.start_processes()
+    for holder in cluster.holders[:3]:
+        holder.store.is_full = True
+    cluster.world.run_for(3)
+    assert not any(item.machine.proposer.counters["elections"] for item in cluster.coordinators)
+    cluster.holders[0].store.is_full = False
+    assert cluster.count_saved_frames(5) > 50
+
+
+def test_cold_start_keeps_records_that_only_a_full_disk_has():
+    """`SavedMapChecker` fails if the new leader's log lacks them."""
+    cluster = LogCluster()
+    for holder in cluster.holders[3:]:
+        holder.stop()
+    assert cluster.count_saved_frames(5) > 600
+    for process in cluster.holders[:3] + cluster.coordinators:
+        process.stop(is_power_loss=True)
+    for holder in cluster.holders[1:3]:
+        holder.store.image = holder.store.empty_image
+    cluster.start_processes()
+    cluster.holders[0].store.is_full = True
     assert cluster.count_saved_frames(5) > 50

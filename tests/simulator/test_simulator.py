@@ -17,7 +17,7 @@ CATCHING_SEEDS = {
     "first-round-counts": ("promise 1", [533, 2590]),
     "stored-incarnation": ("promise 1", [198, 3242, 9530]),
     "dropped-promise": ("promise 1", range(100)),
-    "recovery-without-round": ("promise 1", [1448, 1788]),
+    "recovery-without-round": ("promise 1", [1931, 2740]),
     "saved-records-only": ("promise 1", range(500)),
     "reused-epoch": ("promise 1", [3958]),
     "skipped-fsync": ("promise 1", range(10)),

@@ -1,13 +1,17 @@
 """Chooses the holders that `backup` may copy: those that have every map saved before it began."""
 
+import os
 import time
-from collections import Counter
-from collections.abc import Iterable
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from itertools import permutations
+from pathlib import Path
 
 from spectrum_watch.cli.options import create_subscriber
-from spectrum_watch.configuration import Cluster, Configuration, NodeId, Role
+from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.holder.blocks import DamagedBlockError
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
@@ -17,10 +21,13 @@ from spectrum_watch.holder.store import (
     get_genesis,
 )
 from spectrum_watch.protocol.replication import Position
+from spectrum_watch.replication.adoption import find_outvoted_holders
 from spectrum_watch.replication.quorum import compute_majority
+from spectrum_watch.transport.sockets import EndpointUse, get_endpoint_use
 
 CATCH_UP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.1
+_READ_ERRORS = InputError, StoreError, CorruptStoreError, DamagedBlockError
 
 
 def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool) -> list[int]:
@@ -33,32 +40,46 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
     numbers = range(len(configuration.holders))
     logs = {number: log for number in numbers if (log := _read_log(cluster, number))}
     if not logs or (holder is not None and holder not in logs):
-        return [_find_database(cluster) if holder is None else holder]  # The copy names the fault.
+        source = _find_database(cluster) if holder is None else holder
+        if allow_incomplete or not _get_database_path(cluster, source).exists():
+            return [source]  # The copy names the fault, or repairs it.
+        try:
+            with _open_log(cluster, source) as log:
+                logs[source] = log
+        except (StoreError, CorruptStoreError) as error:
+            raise InputError(
+                f"cannot read where the log of holder-{source} ends: {error}; back up another "
+                "holder, or give --allow-incomplete to copy this one if it can be repaired"
+            ) from None
+    if allow_incomplete:
+        return _rank_holders(logs) if holder is None else [holder]
+    saved_end = fetch_saved_end(cluster)
+    current = [number for number in logs if not _has_moved(cluster, number)]
+    logs = _drop_diverged_logs(cluster, logs, holder, saved_end)
     ranking = _rank_holders(logs)
     candidates = ranking if holder is None else [holder]
-    if allow_incomplete:
-        return candidates
-    position = _find_required_position(logs, ranking[0], len(numbers))
-    end_frame, cause = position.frame, "another holder's log on this machine is longer"
-    if (saved_end_frame := fetch_saved_end_frame(cluster)) is not None:
-        if saved_end_frame > end_frame:
-            end_frame, cause = saved_end_frame, "the cluster has saved later maps"
-    elif not _is_local_majority(configuration, logs):
-        if holder is None:
-            end_frame = configuration.band.get_frame(time.time())
-            cause = "no gateway confirms that the other holders have no later maps"
-        else:
+    positions = [_find_required_position(logs, ranking[0], len(numbers))]
+    end_frame, cause = positions[0].frame, "another holder's log on this machine is longer"
+    if saved_end is not None:
+        positions.append(saved_end)
+        if saved_end.frame > end_frame:
+            cause = "the cluster has saved later maps"
+    elif len(logs.keys() & current) < compute_majority(len(numbers)):
+        if holder in current:
             print(f"No gateway confirms that holder-{holder} has the latest saved maps.")
-    if sources := _wait_for_logs(cluster, candidates, position, end_frame):
+        else:
+            end_frame = configuration.band.get_frame(time.time())
+            cause = "no gateway confirms that the holders on other machines have no later maps"
+    if sources := _wait_for_logs(cluster, candidates, positions, end_frame):
         return sources
     end_time = configuration.band.format_time(logs[candidates[0]].window.end.frame)
     raise InputError(
         f"the log of holder-{candidates[0]} ends at {end_time}, and {cause}; name the holder with "
-        "the longest log in --holder, or give --allow-incomplete"
+        "the longest log in --holder on its machine, or give --allow-incomplete"
     )
 
 
-def fetch_saved_end_frame(cluster: Cluster) -> int | None:
+def fetch_saved_end(cluster: Cluster) -> Position | None:
     """Return the end of the saved log, if a gateway of the running cluster answers."""
     with (
         suppress(InputError, OSError),
@@ -66,29 +87,80 @@ def fetch_saved_end_frame(cluster: Cluster) -> int | None:
     ):
         status = subscriber.get_status()
         is_current = status.serving and status.active_coordinator is not None
-        if is_current and status.cluster_id == cluster.configuration.cluster_id:
-            return None if status.last_saved_frame is None else status.last_saved_frame + 1
+        is_same_cluster = status.cluster_id == cluster.configuration.cluster_id
+        if is_current and is_same_cluster and (frame := status.last_saved_frame) is not None:
+            (last_map,) = subscriber.get_maps(frame, frame + 1)
+            return Position(frame + 1, bytes.fromhex(last_map.hash))
     return None
 
 
-def _is_local_majority(configuration: Configuration, holders: Iterable[int]) -> bool:
-    """A holder that has moved to another host may have left a stale database here."""
-    endpoints = [configuration.holders[number] for number in holders]
-    counts = Counter("localhost" if item.is_loopback else item.host for item in endpoints)
-    return max(counts.values()) >= compute_majority(len(configuration.holders))
+def _has_moved(cluster: Cluster, holder: int) -> bool:
+    """Return whether `holder` belongs on another machine, or runs on another data directory."""
+    node = NodeId(Role.HOLDER, holder)
+    use = get_endpoint_use(cluster.configuration.get_endpoint(node))
+    if use is not EndpointUse.IN_USE:
+        return use is EndpointUse.REMOTE
+    with suppress(InputError):
+        os.close(lock_directory(cluster.get_data_directory(node)))
+        return True
+    return False
+
+
+def _drop_diverged_logs(
+    cluster: Cluster, logs: dict[int, HolderLog], holder: int | None, saved_end: Position | None
+) -> dict[int, HolderLog]:
+    """Leave out the edited or superseded logs. Fail if they include `holder`, or are undecided."""
+    conflicts = {
+        frozenset((first, second))
+        for first, second in permutations(logs, 2)
+        if _contradicts(cluster, first, logs[second].window.saved)
+    }
+    diverged = find_outvoted_holders(
+        conflicts, compute_majority(len(cluster.configuration.holders))
+    )
+    if saved_end is not None:
+        diverged |= {number for number in logs if _contradicts(cluster, number, saved_end)}
+    elif holder is None and (pairs := [pair for pair in conflicts if pair.isdisjoint(diverged)]):
+        raise InputError(
+            "the saved records of holder-{} and holder-{} differ, and no majority decides; name "
+            "the right one in --holder".format(*sorted(pairs[0]))
+        )
+    if holder in diverged or diverged == logs.keys():
+        raise InputError(
+            f"the saved records of holder-{min(diverged) if holder is None else holder} differ "
+            "from the cluster's; back up another holder"
+        )
+    diverged |= {number for number in logs if {number, holder} in conflicts}
+    return {number: log for number, log in logs.items() if number not in diverged}
+
+
+def _get_database_path(cluster: Cluster, holder: int) -> Path:
+    return cluster.get_data_directory(NodeId(Role.HOLDER, holder)) / DATABASE_NAME
+
+
+@contextmanager
+def _open_log(cluster: Cluster, holder: int) -> Iterator[HolderLog]:
+    path = _get_database_path(cluster, holder)
+    with closing(SqliteStore(path, get_genesis(cluster.configuration), read_only=True)) as store:
+        yield HolderLog(store)
 
 
 def _read_log(cluster: Cluster, holder: int) -> HolderLog | None:
-    path = cluster.get_data_directory(NodeId(Role.HOLDER, holder)) / DATABASE_NAME
-    store = SqliteStore(path, get_genesis(cluster.configuration), read_only=True)
-    with suppress(InputError, StoreError, CorruptStoreError), closing(store):
-        return HolderLog(store)
+    with suppress(*_READ_ERRORS), _open_log(cluster, holder) as log:
+        return log
     return None
+
+
+def _contradicts(cluster: Cluster, holder: int, position: Position) -> bool:
+    """An unreadable log contradicts nothing. Its copy fails verification."""
+    with suppress(*_READ_ERRORS), _open_log(cluster, holder) as log:
+        return log.match_position(position) is False
+    return False
 
 
 def _find_database(cluster: Cluster) -> int:
     for node in cluster.configuration.list_nodes(Role.HOLDER):
-        if (cluster.get_data_directory(node) / DATABASE_NAME).exists():
+        if _get_database_path(cluster, node.number).exists():
             return node.number
     raise InputError(f"no holder has a map log in {cluster.directory}; run this on its machine")
 
@@ -112,9 +184,9 @@ def _find_required_position(logs: dict[int, HolderLog], best: int, holder_count:
 
 
 def _wait_for_logs(
-    cluster: Cluster, holders: list[int], position: Position, end_frame: int
+    cluster: Cluster, holders: list[int], positions: list[Position], end_frame: int
 ) -> list[int]:
-    """Return the `holders` whose logs reach `position` and `end_frame`, once there are any."""
+    """Return the `holders` whose logs reach `positions` and `end_frame`, once there are any."""
     period_s = cluster.configuration.band.frame_period_ms / 1000
     deadline = time.monotonic() + CATCH_UP_TIMEOUT_S + period_s
     while True:
@@ -122,8 +194,9 @@ def _wait_for_logs(
             number
             for number in holders
             if (log := _read_log(cluster, number))
-            and log.window.includes(position)
+            and all(map(log.window.includes, positions))
             and log.window.end.frame >= end_frame
+            and not _contradicts(cluster, number, positions[-1])
         ]
         if sources or time.monotonic() >= deadline:
             return sources

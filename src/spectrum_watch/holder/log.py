@@ -11,7 +11,7 @@ from spectrum_watch.holder.blocks import (
 )
 from spectrum_watch.holder.store import Store, StoredState
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.replication import Epoch
+from spectrum_watch.protocol.replication import Epoch, Position
 
 
 class HolderLog:
@@ -92,10 +92,25 @@ class HolderLog:
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False
 
+    def is_in_block(self, frame: int) -> bool:
+        return frame < self._stored_start_frame
+
+    def match_position(self, position: Position) -> bool | None:
+        """Return whether the saved log passes through `position`, or None if it cannot tell."""
+        window = self.window
+        if self.is_in_block(position.frame):
+            block = self._store.read_block(position.frame)
+            if block.start == position:  # The usual case, since all holders cut the same blocks.
+                return True
+            return not LogWindow(block.start, decode_block(block)).contradicts(position)
+        if window.start.frame <= position.frame <= window.saved.frame:
+            return not window.contradicts(position)
+        return None
+
     def read_saved(self, frame: int) -> tuple[bytes, list[bytes]]:
         """Return a previous hash and saved records, one of which holds `frame`, or no records."""
         window = self.window
-        if frame < self._stored_start_frame:
+        if self.is_in_block(frame):
             block = self._store.read_block(frame)
             return block.start.hash, decode_block(block)
         if not window.start.frame <= frame < window.saved.frame:

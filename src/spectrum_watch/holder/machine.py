@@ -2,21 +2,28 @@
 
 Invariants (docs/map-log.md gives the reasons):
 
-- `Promise` and `Accepted` wait in `_replies` until the state that they report is on disk.
+- `Promise` and `Accepted` wait in `_replies` until the state that they report is on disk. After a
+  write error, a `Promise` leaves at once, and says that it is not stored.
 - While the acceptor is recovering, the holder serves no gateway.
 - Records before the commit index never change, and no others are served.
 - Until a leader has confirmed the chain that was on its disk, the holder serves no peer either.
+- That confirms only the records in memory. Clients get a block only through `BlockChecks`.
 """
 
 import logging
 import math
 from collections import deque
 from collections.abc import Callable
+from functools import reduce
 from random import Random
+
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, DamagedBlockError
+from spectrum_watch.holder.block_checks import BlockChecks, HeldSegment
+from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT
+from spectrum_watch.holder.checked_reader import CheckedReader
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, Store, StoreError
@@ -31,11 +38,13 @@ from spectrum_watch.protocol.reads import (
     Segment,
     Subscribe,
 )
-from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.records import decode_record, extend_hash
 from spectrum_watch.protocol.replication import (
     MAX_WRITE_DURATION_S,
     NO_EPOCH,
     Append,
+    ChainQuery,
+    ChainReply,
     Commit,
     Position,
     Prepare,
@@ -52,13 +61,10 @@ from spectrum_watch.signatures import Signer
 STATUS_INTERVAL_S = 0.25
 WRITE_RETRY_INTERVAL_S = 0.1
 MAX_QUEUED_READ_COUNT = 256
-"""A further `Read` gets an empty segment."""
+"""A further `Read` gets an empty segment, and a further `ChainQuery` no result."""
 MAX_BACKGROUND_DELAY_S = 0.02
 """With a slow fsync a write is always due, and must not starve reads, compaction and scrubbing."""
 OVERDUE_STEP_COUNT = 4
-SCRUB_BLOCK_INTERVAL_S = 0.02
-SCRUB_PASS_INTERVAL_S = 86_400
-SCRUB_RETRY_INTERVAL_S = 60
 
 logger = logging.getLogger(__name__)
 
@@ -82,11 +88,12 @@ class Holder(StateMachine):
         self._random = random
         self._first_frame = configuration.first_frame
         self._holders = configuration.list_nodes(Role.HOLDER)
+        self._peers = [peer for peer in self._holders if peer != node]
         # Holders compact at different times, so that a majority is always free to commit.
         self._retained_count = 1 + node.number * BLOCK_RECORD_COUNT // len(self._holders)
         self._connected: list[NodeId] = []
         self._subscribers: list[NodeId] = []
-        self._reads: deque[tuple[NodeId, Read]] = deque()
+        self._reads: deque[tuple[NodeId, Read | ChainQuery]] = deque()
         self._lease = Lease(configuration.timing.election_timeout_ms / 1000)
         self._wrong_holder_counts: dict[NodeId, int] = {}
         self._status_time = self._retry_time = self._background_deadline = -math.inf
@@ -115,14 +122,12 @@ class Holder(StateMachine):
         self._contradictions: dict[Position, bool] = {}
         """The results for a candidate's `saved_positions`, which it repeats in every round."""
         self._conflicts: tuple[int, ...] = ()
-        self._read_error: str | None = None
-        self._scrub_error: str | None = None
-        """The latest read error of the current or last pass."""
         self._write_error: str | None = None
         self._replies: list[tuple[NodeId, Message]] = []
         self._published_frame = self.log.window.saved.frame
-        self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
-        self._fetcher = Fetcher(self.log, [peer for peer in self._holders if peer != self._node])
+        self._checks = BlockChecks(len(self._holders), self.send)
+        self._fetcher = Fetcher(self.log, self._peers)
+        self._reader = CheckedReader(self.log, self._fetcher, self._first_frame, self.counters)
 
     @property
     def recovering(self) -> bool:
@@ -158,6 +163,7 @@ class Holder(StateMachine):
         self._subscribers = [item for item in self._subscribers if item != peer]
         self._replies = [reply for reply in self._replies if reply[0] != peer]
         self._reads = deque(read for read in self._reads if read[0] != peer)
+        self._checks.handle_disconnect(peer)
         self._lease.release(peer, now)
         self._wrong_holder_counts.pop(peer, None)
 
@@ -178,29 +184,33 @@ class Holder(StateMachine):
             if accepted := self.acceptor.handle_append(message, is_writable=is_writable):
                 self._replies.append((peer, accepted))
         elif type(message) is Read:
-            if len(self._reads) < MAX_QUEUED_READ_COUNT:
-                self._reads.append((peer, message))
-            else:
-                self.send(peer, Segment(message.request_id, b"", []))
+            self._queue_read(peer, message, Segment(message.request_id, b"", []))
+        elif type(message) is ChainQuery:
+            self._queue_read(peer, message, ChainReply(message.position, None))
+        elif type(message) is ChainReply:
+            self._checks.handle_reply(peer, message)
         elif type(message) is Subscribe:
             self._handle_subscribe(peer)
         elif type(message) is EndQuery:
             self._handle_end_query(peer, message, now)
-        elif self._write_error is not None:
-            return  # The remaining messages need the disk.
         elif type(message) is Prepare:
             self._handle_prepare(peer, message, now)
+        elif self._write_error is not None:
+            return  # The remaining messages need the disk.
         elif type(message) is Synchronize:
             self._handle_synchronize(peer, message)
-        elif type(message) is Segment and peer in self._holders and peer != self._node:
+        elif type(message) is Segment and peer in self._peers:
             self._handle_segment(peer, message, now)
 
     def _handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
         source, end = None, self.log.window.end
         if segment.records:
             source = LogWindow.from_records(segment.previous_hash, segment.records)
-            if not self._is_chain_confirmed and source.contradicts(self.log.window.saved):
-                raise CorruptStoreError(f"its saved records differ from those of {peer}")
+            positions = [] if self._is_chain_confirmed else [self.log.window.saved]
+            if block := self._fetcher.damaged_block:  # An edited header makes it irreparable.
+                positions += block.start, block.end
+            for position in filter(source.contradicts, positions):  # Either log may be wrong.
+                self._check_position(position)
         self._fetcher.handle_reply(peer, source, now)
         if self.log.window.end != end:
             self.acceptor.computed_from_frame = None
@@ -214,6 +224,8 @@ class Holder(StateMachine):
         if now >= self._status_time:
             self._status_time = now + STATUS_INTERVAL_S
             self._send_status()
+            if self._checks.disputed:
+                self._check_position(self._checks.disputed)
         has_published = self._publish()
         try:
             if self.log.is_dirty and now >= self._retry_time:
@@ -263,28 +275,10 @@ class Holder(StateMachine):
         if self._write_error is None and self.log.compact(self._retained_count):
             return
         if self._reads:
-            peer, read = self._reads[0]
-            segment = Segment(read.request_id, *self._read_saved(peer, read.frame))
+            self._answer_read(*self._reads[0])
             self._reads.popleft()
-            self.send(peer, segment)
-        elif now >= self._scrub_time and not (self.recovering or self._fetcher.damaged_block):
-            self._scrub_block(now)
-
-    def _scrub_block(self, now: float) -> None:
-        """Verify the next block. Damage that nobody reads would pile up until every copy has it."""
-        self._scrub_time = now + SCRUB_BLOCK_INTERVAL_S
-        if self._scrub_frame >= self.log.window.start.frame:
-            self.counters["completed_scrubs"] += self._scrub_error is None
-            interval_s = SCRUB_RETRY_INTERVAL_S if self._scrub_error else SCRUB_PASS_INTERVAL_S
-            self._scrub_frame, self._scrub_time = self._first_frame, now + interval_s
-            return
-        if self._scrub_frame == self._first_frame:
-            self._scrub_error = None
-        if records := self._read_saved(self._node, self._scrub_frame)[1]:
-            self._scrub_frame = decode_record(records[-1]).end_frame
-        elif self._read_error:  # The block's end is unknown.
-            self._scrub_error = self._read_error
-            self._scrub_frame += BLOCK_RECORD_COUNT
+        elif not self.recovering:
+            self._reader.scrub_due_block(now)
 
     # Coordinators.
 
@@ -305,11 +299,12 @@ class Holder(StateMachine):
     def _handle_probe(self, peer: NodeId, probe: Probe, now: float) -> None:
         if not self._check_holder_count(peer, probe.holder_count):
             return
-        granted = self._lease.evaluate_probe(peer, probe, now) and self._write_error is None
+        granted = self._lease.evaluate_probe(peer, probe, now)
+        is_writable = self._write_error is None
         unix_time = self._read_wall_clock()
         saved_frame = 0 if self.recovering else self.log.window.saved.frame
         state = self.recovering, self.log.promise, saved_frame, self._write_duration_s
-        self.send(peer, PreVote(probe.sent_at, unix_time, granted, *state))
+        self.send(peer, PreVote(probe.sent_at, unix_time, granted, *state, is_writable))
 
     def _handle_prepare(self, peer: NodeId, prepare: Prepare, now: float) -> None:
         if not self._check_holder_count(peer, prepare.holder_count):
@@ -317,11 +312,14 @@ class Holder(StateMachine):
         if prepare.epoch >= self.log.promise:
             self._update_conflicts(prepare.saved_positions)
         reply = self.acceptor.handle_prepare(prepare, self._conflicts, self._has_lost_log)
-        if type(reply) is Refused:
+        if isinstance(reply, Refused):
             self.send(peer, reply)
-        else:
-            self._lease.renew(peer, prepare, now)
+            return
+        self._lease.renew(peer, prepare, now)
+        if self._write_error is None:
             self._replies.append((peer, reply))
+        else:
+            self.send(peer, replace(reply, recovering=True, synchronized=False, is_writable=False))
 
     def _update_conflicts(self, positions: dict[int, Position]) -> None:
         known = self._contradictions
@@ -333,14 +331,7 @@ class Holder(StateMachine):
         self._conflicts = tuple(sorted(key for key, item in positions.items() if known.get(item)))
 
     def _contradicts(self, position: Position) -> bool:
-        """Return whether the readable saved records show that `position` is on another chain."""
-        window = self.log.window
-        if position.frame >= window.start.frame:
-            return position.frame <= window.saved.frame and window.contradicts(position)
-        previous_hash, records = self._read_saved(self._node, position.frame)
-        if not records:
-            return False
-        return LogWindow.from_records(previous_hash, records).contradicts(position)
+        return self._reader.match_position(position) is False
 
     def _handle_synchronize(self, peer: NodeId, message: Synchronize) -> None:
         was_recovering = self.recovering
@@ -365,6 +356,34 @@ class Holder(StateMachine):
             self.send(peer, message)
 
     # Readers.
+
+    def _queue_read(self, peer: NodeId, request: Read | ChainQuery, refusal: Message) -> None:
+        if len(self._reads) + self._checks.segment_count < MAX_QUEUED_READ_COUNT:
+            self._reads.append((peer, request))
+        else:
+            self.send(peer, refusal)
+
+    def _answer_read(self, peer: NodeId, request: Read | ChainQuery) -> None:
+        reader, is_holder = self._reader, peer.role is Role.HOLDER
+        # After a cold start every holder is recovering, and those that are behind must catch up.
+        is_allowed = self._is_chain_confirmed if is_holder else not self.recovering
+        if isinstance(request, ChainQuery):
+            is_match = reader.match_position(request.position) if is_allowed else None
+            self.send(peer, ChainReply(request.position, is_match))
+            return
+        previous_hash, records = reader.read_saved(request.frame) if is_allowed else (b"", [])
+        segment = Segment(request.request_id, previous_hash, records)
+        # A holder uses only records that continue its chain, whose end a leader must confirm.
+        if is_holder or not (records and self.log.is_in_block(request.frame)):
+            self.send(peer, segment)
+            return
+        end_hash = reduce(extend_hash, records, previous_hash)
+        end = Position(decode_record(records[-1]).end_frame, end_hash)
+        self._check_position(end, HeldSegment(peer, segment, not reader.is_scrubbed))
+
+    def _check_position(self, position: Position, held: HeldSegment | None = None) -> None:
+        peers = [peer for peer in self._peers if peer in self._connected]
+        self._checks.check_position(position, peers, held)
 
     def _handle_subscribe(self, peer: NodeId) -> None:
         self._publish()
@@ -399,24 +418,6 @@ class Holder(StateMachine):
             self.send(subscriber, segment)
         return True
 
-    def _read_saved(self, peer: NodeId, frame: int) -> tuple[bytes, list[bytes]]:
-        # After a cold start every holder is recovering, and those that are behind must catch up.
-        is_allowed = self._is_chain_confirmed if peer.role is Role.HOLDER else not self.recovering
-        if frame < self._first_frame or not (is_allowed or peer == self._node):
-            return b"", []
-        try:
-            self._read_error = None
-            return self.log.read_saved(frame)
-        except DamagedBlockError as error:
-            if self._fetcher.damaged_block is None:
-                logger.error("repairing from the other holders: %s", error)
-                self.counters["damaged_blocks"] += 1
-                self._fetcher.start_repair(error.block)
-        except StoreError as error:
-            self.counters["read_errors"] += 1
-            self._read_error = str(error)
-        return b"", []
-
     def _send_status(self) -> None:
         gateways = [peer for peer in self._connected if peer.role is Role.GATEWAY]
         if not gateways:
@@ -426,7 +427,12 @@ class Holder(StateMachine):
             problem = f"cannot write: {self._write_error}"
         elif block := self._fetcher.damaged_block:
             problem = f"the block at frame {block.start.frame} is damaged"
-        elif read_error := self._read_error or self._scrub_error:
+        elif disputed := self._checks.disputed:
+            problem = (
+                f"its records before frame {disputed.frame} differ from another holder's; "
+                "start every holder, so that a majority decides"
+            )
+        elif read_error := self._reader.error:
             problem = f"cannot read: {read_error}"
         elif self._has_lost_log:
             problem = "its database was corrupt, and no other holder has supplied the whole log yet"

@@ -46,6 +46,12 @@ _USER_VERSION_PADDING = slice(60, 62)
 _WRITE_VERSION_OFFSET, _MAX_WRITE_VERSION = 18, 2
 """SQLite treats a file with a higher value in this header byte as read-only."""
 _SCAN_CHUNK_BYTES = 1 << 20
+_WRITE_FAILURE_CODES = (
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_READONLY,
+)
 _Result = TypeVar("_Result")
 
 logger = logging.getLogger(__name__)
@@ -112,6 +118,8 @@ class SqliteStore:
         self._checkpoint_pages = checkpoint_pages
         self._needs_upgrade = True
         self._connection: sqlite3.Connection | None = None
+        self._is_fallback = False
+        """Whether `_connection` is from `_connect_without_writing`."""
         self._scan_descriptors: dict[Path, int] = {}
         """They stay open, because closing one would release SQLite's POSIX locks on its file."""
         self._unreadable_chunk: tuple[int, int] | None = None
@@ -202,23 +210,46 @@ class SqliteStore:
 
     def _open_connection(self) -> sqlite3.Connection:
         if self._connection is None:
-            uri = f"{self._path.resolve().as_uri()}?mode={'ro' if self._read_only else 'rw'}"
-            with ExitStack() as stack:
-                connection = sqlite3.connect(uri, uri=True, isolation_level=None)
-                stack.callback(connection.close)
-                self._configure_connection(connection)
-                stack.pop_all()
-            self._connection = connection
+            try:
+                self._connection, self._is_fallback = self._connect_normally(), False
+            except sqlite3.OperationalError as error:
+                if self._read_only or error.sqlite_errorcode & 0xFF not in _WRITE_FAILURE_CODES:
+                    raise
+                self._connection, self._is_fallback = self._connect_without_writing(), True
         return self._connection
 
-    def _configure_connection(self, connection: sqlite3.Connection) -> None:
-        (version,) = connection.execute("PRAGMA user_version").fetchone()
-        _check_version(self._path, version)
-        if not self._read_only:
-            connection.execute("PRAGMA synchronous = FULL")
-            connection.execute("PRAGMA journal_mode = WAL")
-            connection.execute(f"PRAGMA wal_autocheckpoint = {self._checkpoint_pages}")
-            connection.execute(f"PRAGMA journal_size_limit = {16 << 20}")
+    def _connect_normally(self) -> sqlite3.Connection:
+        if self._read_only:
+            return self._connect("mode=ro", [])
+        pragmas = [
+            "synchronous = FULL",
+            "journal_mode = WAL",
+            f"wal_autocheckpoint = {self._checkpoint_pages}",
+            f"journal_size_limit = {16 << 20}",
+        ]
+        return self._connect("mode=rw", pragmas)
+
+    def _connect_without_writing(self) -> sqlite3.Connection:
+        """Open a full or read-only disk, on which SQLite cannot create its shared-memory file.
+
+        A cold start needs every holder's log. No locks are needed, since this is the only writer.
+        """
+        has_log = len(self._list_files()) > 1
+        return self._connect("mode=ro&vfs=unix-none" if has_log else "immutable=1", [], "EXCLUSIVE")
+
+    def _connect(
+        self, parameters: str, pragmas: list[str], locking_mode: str = "NORMAL"
+    ) -> sqlite3.Connection:
+        uri = f"{self._path.resolve().as_uri()}?{parameters}"
+        with ExitStack() as stack:
+            connection = sqlite3.connect(uri, uri=True, isolation_level=None)
+            stack.callback(connection.close)
+            connection.execute(f"PRAGMA locking_mode = {locking_mode}")
+            _check_version(self._path, connection.execute("PRAGMA user_version").fetchone()[0])
+            for pragma in pragmas:
+                connection.execute(f"PRAGMA {pragma}")
+            stack.pop_all()
+        return connection
 
     def _prepare_file(self) -> None:
         """Create a missing database, and detect the damage that SQLite does not report.
@@ -267,6 +298,10 @@ class SqliteStore:
     def _write(
         self, state: StoredState, blocks: list[Block], records: list[tuple[int, bytes]]
     ) -> None:
+        if self._is_fallback:
+            self.close()
+            with self._translate_errors():
+                self._connection, self._is_fallback = self._connect_normally(), False
         with self._translate_errors(), self._open_connection() as connection:
             connection.execute("BEGIN IMMEDIATE")
             if self._needs_upgrade:

@@ -1,6 +1,7 @@
 """Messages that replicate the map log. docs/map-log.md gives the rules.
 
-A holder sends `Promise` and `Accepted` only after the state that they report is on its disk.
+A holder sends `Accepted`, and a `Promise` with `is_writable`, only after the state that they report
+is on its disk.
 """
 
 from typing import Annotated, NamedTuple
@@ -12,7 +13,8 @@ from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import Frame
 
-Seconds = Annotated[float, Meta(ge=0, le=1e11)]
+MAX_SECONDS = 1e11
+Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
 """The bounds also refuse NaN."""
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -60,6 +62,7 @@ class PreVote(Message, frozen=True, tag=31):
     """Zero while the holder is recovering."""
     write_duration_s: Annotated[float, Meta(ge=0, le=MAX_WRITE_DURATION_S)] = 0.0
     """How long the holder's latest write took."""
+    is_writable: bool = True
 
 
 class Prepare(Message, frozen=True, tag=32):
@@ -78,7 +81,7 @@ class Prepare(Message, frozen=True, tag=32):
     stall_fraction: Fraction = 0.0
     """The sender's `StallMonitor.fraction`."""
     saved_positions: dict[int, Position] = field(default_factory=dict)
-    """Each holder's `Promise.saved`, by id. A candidate sends them if any holder is recovering."""
+    """Each holder's saved position, by id. A candidate sends them if any holder is recovering."""
     round_trip_s: Seconds = 0.0
     """The sender's `RoundTripMonitor.sustained_s`."""
     slowdown: Slowdown = 1.0
@@ -106,6 +109,8 @@ class Promise(Message, frozen=True, tag=33):
     """As in `Synchronize`, or None if the holder cannot vouch for any record."""
     has_lost_log: bool = False
     """The holder has quarantined its database, and no leader has synchronized it since."""
+    is_writable: bool = True
+    """If False, the holder keeps this promise only in memory, and replies as a recovering one."""
 
 
 class Refused(Message, frozen=True, tag=34):
@@ -149,6 +154,18 @@ class SignedPosition(Message, frozen=True, tag=39):
     signature: HolderSignature
 
 
+class ChainQuery(Message, frozen=True, tag=46):
+    """Ask another holder whether its saved log passes through `position`."""
+
+    position: Position
+
+
+class ChainReply(Message, frozen=True, tag=47):
+    position: Position
+    is_match: bool | None
+    """None if the holder cannot tell."""
+
+
 CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit | Read
 HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition | Segment
-HolderToHolder = Read | Segment
+HolderToHolder = Read | Segment | ChainQuery | ChainReply

@@ -35,7 +35,7 @@ from spectrum_watch.protocol.replication import (
     SignedPosition,
     Synchronize,
 )
-from spectrum_watch.replication.adoption import select_log
+from spectrum_watch.replication.adoption import list_saved_positions, select_log
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.contention import ContentionMonitor
@@ -63,7 +63,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass(slots=True)
 class Follower:
-    """What a term knows of one holder under one nonce."""
+    """What a term knows of one holder under one nonce, while `is_writable` is unchanged."""
 
     promise: Promise
     """The latest reply."""
@@ -239,7 +239,8 @@ class Proposer(StateMachine):
     def _get_quorum_write_s(self) -> float:
         """Return the latest write's duration at the slowest holder that a quorum needs."""
         durations_s = sorted(self._write_durations_s.values())
-        if sum(not vote.recovering for vote in self._pre_votes.values()) >= self._majority:
+        votes = self._pre_votes.values()
+        if sum(vote.is_writable and not vote.recovering for vote in votes) >= self._majority:
             del durations_s[self._majority :]
         return max(durations_s, default=0.0)
 
@@ -292,7 +293,8 @@ class Proposer(StateMachine):
         followers = term.followers
         if self._log is not None or not any(item.promise.recovering for item in followers.values()):
             return {}
-        return {holder.number: item.promise.saved for holder, item in followers.items()}
+        saved = list_saved_positions((item.promise for item in followers.values()), self._majority)
+        return {holder.number: position for holder, position in zip(followers, saved, strict=True)}
 
     def _check_pre_votes(self, now: float) -> None:
         oldest = max(self._resigned_at, now - MAX_BACKOFF * self._base_timeout_s)
@@ -335,7 +337,11 @@ class Proposer(StateMachine):
         if self._log is None:
             self._check_promised_log(promise)
         follower = term.followers.get(peer)
-        if follower is None or follower.promise.nonce != promise.nonce:
+        if (
+            follower is None
+            or follower.promise.nonce != promise.nonce
+            or follower.promise.is_writable != promise.is_writable
+        ):
             follower = term.followers[peer] = Follower(promise, term.round)
         follower.promise = promise
         if promise.round > term.confirmed_round:
@@ -414,7 +420,9 @@ class Proposer(StateMachine):
 
     def _may_synchronize(self, term: Term, follower: Follower) -> bool:
         """A holder may be recovered only after a successful round that began after its start."""
-        return not follower.promise.recovering or term.confirmed_round > follower.known_round
+        promise = follower.promise
+        is_known = not promise.recovering or term.confirmed_round > follower.known_round
+        return is_known and promise.is_writable
 
     def _synchronize(self, term: Term, log: LogWindow, holder: NodeId, follower: Follower) -> None:
         promise = follower.promise

@@ -1,0 +1,87 @@
+"""Reads a holder's own log: starts the repair of damaged blocks, and scrubs the others. No I/O."""
+
+import logging
+import math
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, DamagedBlockError
+from spectrum_watch.holder.fetcher import Fetcher
+from spectrum_watch.holder.log import HolderLog
+from spectrum_watch.holder.store import StoreError
+from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.replication import Position
+
+SCRUB_BLOCK_INTERVAL_S = 0.02
+SCRUB_PASS_INTERVAL_S = 86_400
+SCRUB_RETRY_INTERVAL_S = 60
+
+logger = logging.getLogger(__name__)
+
+
+class CheckedReader:
+    """Its methods raise only `CorruptStoreError`."""
+
+    def __init__(
+        self, log: HolderLog, fetcher: Fetcher, first_frame: int, counters: Counter[str]
+    ) -> None:
+        self.is_scrubbed = False
+        """A pass has shown that every block leads to the records in memory."""
+        self._log = log
+        self._fetcher = fetcher
+        self._first_frame = first_frame
+        self._counters = counters
+        self._read_error: str | None = None
+        self._scrub_error: str | None = None
+        """The latest read error of the current or last pass."""
+        self._scrub_frame, self._scrub_time = first_frame, -math.inf
+
+    @property
+    def error(self) -> str | None:
+        return self._read_error or self._scrub_error
+
+    def read_saved(self, frame: int) -> tuple[bytes, list[bytes]]:
+        if frame >= self._first_frame:
+            with self._handle_errors():
+                return self._log.read_saved(frame)
+        return b"", []
+
+    def match_position(self, position: Position) -> bool | None:
+        if position.frame >= self._first_frame:
+            with self._handle_errors():
+                return self._log.match_position(position)
+        return None
+
+    def scrub_due_block(self, now: float) -> None:
+        """Verify the next block. Damage that nobody reads would pile up until every copy has it."""
+        if now < self._scrub_time or self._fetcher.damaged_block:
+            return
+        self._scrub_time = now + SCRUB_BLOCK_INTERVAL_S
+        if self._scrub_frame >= self._log.window.start.frame:
+            self._counters["completed_scrubs"] += self._scrub_error is None
+            self.is_scrubbed |= self._scrub_error is None
+            interval_s = SCRUB_RETRY_INTERVAL_S if self._scrub_error else SCRUB_PASS_INTERVAL_S
+            self._scrub_frame, self._scrub_time = self._first_frame, now + interval_s
+            return
+        if self._scrub_frame == self._first_frame:
+            self._scrub_error = None
+        if records := self.read_saved(self._scrub_frame)[1]:
+            self._scrub_frame = decode_record(records[-1]).end_frame
+        elif self._read_error:  # The block's end is unknown.
+            self._scrub_error = self._read_error
+            self._scrub_frame += BLOCK_RECORD_COUNT
+
+    @contextmanager
+    def _handle_errors(self) -> Iterator[None]:
+        self._read_error = None
+        try:
+            yield
+        except DamagedBlockError as error:
+            if self._fetcher.damaged_block is None:
+                logger.error("repairing from the other holders: %s", error)
+                self._counters["damaged_blocks"] += 1
+                self._fetcher.start_repair(error.block)
+        except StoreError as error:
+            self._counters["read_errors"] += 1
+            self._read_error = str(error)
