@@ -202,6 +202,18 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,down frequency band MHz,low MHz,high MHz\nA,791-821,791,801\n", "lies within"),
         ("A,,,5,6\nid,up low Hz,up high Hz,down low Hz,down high Hz\nL,1,2,,\n", "line 1 .* above"),
         ("id,f MHz\nA,1\n#B,2\n", "line 3 .* comment"),
+        ("id,f MHz\n#A,1\n#B,2\n", "line 2 .* comment"),
+        ("id,f MHz\n# 1,1\n", "line 2 .* comment"),
+        ("#id,f MHz\n#1,1\n#2,2\n", "line 2 .* comment"),
+        ("holder,id,f MHz\n#Firm,A,1\n", "line 2 .* comment"),
+        ("id,f MHz\n// A,1\n", "line 2 .* comment"),
+        ("id,f MHz\nA,1\n-- B,1\n", "line 3 .* comment"),
+        *(
+            (f"id,f MHz,licence end\nA,1,{text}\n", "'licence end'")
+            for text in ("2020", "2020.0", "2020-12", "Q4 2020", "31/12/20", "Dec-20", "44196")
+        ),
+        ("id,f MHz,expiry,year ended\nA,1,2099-12-31,2020\n", "'year ended'"),
+        ("id,f MHz,commencement\nA,1,2099\n", "'commencement'"),
         ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
         ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),
     ],
@@ -217,6 +229,9 @@ def test_file_that_could_license_too_much_or_too_little_is_refused(text, message
         "id,f MHz,status,payment status,amended,weekend\nA,1,active,pending,2020-01-01,yes",
         "id,f MHz,unit,active,first start\nA,1,MHz,yes,2020-01-01",
         "id,f MHz,expiry,fee period end\nA,1,2098-01-01,2099-01-01",
+        "id,f MHz,expiry,last year ended,start year\nA,1,2098-06-30,2098,2020",
+        "id,f MHz,antenna end,start azimuth,band end MHz\nA,1,2,120,2025",
+        "#,id,f MHz\n#1,A,1\n",
         "Records,1,\nid,f MHz,holder\n#1,1,\n",
         "id,f MHz,notes\nA,1\n",
         "id,carrier,frequency band MHz,start,end user\nA,Firm,1-2,2020-01-01,yes\n",

@@ -27,6 +27,13 @@ _DATE_AND_TIME = re.compile(
 _TIME_AFTER_MIDNIGHT = re.compile(
     r"[t ](?!0?0:00(:00)?(?![:\d])|12:00(:00)? ?am)\d\d?:\d\d", re.IGNORECASE
 )
+_YEAR = re.compile(r"(?<!\d)(?:19|20)\d\d(?!\d)")
+_SHORT_YEAR = re.compile(
+    r"^((?:\d\d?[-/.]){2}|\d\d?/|(?:\d\d?[- ])?[a-z]{3}[- ])(\d\d)(?![\d,])(?!.*\d{4})",
+    re.IGNORECASE,
+)
+_DAY_NUMBER = re.compile(r"([3-6]\d{4})(?:[.,]\d+)?")  # From 1982 to 2091.
+_SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"
 )
@@ -105,11 +112,22 @@ def parse_dates(cells: Sequence[Cell]) -> list[tuple[datetime, datetime]]:
 
 
 def list_possible_dates(text: str) -> list[tuple[datetime, datetime]]:
-    """Return the interval of each reading of `text` in UTC, or none if it is no date."""
+    """Return the interval of each reading of `text` in UTC, or none if it is no date.
+
+    Unlike `parse_dates`, it also reads two-digit years, a spreadsheet's day numbers, and any text
+    with a year, which stands for that whole year.
+    """
+    if match := _DAY_NUMBER.fullmatch(text):
+        start = _SPREADSHEET_EPOCH + timedelta(days=int(match[1]))
+        return [(start, start + timedelta(days=1))]
+    expanded = _SHORT_YEAR.sub(r"\g<1>20\2", text)
     try:
-        return list(_read_date(Cell(0, "", text, "utc"), False).values())
+        return list(_read_date(Cell(0, "", expanded, "utc"), False).values())
     except InputError:
-        return []
+        return [
+            (datetime(year, 1, 1, tzinfo=UTC), datetime(year + 1, 1, 1, tzinfo=UTC))
+            for year in map(int, _YEAR.findall(expanded))
+        ]
 
 
 def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:

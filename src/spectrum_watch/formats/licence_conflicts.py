@@ -15,13 +15,15 @@ ENDED_STATUSES = frozenset([*_ENDED.split(), "inactive"])
 NOT_IN_FORCE_STATUSES = ENDED_STATUSES.union(_UNGRANTED.split(","))
 
 _NAME_PATTERNS = {
+    "unit": r"^(freq(uency)? )?units?$",
+    "bandwidth unit": r"(width|bw) units?$",
     "end": r"\b(end(s|ed|ing)?\b(?! use)|until|expir|lapse|cease|cancel|revo[ck]|terminat"
     "|surrender|suspen|withdraw)",
     "start": r"\b(start|begin|commenc)",
     "active": r"^(is )?(active|valid|current|in force)$",
-    "unit": r"^(freq(uency)? )?units?$",
-    "bandwidth unit": r"(width|bw) units?$",
 }
+_FREQUENCY_NAME = re.compile("hz|freq|band|channel", re.IGNORECASE)
+_NUMBER = re.compile(r"\d{4,5}([.,]\d+)?")
 _list_dates = lru_cache(maxsize=65_536)(list_possible_dates)
 
 
@@ -48,17 +50,18 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
         units = reading.frequency_units if meaning == "unit" else reading.bandwidth_units
         is_consistent = not units or word in units or None in units
         return None if is_consistent else "differs from the header's unit; correct one of them"
+    # The number in a column such as "band end MHz" is no year.
+    is_frequency = _FREQUENCY_NAME.search(column_name) and _NUMBER.fullmatch(text)
+    dates = _list_dates(text) if meaning in ("end", "start") and not is_frequency else []
     if (
         word in (ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES)
         or (meaning == "active" and word in ("no", "n", "false", "0"))
         or (meaning == "end" and word in ("yes", "y", "true"))
     ):
         field = "status"
-    elif meaning == "end" and any(
-        not reading.end or end < reading.end for _, end in _list_dates(text)
-    ):
+    elif meaning == "end" and any(not reading.end or end < reading.end for _, end in dates):
         field = "valid until"
-    elif meaning == "start" and any(start > reading.start for start, _ in _list_dates(text)):
+    elif meaning == "start" and any(start > reading.start for start, _ in dates):
         field = "valid from"
     else:
         return None

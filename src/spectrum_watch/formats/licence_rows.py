@@ -27,7 +27,9 @@ _NO_VALUE = re.compile(
 )
 _TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
 _FREQUENCY = re.compile(r"(?!\d\d?\.\d\d?\.\d{4})\d[\d., ]*(-[\d., ]+)?([kmg]?hz)?", re.IGNORECASE)
-_COMMENT_MARK = re.compile(r"#(?!\d+ [^\W\d](?!hz))", re.IGNORECASE)  # Not a name, as in "#1 Taxi".
+# Not a name, as in "#1 Taxi".
+_COMMENT_MARK = re.compile(r"#(?!\d+ [^\W\d](?!hz))|//|-- ?\w", re.IGNORECASE)
+_SERIAL_NUMBER = re.compile(r"#\d+")
 _CONTROL_CODES = re.compile(r"\x1b\[[\d;]*m|[\x00-\x1f\x7f-\x9f\ufeff\u200b]")
 
 Value = TypeVar("Value")
@@ -89,7 +91,9 @@ class RegisterTable:
         self, text: str, header_line: int, header: list[str]
     ) -> Iterator[tuple[int, list[str]]]:
         """Yield each licence's line number, and at least as many cells as `header` has."""
-        first_lines: dict[bool, int] = {}  # By whether the row starts with "#".
+        comment_line = 0
+        # A comment mark is no comment only if it starts a serial number in every row.
+        is_numbered = not (_COMMENT_MARK.match(header[0]) and classify_column(header[0]))
         line, is_incomplete = 0, False
         limits = map(self.columns.fields.get, ("valid_from", "valid_until", "cancelled", "status"))
         ends_with_limit = any(item and item.position == len(header) - 1 for item in limits)
@@ -108,16 +112,18 @@ class RegisterTable:
                     is_last_cell_empty and is_last_cell_optional is False
                 )
                 is_last_cell_optional = is_last_cell_optional or is_last_cell_empty
-                first_lines.setdefault(bool(_COMMENT_MARK.match(row[0])), line)
+                first = _normalize_text(row[0])
+                is_numbered = is_numbered and bool(_SERIAL_NUMBER.fullmatch(first))
+                comment_line = comment_line or (line if _COMMENT_MARK.match(first) else 0)
                 yield line, row
         if is_incomplete and not text.endswith(("\n", "\r")):
             raise InputError(
                 f"line {line} lacks its last cell and its line end, so the file seems to be cut; "
                 "if it is complete, add the line end"
             )
-        if len(first_lines) > 1:
+        if comment_line and not is_numbered:
             raise InputError(
-                f"line {first_lines[True]} could be a comment or a licence; delete it, or its '#'"
+                f"line {comment_line} could be a comment or a licence; delete it, or its first mark"
             )
 
     def _is_title(self, row: list[str]) -> bool:
