@@ -177,3 +177,53 @@ def test_refused_action_names_its_field(page, view_urls, view, label, text, acti
 def test_refused_query_names_the_cause(page, fragment, expected):
     page.goto(f"/#{fragment}")
     expect(page.locator("main")).to_contain_text(expected)
+
+
+def test_note_repeated_after_a_reload_is_saved_once(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["incident"])
+    page.route("**/actions", lose_response, times=1)
+    for expected in ("If it was saved", "Saved: annotate", "Saved: annotate"):
+        page.get_by_label("Note").fill("visited the site")
+        click_button(page, "Add note")
+        expect(page.locator("output")).to_contain_text(expected)
+        page.reload()
+    assert len(mock.coordinator.changes) == change_count + 2
+
+
+@pytest.mark.parametrize(
+    ("view", "name", "path", "opposite"),
+    [
+        ("receiver", "Quarantine", "**/v1/roster", {"action": "release", "receiver_ids": [7]}),
+        ("incident", "Suppress", "**/actions", {"action": "reopen"}),
+    ],
+    ids=["receiver", "incident"],
+)
+def test_repeat_of_a_saved_and_undone_action_is_not_called_saved(
+    page, mock, view_urls, view, name, path, opposite
+):
+    def lose_response_and_undo(route):
+        lose_response(route)
+        headers = {"authorization": "Bearer admin-token"}
+        assert page.request.post(route.request.url, data=opposite, headers=headers).ok
+
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls[view])
+    page.route(path, lose_response_and_undo, times=1)
+    click_button(page, name)
+    wait_until(lambda: page.title() and len(mock.coordinator.changes) == change_count + 2)
+    expect(page.locator("output")).to_contain_text("If it was saved")
+    for expected, count in ("Not saved again", 2), ("Saved", 3):
+        click_button(page, name)
+        expect(page.locator("output")).to_contain_text(expected)
+        assert len(mock.coordinator.changes) == change_count + count
+
+
+def test_repeat_of_a_request_that_never_arrived_is_saved(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["receiver"])
+    page.route("**/v1/roster", refuse_request, times=1)
+    for expected in ("If it was saved", "Saved. The quarantine"):
+        click_button(page, "Quarantine")
+        expect(page.locator("output")).to_contain_text(expected)
+    assert len(mock.coordinator.changes) == change_count + 1

@@ -4,11 +4,11 @@ const TOKEN_KEY = "spectrum-watch-token";
 const RETRY_DELAY_MS = 1000;
 const STALL_TIMEOUT_MS = 15_000; // Gateways send a heartbeat every 10 s.
 
-const QUERY_TIMEOUT_MS = 60_000;
+export const QUERY_TIMEOUT_MS = 60_000;
 
 let pendingToken = null;
 
-class MissingTokenError extends Error {}
+export class MissingTokenError extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
@@ -44,43 +44,6 @@ export async function sendRequest(path, parameters, options = {}) {
 
 export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
   return (await sendRequest(path, parameters, options)).json();
-}
-
-/** Sends one form's changes. A change that is repeated after its failure is saved at most once. */
-export class ChangeSender {
-  /** Only the latest change can be repeated: after another, the same body is a new change. */
-  #unconfirmed = null;
-
-  constructor(path) {
-    this.path = path;
-  }
-
-  postJson(body) {
-    const options = { method: "POST", body: JSON.stringify(body), timeoutMs: QUERY_TIMEOUT_MS };
-    return this.sendChange({}, options);
-  }
-
-  async sendChange(parameters, options) {
-    if (this.#unconfirmed?.body !== options.body) {
-      this.#unconfirmed = { body: options.body, id: await createChangeId() };
-    }
-    const headers = { "spectrum-change-id": this.#unconfirmed.id };
-    try {
-      const answer = await getJson(this.path, parameters, { ...options, headers });
-      this.#unconfirmed = null;
-      return answer;
-    } catch (error) {
-      if (error instanceof MissingTokenError || error.cause?.status < 500) throw error;
-      throw new Error(`${error.message}. If it was saved, repeating it here does not save it twice.`);
-    }
-  }
-}
-
-async function createChangeId() {
-  const { headers } = await sendRequest("readyz", {}, { timeoutMs: QUERY_TIMEOUT_MS });
-  // `crypto.randomUUID` is absent from pages served over plain HTTP.
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  return `${headers.get("spectrum-from-frame")}-${key}`;
 }
 
 /**

@@ -1,6 +1,7 @@
 // The incidents view: a filtered list, or one incident with its origin, history and actions.
 
-import { ChangeSender, getJson } from "./api.js";
+import { getJson } from "./api.js";
+import { ChangeSender } from "./changes.js";
 import { createRegionBadge, createRegionField, EXTENT_COLUMNS } from "./columns.js";
 import {
   createBadge,
@@ -154,10 +155,14 @@ function showIncident({ root, live, query, signal }) {
     (action) =>
     async ({ note, duration }, clearFields) => {
       const body = { action, note, duration_s: duration && duration / 1000 };
-      const { state } = await sender.postJson(body);
-      clearFields();
+      const { answer, notice } = await sender.postJson(body, ({ actions }) =>
+        actions.findLast((item) => item.action === action),
+      );
       refresh();
-      return `Saved: ${action}. The incident's state is ${state}.`;
+      const state = `The incident's state is ${answer.state}.`;
+      if (notice && action !== "annotate") return `${notice} ${state}`; // Nothing overrides a note.
+      clearFields();
+      return `Saved: ${action}. ${state}`;
     };
   const actions = Object.fromEntries(
     Object.entries(ACTIONS).map(([label, action]) => [label, createAction(action)]),

@@ -1,6 +1,7 @@
 // The licences view: searches the table in force, and loads a new one.
 
-import { ChangeSender, getJson } from "./api.js";
+import { getJson } from "./api.js";
+import { ChangeSender } from "./changes.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
@@ -77,9 +78,10 @@ async function uploadFile({ elements }, sender, isDryRun) {
   if (!body) throw new Error("choose a CSV file first");
   const parameters = { dry_run: isDryRun, allow_empty: elements.allowEmpty.checked };
   const options = { method: "PUT", body };
-  const report = await (isDryRun
-    ? getJson(sender.path, parameters, options)
-    : sender.sendChange(parameters, options));
+  const { answer: report, notice } = isDryRun
+    ? { answer: await getJson(sender.path, parameters, options) }
+    : await sender.sendChange(parameters, options);
+  if (notice) return notice;
   const outcome = isDryRun
     ? "would apply. Nothing was saved"
     : `apply from ${formatTime(report.time)}`;

@@ -1,6 +1,7 @@
 // One receiver's panel in the fleet view: its state, its location, its measurements and its actions.
 
-import { ChangeSender, getJson } from "./api.js";
+import { getJson } from "./api.js";
+import { ChangeSender } from "./changes.js";
 import {
   createBadge,
   createElement,
@@ -34,13 +35,14 @@ export function describeProblem({ id, problem, radio_fault, state, connected, la
 
 export async function renderReceiver(receiver, live) {
   const { id, state, region, latitude, longitude, connected, clock_offset_ms } = receiver;
-  const sender = new ChangeSender("v1/roster");
+  const sender = new ChangeSender("v1/roster", id);
   const createAction =
     (action) =>
     async ({ reason }, clearFields) => {
-      const { time } = await sender.postJson({ action, receiver_ids: [id], reason });
+      const { answer, notice } = await sender.postJson({ action, receiver_ids: [id], reason });
+      if (notice) return notice;
       clearFields();
-      return `Saved. The ${action} of receiver ${id} applies from ${formatTime(time)}.`;
+      return `Saved. The ${action} of receiver ${id} applies from ${formatTime(answer.time)}.`;
     };
   return createPanel(
     `Receiver ${id}`,
