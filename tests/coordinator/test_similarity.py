@@ -69,6 +69,27 @@ def test_independent_matrices_with_one_entry_per_column_are_not_duplicates(value
     assert create_index(matrices).find_duplicates(2**48 - 1) == 0
 
 
+@pytest.mark.parametrize(
+    "shape", [(16, 128, 2), (64, 512, 8), (128, 512, 8), (256, 512, 2)], ids=str
+)
+@pytest.mark.parametrize("layout", ["adjacent", "shuffled", "overlapping"])
+@pytest.mark.parametrize("kind", ["binary", "positive"])
+def test_only_a_copy_is_a_duplicate_among_non_negative_sub_band_matrices(kind, layout, shape):
+    row_count, channel_count, band_count = shape
+    first_rows, height = (
+        np.arange(channel_count) * row_count // channel_count,
+        row_count // band_count,
+    )
+    if layout != "overlapping":
+        first_rows -= first_rows % height
+    if layout == "shuffled":
+        np.random.default_rng(0).shuffle(first_rows)
+    matrices = KINDS[kind](generate_entries(12, row_count, channel_count) + 0.5)
+    matrices *= (np.arange(row_count)[:, None] - first_rows) % row_count < height
+    matrices[-1] = matrices[0] * (1 + 0.2 * generate_entries(row_count, channel_count, seed=1))
+    assert create_index(matrices).find_duplicates(2**12 - 1) == 2**11
+
+
 def test_correlated_matrices_of_a_small_band_are_duplicates():
     matrices = generate_entries(32, 16, 128)
     matrices[16:] = 0.75 * matrices[:16] + (1 - 0.75**2) ** 0.5 * matrices[16:]

@@ -13,6 +13,7 @@ from spectrum_watch.recovery.statistics import Shape
 
 ENTRY_HASH_BYTES = 64
 GEOMETRY_HASH_BYTES = 32
+_MEAN_BLOCK_SIZE = 16  # Adjacent columns use nearly the same rows if sub-bands overlap.
 
 # Relative to the largest eigenvalue of A A^T. Below it, float32 rounding dominates a whitened row.
 _MIN_EIGENVALUE_RATIO = 1e-11
@@ -44,16 +45,30 @@ def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
 def _hash_entries(matrix: NDArray[np.float32]) -> bytes:
     """Return a SimHash: matrices with correlation r differ in a share arccos(r) / pi of the bits.
 
-    The entries get fixed pseudo-random signs and are summed in one group per bit. Row means are
-    removed, since independent matrices of non-negative entries have them in common.
+    The entries get fixed pseudo-random signs and are summed in one group per bit. Their means are
+    removed, since independent matrices of non-negative entries have those in common.
     """
     columns = _normalize_columns(np.array(matrix.T, np.float64, order="C"))
-    columns -= columns.mean(axis=0)
+    columns -= _predict_entries(columns)
+    for block in np.array_split(columns, max(len(columns) // _MEAN_BLOCK_SIZE, 1)):
+        block -= block.mean(axis=0)
     bit_count = 8 * ENTRY_HASH_BYTES
     entries = np.pad(columns.ravel(), (0, -matrix.size % bit_count))
     random_bytes = hashlib.shake_128(b"matrix fingerprint").digest(len(entries) // 8)
     entries *= np.unpackbits(np.frombuffer(random_bytes, np.uint8)) - 0.5
     return np.packbits(_mix_values(entries.reshape(-1, bit_count).sum(axis=0)) > 0).tobytes()
+
+
+def _predict_entries(columns: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return each entry's mean over the columns that use the same other rows, such as a sub-band.
+
+    Its own row is left out, or a column with one non-zero entry would predict itself.
+    """
+    weights = np.abs(columns)
+    means = (weights.T @ columns) / weights.sum(axis=0)[:, None]
+    np.fill_diagonal(means, 0)
+    other_weights = weights.sum(axis=1, keepdims=True) - weights
+    return np.asarray(weights @ means / np.maximum(other_weights, 1e-9))
 
 
 def _hash_geometry(matrix: NDArray[np.float32]) -> bytes:
