@@ -62,9 +62,6 @@ def test_band_of_100_channels_is_saturated(family):
     assert count_unsaturated_frames(world, create_matrices(world), 8) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the allowance for sparse matrices hides emitters"
-)
 def test_band_of_150_channels_is_saturated_with_two_entries_per_column():
     world = World(3, wide_area_count=150, wide_area_db=(10, 60))
     matrices = create_matrices(world)
@@ -74,9 +71,6 @@ def test_band_of_150_channels_is_saturated_with_two_entries_per_column():
     assert count_unsaturated_frames(world, matrices, 40) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the window statistic assumes independent scores"
-)
 def test_empty_band_with_sub_band_matrices_is_not_saturated():
     world = World(0, matrix_family="sub-band", wide_area_count=1, wide_area_db=(-200, -200))
     assert compare_world(world, 10).saturated_count == 0

@@ -16,20 +16,23 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.special import gammainc, gammainccinv
 
-from spectrum_watch.recovery.kernels.spread import compute_spread, sum_excesses
+from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA, compute_spread, sum_excesses
 from spectrum_watch.recovery.statistics import Shape
 
 MAX_UNEXPLAINED_SHARE = 0.45
 _SHARE_ALLOWANCE = 0.36  # The mean estimate when unlisted emitters just outweigh the noise.
 _SHARE_PER_EVIDENCE = 0.03
 _FALSE_SHARE_PROBABILITY = 1e-8
-_MIN_SENSITIVITY = 0.85
+VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
+_BLOCK_SIZE = 16
+_WEAK_COHERENCE = 0.025  # A column's sum of squared leakages, apart from its largest two.
 
 # In standard errors of one frame's statistics.
 _DISPERSION_LIMIT_SIGMA = 8.0
 _WINDOW_LIMIT_SIGMA = 7.0
 _MIN_DISPERSION_ALLOWANCE = 2.0  # A dozen channels just under the threshold add up to 1.
 _MIN_WINDOW_ALLOWANCE = 5.5  # The best window of an idle band is near 2.5.
+_IMBALANCE_ALLOWANCE = 0.5
 _ALARM_LEVEL = 8.0
 _MAX_LEVEL = 11.0  # The excess over _ALARM_LEVEL bridges a weak frame, and delays the next `ok`.
 
@@ -53,12 +56,20 @@ class Spread:
         )
 
 
-def measure_spread(deviations: NDArray[np.floating]) -> Spread:
+def measure_spread(deviations: NDArray[np.floating], is_correlated: bool = False) -> Spread:
     """`deviations` holds the unfitted channels' scores in channel order, in sigma of an idle one.
 
-    Clipping keeps a few channels just under the threshold from raising either statistic.
+    Clipping keeps a few channels just under the threshold from raising either statistic. If
+    adjacent scores may be correlated, a window's variance is estimated from the differences
+    between adjacent blocks, which a raised window changes only at its edges.
     """
-    return Spread(*compute_spread(np.ascontiguousarray(deviations, np.float64)))
+    dispersion, window_peak = compute_spread(np.ascontiguousarray(deviations, np.float64))
+    if is_correlated and window_peak:
+        clipped = deviations[: len(deviations) // _BLOCK_SIZE * _BLOCK_SIZE]
+        clipped = np.minimum(clipped, deviations.mean() + CLIP_SIGMA)
+        differences = np.diff(clipped.reshape(-1, _BLOCK_SIZE).sum(axis=1))
+        window_peak /= math.sqrt(max(np.mean(differences**2) / (2 * _BLOCK_SIZE), 1))
+    return Spread(dispersion, window_peak)
 
 
 def compute_max_variance_ratio(shape: Shape, fitted_count: int, sparsity: float = 1.0) -> float:
@@ -84,24 +95,50 @@ OVERFULL = Crowding(True, _MAX_LEVEL)
 def assess_crowding(
     shape: Shape,
     contributor_count: int,
-    deviations: NDArray[np.floating],
+    spread: Spread,
     unexplained_share: float,
     sensitivity: float = 1.0,
 ) -> Crowding:
-    """Test SOMP's final state. See `measure_spread` for `deviations`.
+    """Test SOMP's final state.
 
-    `sensitivity` is the share of the exact scores' spread that `deviations` show. It lowers the
-    limits only as far as an idle band's fluctuation allows.
+    `sensitivity` is the share of the exact scores' spread that `spread` shows.
     """
-    spread = measure_spread(deviations)
     return Crowding(
-        spread.crowding >= max(sensitivity, _MIN_SENSITIVITY)
-        or unexplained_share >= MAX_UNEXPLAINED_SHARE,
+        spread.crowding >= sensitivity or unexplained_share >= MAX_UNEXPLAINED_SHARE,
         max(
             compute_evidence(shape, contributor_count, spread),
             (unexplained_share - _SHARE_ALLOWANCE) / _SHARE_PER_EVIDENCE,
         ),
     )
+
+
+def assess_dependent_crowding(
+    shape: Shape,
+    contributor_count: int,
+    fitted_count: int,
+    spread: Spread,
+    unexplained_share: float,
+    imbalance: float,
+) -> Crowding:
+    """Like `assess_crowding`, for votes of dependent terms. See `measure_imbalance` too."""
+    # The fit lowers weakly correlated channels by a constant, which grows against their noise.
+    gain = shape.projection_count / (shape.projection_count - fitted_count)
+    leakage = fitted_count * _WEAK_COHERENCE * gain**2 * contributor_count / shape.term_variance
+    dispersion = spread.dispersion - leakage / math.sqrt(2 * shape.channel_count)
+    dispersion += max(imbalance - _IMBALANCE_ALLOWANCE, 0)
+    # Against such terms' noise, an emitter stands out about as with half the contributors.
+    count, spread = contributor_count // 2 + 1, replace(spread, dispersion=dispersion)
+    return assess_crowding(shape, count, spread, unexplained_share, VOTE_SENSITIVITY)
+
+
+def measure_imbalance(shape: Shape, fitted_count: int, differences: NDArray[np.floating]) -> float:
+    """Return how unevenly sub-bands share the residual, in at least one standard error per unit.
+
+    `differences` are between the scores and those of white noise, in standard deviations. The part
+    that a sub-band's channels share has only up to M - `fitted_count` degrees of freedom.
+    """
+    variance = float(differences.clip(-CLIP_SIGMA, CLIP_SIGMA).var())
+    return (variance - 1) * math.sqrt(shape.projection_count - fitted_count)
 
 
 def estimate_unexplained_share(

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
+from spectrum_watch.recovery.dependence import detect_dependence
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.coherence import detect_coherence
 from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
@@ -25,6 +26,10 @@ class Evidence(NamedTuple):
     """The ordered candidates' sketches show coherent matrices."""
     sparsity: float
     """By the same sketches: 0 for Gaussian matrices, 1 for one non-zero entry per column."""
+    has_common_structure: bool
+    """By the same sketches: some columns are correlated at many receivers."""
+    has_dependent_terms: bool
+    """See `dependence.py`. It needs no candidates."""
 
 
 @dataclass(slots=True, eq=False)
@@ -43,13 +48,15 @@ class Iteration:
             if len(total.votes):
                 law = build_width(shape.projection_count, query.proposal_threshold).law
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
-            end = query.layout.coarse_count
+            coarse_count = query.layout.coarse_count
+            end = coarse_count - 1
             start = end - 2 * len(query.ordered_candidates) * query.sketch_count
-            is_coherent, sparsity = detect_coherence(
-                total.moments[start:end], total.moments[end + start : 2 * end], query.sketch_count,
-                count, shape.projection_count, shape.channel_count,
+            coherence = detect_coherence(
+                total.moments[start:end], total.moments[coarse_count:][start:end],
+                query.sketch_count, count, shape.projection_count, shape.channel_count,
             )  # fmt: skip
-            self._evidence = Evidence(count, table, scans, is_coherent, sparsity)
+            is_dependent = detect_dependence(total.moments.item(end), count)
+            self._evidence = Evidence._make((count, table, scans, *coherence, is_dependent))
         return self._evidence
 
 

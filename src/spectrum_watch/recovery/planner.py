@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from spectrum_watch.recovery.assessment import exclude_audits
 from spectrum_watch.recovery.calibration import calibrate_evidence
 from spectrum_watch.recovery.coherence import choose_sketch_count
 from spectrum_watch.recovery.elimination import create_elimination_query
@@ -37,6 +38,7 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import choose_width, find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
+    find_required_audit,
     follow_path,
     is_coherent,
     is_overfull,
@@ -149,6 +151,9 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
     """Return the query that follows `iterations`, which did not verify."""
+    if audit := find_required_audit(shape, iterations):
+        return audit
+    iterations = exclude_audits(iterations)
     timely_counts = _list_timely_counts(iterations[-1])
     count = _predict_contributor_count(timely_counts, policy)
     start = _choose_start(shape, iterations, count)
@@ -208,7 +213,7 @@ def _choose_start(shape: Shape, iterations: Sequence[Iteration], count: int) -> 
 
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
     """Return whether the last iteration should be complete before another query is planned."""
-    if len(iterations) > _MAX_EARLY_PLAN_COUNT:
+    if len(iterations) > _MAX_EARLY_PLAN_COUNT or iterations[-1].query.is_audit:
         return True
     count = max(policy.expected_count, iterations[-1].total.contributors.bit_count())
     return len(follow_path(shape, iterations, count)[1]) > 0

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.coherence import compute_sketch_codes
+from spectrum_watch.recovery.dependence import compute_dependence_code
 from spectrum_watch.recovery.kernels.answers import (
     answer_encoded_query,
     compute_max_answer_size,
@@ -63,7 +64,11 @@ class LocalPursuit:
             nibbles,
             pack_columns(exact, nibbles),
             whitening,
-            compute_sketch_codes(exact),
+            np.pad(
+                compute_sketch_codes(exact),
+                ((0, 1), (0, 0)),
+                constant_values=compute_dependence_code(exact),
+            ),
             step_count,
         )
         self.output = output

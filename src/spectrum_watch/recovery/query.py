@@ -11,6 +11,7 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     MEMBERS: each member's leave-one-out term. UNORDERED: each unordered candidate's term
     uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
     uint8     per ordered candidate: as many sketches of its correlations with the other candidates
+    uint8     the dependence of the matrix's terms (`dependence.py`)
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -44,6 +45,10 @@ REPORT_UNORDERED = 4
 REPORT_SCAN = 8
 SCAN_WITHOUT_STEPS = 16
 """With REPORT_SCAN: propose from the state's own residual, without local pursuit steps."""
+SCAN_OF_NOISE = 64
+"""With REPORT_SCAN: scan the residual of pseudo-random noise instead of the measurement's."""
+SCAN_STUDENTIZED = 128
+"""With REPORT_SCAN: weights follow `kernels/audit.py`, and ignore the threshold."""
 
 MAX_COARSE_CODE = 255
 MAX_LEVEL_CODE = 65535
@@ -103,9 +108,14 @@ class Query:
     """See `elimination.py`."""
 
     @cached_property
+    def is_audit(self) -> bool:
+        """Whether it serves only the crowding test. See `assessment.py`."""
+        return any(state.reports & SCAN_STUDENTIZED for state in self.states)
+
+    @cached_property
     def layout(self) -> Layout:
         ordered_count = len(self.ordered_candidates)
-        coarse_count = ordered_count * (1 + 2 * self.sketch_count)
+        coarse_count = ordered_count * (1 + 2 * self.sketch_count) + 1
         level_count = precise_count = scan_count = 0
         for members, reports in self.states:
             if reports & REPORT_MEMBERS:

@@ -23,6 +23,7 @@ from spectrum_watch.recovery.crowding import (
     CrowdingMonitor,
     assess_crowding,
     estimate_unexplained_share,
+    measure_spread,
 )
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.matrix import prepare_matrix
@@ -145,7 +146,8 @@ class Reference:
             share = estimate_unexplained_share(
                 self.shape, contributor_count, len(support), unlisted / contributor_count
             )
-            crowding = assess_crowding(self.shape, contributor_count, unlisted / sigma, share)
+            spread = measure_spread(unlisted / sigma)
+            crowding = assess_crowding(self.shape, contributor_count, spread, share)
             return ReferenceResult(tuple(sorted(support)), *crowding)
         support.append(best)
         if len(support) == self.shape.max_support_size:

@@ -26,7 +26,7 @@ from spectrum_watch.recovery.query import (
     Query,
     decode_query,
 )
-from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.statistics import MAX_CHANNEL_COUNT, Shape
 
 
 @dataclass(slots=True, eq=False)
@@ -37,7 +37,7 @@ class ScoreSum:
     """Bit i is set if receiver i's answer is included."""
     moments: NDArray[np.uint64]
     """The sums of: each coarse code squared; each coarse code to the fourth power; each level
-    code; each precise code squared."""
+    code; each precise code squared; each scan's squared weights."""
     votes: NDArray[np.uint32]
     """The summed proposal weights of each channel, for one scan after another."""
 
@@ -109,11 +109,12 @@ def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
     decoded = decode_query(query)
     coarse_count, level_count, precise_count, scan_count = decoded.layout
     answer_format = coarse_count, level_count, precise_count, decoded.rice_bits
-    return answer_format, 2 * coarse_count + level_count + precise_count, scan_count
+    return answer_format, coarse_count + sum(decoded.layout), scan_count
 
 
 @lru_cache(maxsize=512)
 def _compute_limits(layout: Layout) -> NDArray[np.uint64]:
     """Return the largest possible value of each moment, for one contributor."""
     maxima = [MAX_COARSE_CODE**2, MAX_COARSE_CODE**4, MAX_LEVEL_CODE, MAX_PRECISE_CODE**2]
-    return np.array(maxima, np.uint64).repeat([layout.coarse_count, *layout[:3]])
+    maxima.append(MAX_CHANNEL_COUNT * MAX_WEIGHT**2)
+    return np.array(maxima, np.uint64).repeat([layout.coarse_count, *layout])

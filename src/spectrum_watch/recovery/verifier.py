@@ -9,35 +9,25 @@ What one iteration verifies carries over to the next, if their contributors are 
 here depends on the planner's predictions. See docs/algorithm.md.
 """
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 
-from spectrum_watch.recovery.crowding import (
-    OVERFULL,
-    Crowding,
-    assess_crowding,
-    compute_max_variance_ratio,
-    estimate_unexplained_share,
-)
+from spectrum_watch.recovery.assessment import assess_state, exclude_audits
+from spectrum_watch.recovery.crowding import OVERFULL
 from spectrum_watch.recovery.elimination import eliminate_rivals
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.path import verify_path
-from spectrum_watch.recovery.kernels.results import describe_others
-from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA
 from spectrum_watch.recovery.kernels.terms import list_decisive_terms
-from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, Votes
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
 from spectrum_watch.recovery.progress import Progress
-from spectrum_watch.recovery.query import REPORT_SCAN
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 
 USED_ITERATION_COUNT = 8
 """The latest iterations whose terms and votes count. It bounds the cost of each evaluation."""
 _OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
-_VOTE_SENSITIVITY = 0.85  # Votes show at most this much of the exact scores' dispersion.
 
 
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
@@ -45,17 +35,33 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
 
     For a band that `is_overfull`, the result is `saturated` and lists confirmed channels instead.
     """
-    evidence = iterations[-1].decode_evidence(shape)
-    progress, rows = follow_path(shape, iterations, evidence.contributor_count)
+    searches = exclude_audits(iterations)
+    if searches[-1].total.contributors != iterations[-1].total.contributors:
+        return None
+    evidence = searches[-1].decode_evidence(shape)
+    progress, rows = follow_path(shape, searches, evidence.contributor_count)
     if len(rows):
-        crowding = _assess_state(shape, iterations, int(rows[-1]))
-    elif _ends_overfull(shape, iterations):
+        crowding = assess_state(shape, iterations, int(rows[-1]))
+        if isinstance(crowding, Query):
+            return None
+    elif _ends_overfull(shape, searches):
         rows, crowding = np.zeros(1, np.int64), OVERFULL
     else:
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
     return build_occupancy(shape, criterion, evidence.table, rows, crowding, base_channels)
+
+
+def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query | None:
+    """Return the query of the audit, if that is all that `verify_frame` lacks."""
+    searches = exclude_audits(iterations)
+    evidence = searches[-1].decode_evidence(shape)
+    if not evidence.has_dependent_terms:
+        return None
+    _, rows = follow_path(shape, searches, evidence.contributor_count)
+    outcome = assess_state(shape, iterations, int(rows[-1])) if len(rows) else None
+    return outcome if isinstance(outcome, Query) else None
 
 
 def follow_path(
@@ -145,36 +151,3 @@ def _ends_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
         and not is_coherent(shape, iterations)
         and set(query.ordered_candidates) <= set(list_confirmed_channels(shape, iterations[:-1]))
     )
-
-
-def _assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Crowding:
-    """Test the channels outside a state of the last iteration, with the nearest scan's votes."""
-    count, table, *_ = iterations[-1].decode_evidence(shape)
-    size = table.members[row].tobytes().count(1)
-    terms, deviations = describe_others(table, row, *_find_nearest_scan(shape, iterations, size))
-    variance = 1.0
-    if is_coherent(shape, iterations):
-        # `max_variance` would hide emitters under the share's floor. Votes show the actual
-        # variance, except for the heavy tail of sparse matrices.
-        sparsity = max(item.decode_evidence(shape).sparsity for item in iterations)
-        min_variance = compute_max_variance_ratio(shape, size, sparsity)
-        max_variance = compute_max_variance_ratio(shape, size)
-        variance = float(np.clip(deviations.var(), min_variance, max_variance))
-        deviations = deviations.clip(deviations.mean() - CLIP_SIGMA) / math.sqrt(max_variance)
-    share = estimate_unexplained_share(shape, math.ceil(count / variance), size, terms)
-    return assess_crowding(shape, count, deviations, share, _VOTE_SENSITIVITY)
-
-
-def _find_nearest_scan(
-    shape: Shape, iterations: Sequence[Iteration], size: int
-) -> tuple[bytes, Votes]:
-    """Return the record and the votes of the latest scan that fitted at least `size` channels, and
-    of those in its iteration the one that fitted fewest. A verified state of `size` has one."""
-    for iteration in reversed(iterations):
-        states = iteration.query.states
-        sizes = [members.bit_count() for members, reports in states if reports & REPORT_SCAN]
-        if max(sizes, default=-1) >= size:
-            break
-    index = sizes.index(min(item for item in sizes if item >= size))
-    record = iteration.decode_evidence(shape).scans[index * SCAN_TYPE.itemsize :]
-    return record[: SCAN_TYPE.itemsize], iteration.total.votes.reshape(len(sizes), -1)[index]

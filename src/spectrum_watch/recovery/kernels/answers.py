@@ -24,6 +24,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     push_member,
     subtract_members,
 )
+from spectrum_watch.recovery.kernels.audit import replace_with_noise, write_studentized_scan
 from spectrum_watch.recovery.kernels.proposals import (
     get_residual_norm,
     pursue_residual,
@@ -47,6 +48,8 @@ from spectrum_watch.recovery.query import (
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
     REPORT_UNORDERED,
+    SCAN_OF_NOISE,
+    SCAN_STUDENTIZED,
     SCAN_WITHOUT_STEPS,
     THRESHOLD_CODES_PER_TERM,
 )
@@ -134,7 +137,11 @@ def write_answer(
         if state[0] & REPORT_UNORDERED:
             _write_unordered_terms(residual, columns, unordered, floor, output[coarse_offset:])
             coarse_offset += len(unordered)
-        if state[0] & REPORT_SCAN:
+        if state[0] & REPORT_SCAN and state[0] & SCAN_STUDENTIZED:
+            size += write_studentized_scan(residual, floor, columns, words[4] + 0, output[size:])
+        elif state[0] & REPORT_SCAN:
+            if state[0] & SCAN_OF_NOISE:
+                replace_with_noise(fit, depth, whitening, residual)
             count = 1 if state[0] & SCAN_WITHOUT_STEPS else step_count
             correlations = pursue_residual(fit, depth, residual, floor, columns, packed, count)
             size += write_proposals(correlations, threshold, words[4] + 0, output[size:])
@@ -142,6 +149,8 @@ def write_answer(
         for index in range(words[5]):
             output[coarse_offset], coarse_offset = sketches[channel, index], coarse_offset + 1
     _write_candidate_sketches(words, columns, residual, output[coarse_offset:])
+    # The row after the channels' sketches holds the dependence.
+    output[coarse_offset + last * words[5]] = sketches[-1, 0]
     return int(size)
 
 
@@ -180,7 +189,7 @@ def _measure_answer(
     is_valid = True
     for index in range(len(ordered) + len(unordered)):
         is_valid &= words[HEADER_FIELD_COUNT + index] < channel_count
-    coarse_count = len(ordered) * (1 + 2 * words[5])
+    coarse_count = len(ordered) * (1 + 2 * words[5]) + 1
     level_count = precise_count = scan_count = 0
     for state in states:
         member_count = 0

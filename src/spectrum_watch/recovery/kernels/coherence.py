@@ -33,26 +33,26 @@ def detect_coherence(
     contributor_count: int,
     projection_count: int,
     channel_count: int,
-) -> tuple[bool, float]:
+) -> tuple[bool, float, bool]:
     """Return whether the sums of `sketch_count` codes of each kind per candidate show coherent
-    matrices, and their sparsity: the column sketches' variance, from 0 at a Gaussian matrix's to 1
-    at N / M."""
+    matrices, their sparsity (the column sketches' variance, from 0 at a Gaussian matrix's to 1 at
+    N / M), and whether the sketches have a common part."""
     size = len(squares) // 2
     if not size:
-        return False, 0.0
+        return False, 0.0, False
     limit = compute_sketch_limit(projection_count, channel_count)
     noise, mean_energy, max_energy = _measure_energies(
         squares[:size], fourth_powers[:size], sketch_count, contributor_count, limit
     )
     variance_ratio = noise * contributor_count / (2 * channel_count / projection_count**2)
-    is_coherent = bool(
-        variance_ratio > _MAX_VARIANCE_RATIO
-        or _exceeds_limit(mean_energy, noise, size, _MAX_MEAN_COHERENCE, _MEAN_SIGMA)
+    is_common = bool(
+        _exceeds_limit(mean_energy, noise, size, _MAX_MEAN_COHERENCE, _MEAN_SIGMA)
         or _exceeds_limit(max_energy, noise, sketch_count, _MAX_COHERENCE, _CANDIDATE_SIGMA)
         or _detect_leakage(squares[size:], fourth_powers[size:], sketch_count, contributor_count)
     )
     sparsity = (variance_ratio - 1) / (projection_count / 2 - 1)
-    return is_coherent, min(max(sparsity, 0.0), 1.0)
+    is_coherent = is_common or variance_ratio > _MAX_VARIANCE_RATIO
+    return is_coherent, min(max(sparsity, 0.0), 1.0), is_common
 
 
 @compile_leaf

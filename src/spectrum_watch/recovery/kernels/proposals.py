@@ -150,6 +150,15 @@ def _find_peak(correlations: Correlations) -> int:
 @compile_subroutine
 def _remove_column(fit: Fit, depth: int, residual: Floats, column: Columns) -> None:
     """Project the part of `column` outside the span of `depth` members out of `residual`."""
+    direction = project_column(fit, depth, column)
+    scale = compute_dot(direction, residual) / compute_dot(direction, direction)
+    for row in range(len(column)):
+        residual[row] -= scale * direction[row]
+
+
+@compile_subroutine
+def project_column(fit: Fit, depth: int, column: Columns) -> Floats:
+    """Return the part of `column` outside the span of `depth` members."""
     overlaps, weights, direction = np.empty(depth), np.zeros(depth), np.empty(len(column))
     for row in range(len(column)):
         direction[row] = column[row]
@@ -160,9 +169,7 @@ def _remove_column(fit: Fit, depth: int, residual: Floats, column: Columns) -> N
         for index in range(depth):
             weights[index] += coordinate * fit.inverse[row, index]
     subtract_members(fit, weights, direction)
-    scale = compute_dot(direction, residual) / compute_dot(direction, direction)
-    for row in range(len(column)):
-        residual[row] -= scale * direction[row]
+    return direction
 
 
 @compile_subroutine

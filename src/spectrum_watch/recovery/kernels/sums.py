@@ -64,23 +64,25 @@ def _add_answer(
         code |= np.int64(codes[3 * index + 2]) << 16
         sums[index] += np.uint64(sign * code * code)
     for scan in range(len(votes)):
-        scan_size = _add_proposals(data[size:], rice_bits, sign, votes[scan])
+        scan_size, square_sum = _add_proposals(data[size:], rice_bits, sign, votes[scan])
         if scan_size < 0:
             return -1
+        sums[precise_count + scan] += np.uint64(sign * square_sum)
         size += scan_size
     return size
 
 
 @compile_leaf
-def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
-    """Add the proposal list that starts `data`. Return its byte count, or -1 if it is malformed."""
-    position = 0
+def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> tuple[int, int]:
+    """Add the proposal list that starts `data`. Return its byte count, or -1 if it is malformed,
+    and the sum of its squared weights."""
+    position = square_sum = 0
     channel = -1
     while True:
         bits = _peek_bits(data, position)
         while not bits & 0xFFFF:  # A unary quotient of 16 or more.
             if position >= 8 * len(data):
-                return -1
+                return -1, 0
             channel += 16 << rice_bits
             position += 16
             bits = _peek_bits(data, position)
@@ -90,7 +92,7 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
         position += quotient + 1 + rice_bits
         if channel >= len(votes):
             is_complete = channel == len(votes) and position <= 8 * len(data)
-            return (position + 7) >> 3 if is_complete else -1
+            return (position + 7) >> 3 if is_complete else -1, square_sum
         bits >>= rice_bits
         weight = MIN_WEIGHT
         while not bits & 0xFFFF and weight <= MAX_WEIGHT:
@@ -99,8 +101,9 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> int:
             bits = _peek_bits(data, position)
         excess = trailing_zeros(bits | 1 << 16)
         if weight + excess > MAX_WEIGHT:
-            return -1
+            return -1, 0
         votes[np.uint64(channel)] += sign * (weight + excess)
+        square_sum += (weight + excess) * (weight + excess)
         position += excess + 1
 
 

@@ -1,0 +1,153 @@
+"""Applies the crowding test of `crowding.py` to the state where a frame's path ends.
+
+That test needs idle scores that are uncorrelated and have one mean and a known variance. With
+Gaussian matrices they do. If the answers show dependent terms (`dependence.py`), the variance is
+measured instead: receivers are independent, so it is the sum of their own weights' variances.
+
+A structure that the matrices share, such as sub-bands, also moves idle scores together. So before
+such a frame counts as crowded, an *audit* repeats the test with scans that allow for any structure
+(`kernels/audit.py`). Studentized terms show emitters within a sub-band. The difference from a scan
+of noise shows a sub-band with excess power. An audit is an iteration that changes only the status.
+"""
+
+import math
+from collections.abc import Sequence
+from operator import itemgetter
+
+import numpy as np
+
+from spectrum_watch.recovery.crowding import (
+    VOTE_SENSITIVITY,
+    Crowding,
+    assess_crowding,
+    assess_dependent_crowding,
+    compute_max_variance_ratio,
+    estimate_unexplained_share,
+    measure_imbalance,
+    measure_spread,
+)
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.kernels.algebra import Floats
+from spectrum_watch.recovery.kernels.results import describe_others
+from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA
+from spectrum_watch.recovery.kernels.votes import SCAN_TYPE
+from spectrum_watch.recovery.query import (
+    MAX_SKETCH_COUNT,
+    REPORT_SCAN,
+    SCAN_OF_NOISE,
+    SCAN_STUDENTIZED,
+    SCAN_WITHOUT_STEPS,
+    Query,
+    State,
+)
+from spectrum_watch.recovery.search import find_width
+from spectrum_watch.recovery.statistics import Shape
+
+_PROBE_COUNT = 8
+_AUDIT_FRACTION = 1 / 4
+_AUDIT_SCANS = SCAN_STUDENTIZED, SCAN_WITHOUT_STEPS, SCAN_WITHOUT_STEPS | SCAN_OF_NOISE
+_LOWERED_PER_FITTED_COUNT = 2
+
+
+def exclude_audits(iterations: Sequence[Iteration]) -> list[Iteration]:
+    return [item for item in iterations if not item.query.is_audit]
+
+
+def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Crowding | Query:
+    """Test the channels outside state `row` of the last iteration that is not an audit.
+
+    Return the audit's query if the result needs one that `iterations` lack.
+    """
+    searches = exclude_audits(iterations)
+    evidence = searches[-1].decode_evidence(shape)
+    count, table = evidence.contributor_count, evidence.table
+    channels = sorted(table.channels[table.members[row]].tolist())
+    size = len(channels)
+    scanned, index = _find_nearest_scan(searches, set(channels))
+    record = scanned.decode_evidence(shape).scans[index * SCAN_TYPE.itemsize :]
+    votes = scanned.total.votes.reshape(-1, shape.channel_count)[index]
+    terms, deviations = describe_others(table, row, record[: SCAN_TYPE.itemsize], votes)
+    if not evidence.has_dependent_terms or size == shape.max_support_size:
+        share = estimate_unexplained_share(shape, count, size, terms)
+        return assess_crowding(shape, count, measure_spread(deviations), share, VOTE_SENSITIVITY)
+
+    def assess_scan(
+        iteration: Iteration, index: int, max_variance: float, imbalance: float = 0.0
+    ) -> Crowding:
+        # Votes show the variance of the terms, except for the heavy tail of sparse matrices.
+        sparsity = max(item.decode_evidence(shape).sparsity for item in searches)
+        min_variance = compute_max_variance_ratio(shape, size, sparsity)
+        variance = max(min(float(deviations.var()), max_variance), min_variance)
+        share = estimate_unexplained_share(shape, math.ceil(count / variance), size, terms)
+        spread = measure_spread(_standardize_votes(shape, iteration, index), is_correlated=True)
+        return assess_dependent_crowding(shape, count, size, spread, share, imbalance)
+
+    crowding = assess_scan(scanned, index, compute_max_variance_ratio(shape, size))
+    if not crowding.is_saturated and crowding.evidence <= 0:
+        return crowding
+    query = _create_audit_query(shape, channels)
+    audit = next((item for item in iterations if item.query == query), None)
+    if audit is None:
+        return query
+    if not audit.decode_evidence(shape).has_common_structure:
+        # A studentized term of a sparse column shows little of an emitter.
+        return assess_scan(audit, 1, compute_max_variance_ratio(shape, size))
+    return assess_scan(audit, 0, math.inf, measure_imbalance(shape, size, _subtract_noise(audit)))
+
+
+def _create_audit_query(shape: Shape, channels: list[int]) -> Query:
+    """Fit `channels`. Other candidates only add sketches, which an empty band would lack."""
+    probes = range(0, shape.channel_count, -(-shape.channel_count // _PROBE_COUNT))
+    candidates = list(dict.fromkeys([*channels, *probes]))[: shape.projection_count - 1]
+    states = tuple(State((1 << len(channels)) - 1, REPORT_SCAN | flags) for flags in _AUDIT_SCANS)
+    width = find_width(shape.projection_count, _AUDIT_FRACTION)
+    return Query(
+        tuple(candidates), (), states, width.threshold_code, width.rice_bits, MAX_SKETCH_COUNT
+    )
+
+
+def _measure_votes(iteration: Iteration, index: int) -> tuple[Floats, float]:
+    """Return scan `index`'s unfitted votes, and their variance if the voters are independent."""
+    fitted_sets, total = _list_fitted_channels(iteration.query), iteration.total
+    votes = total.votes.reshape(len(fitted_sets), -1)[index]
+    votes = np.delete(votes, list(fitted_sets[index])).astype(np.float64)
+    mean_square = total.moments.item(index - len(fitted_sets)) / len(votes)
+    return votes, max(mean_square - votes.mean() ** 2 / total.contributors.bit_count(), 1e-12)
+
+
+def _standardize_votes(shape: Shape, iteration: Iteration, index: int) -> Floats:
+    """Return scan `index`'s unfitted votes in standard deviations, without the lowest outliers.
+
+    Those are the few channels that are correlated with a fitted one, which the fit lowers.
+    """
+    votes, variance = _measure_votes(iteration, index)
+    rank = min(_LOWERED_PER_FITTED_COUNT * (shape.channel_count - len(votes)), len(votes) // 4)
+    floor = max(np.partition(votes, rank)[rank], votes.mean() - CLIP_SIGMA * math.sqrt(variance))
+    return votes.clip(floor) / math.sqrt(variance)
+
+
+def _subtract_noise(audit: Iteration) -> Floats:
+    """Return the differences between the votes and those for noise, in standard deviations."""
+    (votes, variance), (noise, noise_variance) = _measure_votes(audit, 1), _measure_votes(audit, 2)
+    return (votes - noise) / math.sqrt(variance + noise_variance)
+
+
+def _list_fitted_channels(query: Query) -> list[set[int]]:
+    """Return the channels that each scan of `query` fits."""
+    return [
+        {channel for bit, channel in enumerate(query.ordered_candidates) if members >> bit & 1}
+        for members, reports in query.states
+        if reports & REPORT_SCAN
+    ]
+
+
+def _find_nearest_scan(iterations: Sequence[Iteration], state: set[int]) -> tuple[Iteration, int]:
+    """Return the iteration and the index of the latest and smallest scan that fitted `state`, or
+    else the most of it. An unfitted channel would raise those that are correlated with it."""
+    scans = []
+    for iteration in reversed(iterations):
+        fitted_sets = enumerate(_list_fitted_channels(iteration.query))
+        scans += [((len(state - item), len(item)), iteration, index) for index, item in fitted_sets]
+        if scans and not (nearest := min(scans, key=itemgetter(0)))[0][0]:
+            break
+    return nearest[1:]
