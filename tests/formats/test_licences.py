@@ -214,6 +214,17 @@ def test_future_termination_date_does_not_override_the_status(status):
         ),
         ("id,f MHz,expiry,year ended\nA,1,2099-12-31,2020\n", "'year ended'"),
         ("id,f MHz,commencement\nA,1,2099\n", "'commencement'"),
+        *(
+            (f"id,f MHz,{name}\nA,1,31-Dec-25\n", "not read")
+            for name in ("Effective to", "To", "Date to", "Exp. date", "Stop date", "Last day")
+        ),
+        ("id,f MHz,Date from\nA,1,2099-01-01\n", "'Date from'"),
+        ("id,f MHz,State\nA,1,Licence revoked\n", "'State'"),
+        ("id,f MHz,State\nA,1,Pending approval\n", "'State'"),
+        ("id,f MHz,Licence active\nA,1,No\n", "'Licence active'"),
+        ("id,min MHz,max MHz,assigned MHz,bw kHz\nA,406,470,433.5,12.5\n", "lies within"),
+        ("id,low MHz,high MHz,range MHz\nA,406,470,433.5-433.6\n", "lies within"),
+        ("id,range MHz,frequency MHz\nA,87.5-108,97.9\n", "lies within"),
         ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
         ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),
     ],
@@ -232,6 +243,10 @@ def test_file_that_could_license_too_much_or_too_little_is_refused(text, message
         "id,f MHz,expiry,last year ended,start year\nA,1,2098-06-30,2098,2020",
         "id,f MHz,antenna end,start azimuth,band end MHz\nA,1,2,120,2025",
         "#,id,f MHz\n#1,A,1\n",
+        "id,low MHz,high MHz,range km\nA,1,2,30\n",
+        "id,f MHz,state,issued to,distance to\nA,1,Victoria,Firm 2000,35000\n",
+        "id,low MHz,high MHz,frequency MHz,bandwidth kHz\nA,1,1.025,1.0125,25\n",
+        "id,low MHz,high MHz,range MHz\nA,1,2,1-2\n",
         "Records,1,\nid,f MHz,holder\n#1,1,\n",
         "id,f MHz,notes\nA,1\n",
         "id,carrier,frequency band MHz,start,end user\nA,Firm,1-2,2020-01-01,yes\n",
@@ -246,7 +261,9 @@ def test_harmless_columns_and_rows_are_accepted(text):
     assert [item.low_hz for item in parse_licences(text.encode())] == [1e6]
 
 
-@pytest.mark.parametrize("name", ["tx MHz", "frequency MHz"])
+@pytest.mark.parametrize(
+    "name", ["tx MHz", "frequency MHz", "channel frequency MHz", "operating freq MHz"]
+)
 def test_band_column_beside_a_frequency_licenses_nothing(name):
     register = parse_register(f"id,frequency band MHz,{name}\nA,450-470,455.5\n".encode())
     assert [item.low_hz for item in register.licences] == [455.5e6]
@@ -255,6 +272,15 @@ def test_band_column_beside_a_frequency_licenses_nothing(name):
 
 def test_holder_that_starts_with_a_number_sign_is_no_comment():
     assert len(parse_licences(b"holder,id,f MHz\n#1 Taxi,A,1\nFirm,B,2\n")) == 2
+
+
+def test_frequency_outside_the_edges_of_its_row_is_licensed_too():
+    licences = parse_licences(b"id,low MHz,high MHz,f MHz,bandwidth MHz\nA,406,407,463.5,1\n")
+    assert [item.low_hz for item in licences] == [406e6, 463e6]
+
+
+def test_centre_of_a_range_causes_no_warning():
+    assert parse_register(b"id,range MHz,frequency MHz\nA,800-820,810\n").warnings == []
 
 
 def test_bare_centre_with_a_bandwidth_is_an_assignment():

@@ -16,7 +16,10 @@ _FREQUENCY_PATTERNS = {
     "low": [f"{_FREQUENCY}?(low|lower|min|minimum|start|from){_FREQUENCY}?(edge)?"],
     "high": [f"{_FREQUENCY}?(high|upper|max|maximum|end|stop|to){_FREQUENCY}?(edge)?"],
     "range": [f"{_FREQUENCY}?range", f"{_FREQUENCY}band"],
-    "centre": [f"{_FREQUENCY}|{_FREQUENCY}?(centre|center|assigned|carrier){_FREQUENCY}?"],
+    "centre": [
+        f"{_FREQUENCY}|{_FREQUENCY}?(centre|center|assigned|carrier){_FREQUENCY}?",
+        f"(channel|operating|working|nominal|licen[cs]ed|authori[sz]ed){_FREQUENCY}|frequencies",
+    ],
     "bandwidth": ["(channel|necessary|occupied)?(bandwidth|width|bw)"],
     "designator": ["(classof|designationof)?emissions?(code|designator|designation|class)?"],
 }
@@ -139,9 +142,13 @@ def _has_assigned_frequency(group: dict[str, Column]) -> bool:
 
 
 def _select_layouts(group: dict[str, Column]) -> list[tuple[str, ...]]:
-    """Return the first layout that fits. A range is also compared with its assigned frequency."""
+    """Return every layout that fits, since any one of them could be only the band of another."""
     layouts = [item for item in _LAYOUTS if group.keys() >= set(item)]
-    return layouts if _has_assigned_frequency(group) and "range" in layouts[0] else layouts[:1]
+    if len(layouts) > 1 and "centre" in group and not _has_assigned_frequency(group):
+        layouts.pop()
+    if len(layouts) > 1 and "range" in group and group["range"].unit in ("m", "km"):
+        layouts.remove(("range",))
+    return layouts
 
 
 def _drop_band_columns(groups: dict[str, dict[str, Column]]) -> None:

@@ -18,9 +18,11 @@ _NAME_PATTERNS = {
     "unit": r"^(freq(uency)? )?units?$",
     "bandwidth unit": r"(width|bw) units?$",
     "end": r"\b(end(s|ed|ing)?\b(?! use)|until|expir|lapse|cease|cancel|revo[ck]|terminat"
-    "|surrender|suspen|withdraw)",
-    "start": r"\b(start|begin|commenc)",
-    "active": r"^(is )?(active|valid|current|in force)$",
+    r"|surrender|suspen|withdraw|exp\b|stop|finish|till?\b|thru|through\b|(last|final) day)"
+    r"|(^|(date|effective|valid|validity|period|term|force|licen[cs]ed?) )to\b",
+    "start": r"\b(start|begin|commenc|first day)|(^|(date|period|force) )from\b",
+    "active": r"^(licen[cs]e )?(is )?(active|valid|current|in force)$",
+    "status": r"^(licen[cs]e |current )?(state|status|standing)$",
 }
 _FREQUENCY_NAME = re.compile("hz|freq|band|channel", re.IGNORECASE)
 _NUMBER = re.compile(r"\d{4,5}([.,]\d+)?")
@@ -53,8 +55,10 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
     # The number in a column such as "band end MHz" is no year.
     is_frequency = _FREQUENCY_NAME.search(column_name) and _NUMBER.fullmatch(text)
     dates = _list_dates(text) if meaning in ("end", "start") and not is_frequency else []
+    statuses = ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES
     if (
-        word in (ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES)
+        word in statuses
+        or (meaning == "status" and any(status in word for status in statuses))
         or (meaning == "active" and word in ("no", "n", "false", "0"))
         or (meaning == "end" and word in ("yes", "y", "true"))
     ):

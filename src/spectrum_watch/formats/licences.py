@@ -27,6 +27,7 @@ MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
 UNKNOWN_BANDWIDTH_HZ = 1
 """Makes a licence without a bandwidth cover only the channel that holds its frequency."""
 
+_MAX_ROUNDING_ERROR_HZ = 5000
 _IN_FORCE = re.compile(
     r"|a|active|valid|granted|issued|licen[cs]ed|approved|renewed|current|live|in force"
 )
@@ -187,6 +188,8 @@ def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterabl
                 raise table.create_error(column, index, problem)
             if outer[0] <= inner[0] and inner[1] <= outer[1]:
                 ranges[inner_index] = None
+        if any(item and item[1] == item[0] + UNKNOWN_BANDWIDTH_HZ for item in ranges):
+            table.warn(index, "limited to the channel of their frequency, for lack of a bandwidth")
         yield dict.fromkeys(filter(None, ranges))
 
 
@@ -194,7 +197,7 @@ def _is_same_assignment(outer: Edges, inner: Edges) -> bool:
     """Return whether `inner` fills most of `outer`, or is its centre without a bandwidth."""
     outer_hz, inner_hz = outer[1] - outer[0], inner[1] - inner[0]
     if round(inner_hz) == UNKNOWN_BANDWIDTH_HZ:
-        return abs(sum(outer) / 2 - inner[0]) <= outer_hz / 100
+        return abs(sum(outer) / 2 - inner[0]) <= min(outer_hz / 100, _MAX_ROUNDING_ERROR_HZ)
     return inner_hz > outer_hz / 2
 
 
@@ -245,7 +248,6 @@ def _read_centres(
         if not centre_hz:  # Registers write 0 for the absent half of a pair.
             yield None
         elif not width_hz:
-            table.warn(index, "limited to the channel of their frequency, for lack of a bandwidth")
             yield centre_hz, centre_hz + UNKNOWN_BANDWIDTH_HZ
         elif width_hz > 2 * centre_hz:
             problem = f"is below half of the bandwidth, {width_hz:.12g} Hz"
