@@ -80,7 +80,9 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
         variance = max(min(float(deviations.var()), max_variance), min_variance)
         share = estimate_unexplained_share(shape, math.ceil(count / variance), size, terms)
         spread = measure_spread(_standardize_votes(shape, iteration, index), is_correlated=True)
-        return assess_dependent_crowding(shape, count, size, spread, share, imbalance)
+        result = assess_dependent_crowding(shape, count, size, spread, share, imbalance)
+        # Wider idle terms hide emitters, so finding none says less.
+        return result._replace(evidence=max(result.evidence, result.evidence / min_variance))
 
     crowding = assess_scan(scanned, index, compute_max_variance_ratio(shape, size))
     if not crowding.is_saturated and crowding.evidence <= 0:
@@ -123,7 +125,7 @@ def _standardize_votes(shape: Shape, iteration: Iteration, index: int) -> Floats
     votes, variance = _measure_votes(iteration, index)
     rank = min(_LOWERED_PER_FITTED_COUNT * (shape.channel_count - len(votes)), len(votes) // 4)
     floor = max(np.partition(votes, rank)[rank], votes.mean() - CLIP_SIGMA * math.sqrt(variance))
-    return votes.clip(floor) / math.sqrt(variance)
+    return np.asarray(votes.clip(floor) / math.sqrt(variance))
 
 
 def _subtract_noise(audit: Iteration) -> Floats:
