@@ -1,11 +1,14 @@
-"""Which frames simulated radios send after their clock steps forward."""
+"""Simulated radios keep real time, after a clock step and on a busy machine."""
 
+import os
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.simulation import radios
+from tests.live_cluster import LiveCluster
 
 
 @pytest.mark.parametrize(
@@ -25,3 +28,12 @@ def test_only_an_unbounded_run_follows_a_clock_step(
     assert next(frames) == 100
     clock.time, clock.monotonic = lambda: 3601, lambda: elapsed_s
     assert [next(frames), next(frames)] == [expected_frame, expected_frame + 1]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may raise a priority")
+def test_radios_precede_their_receivers(tmp_path):
+    with LiveCluster(tmp_path / "cluster") as live:
+        pid = live.radios.pid
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        assert children
+        assert all(os.getpriority(os.PRIO_PROCESS, int(child)) < os.nice(0) for child in children)

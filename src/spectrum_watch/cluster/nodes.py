@@ -16,6 +16,8 @@ from spectrum_watch.logs import configure_logging
 
 NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GATEWAY: -8}
 """Every frame waits for each of these several times, so they precede a machine's other work."""
+SIMULATED_RADIO_NICENESS = -8
+"""One process replaces many front ends, which keep real time however busy their receivers are."""
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
@@ -52,8 +54,7 @@ def run_node(
         # sending to the others, nor a holder in the middle of a commit.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     else:
-        with suppress(PermissionError):  # It needs root, CAP_SYS_NICE or RLIMIT_NICE.
-            os.nice(NICENESS[node.role])
+        raise_priority(NICENESS[node.role])
     gc.freeze()  # A collection that visits the imported modules takes tens of milliseconds.
     gc.enable()
     run(cluster, node)
@@ -75,6 +76,11 @@ def parse_node(cluster: Cluster, name: str) -> NodeId:
     listed_role = Role.RECEIVER if role == Role.RADIO else Role(role)
     cluster.configuration.get_endpoint(NodeId(listed_role, int(number)))  # Refuses an unknown id.
     return NodeId(Role(role), int(number))
+
+
+def raise_priority(niceness: int) -> None:
+    with suppress(PermissionError):  # It needs root, CAP_SYS_NICE or RLIMIT_NICE.
+        os.nice(niceness)
 
 
 def raise_descriptor_limit() -> None:

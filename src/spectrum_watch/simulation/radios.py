@@ -14,7 +14,11 @@ from multiprocessing.connection import Connection
 from typing import Self
 
 from spectrum_watch.client.radio import Radio
-from spectrum_watch.cluster.nodes import raise_descriptor_limit
+from spectrum_watch.cluster.nodes import (
+    SIMULATED_RADIO_NICENESS,
+    raise_descriptor_limit,
+    raise_priority,
+)
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
@@ -91,6 +95,7 @@ class RadioFleet:
         gc.freeze()
         pipe.send(None)
         _poll_until(radios, pipe.poll)
+        raise_priority(SIMULATED_RADIO_NICENESS)
         self._send_frames(radios, signals, pipe.recv())
         deadline = time.monotonic() + ACKNOWLEDGEMENT_TIMEOUT_S
         _poll_until(
