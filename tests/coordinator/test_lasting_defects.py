@@ -311,6 +311,22 @@ def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_f
     assert cluster.observer.status.slow_aggregators == []
 
 
+def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_timeout(cluster):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
+    aggregator.link_delay_s = math.inf
+    records = cluster.run_for(2 * DEMOTION_S)
+    check_maps(records, ((0, 19),))
+    assert max(map(cluster.get_latency_s, records)) < 0.5
+    assert max(map(cluster.get_latency_s, records[100:])) < 0.2
+    assert cluster.observer.status.slow_aggregators == [1]
+
+
+def test_stalled_receivers_of_every_aggregator_demote_none(cluster):
+    cluster.delays_s = dict.fromkeys(range(14), math.inf)
+    cluster.run_for(2)
+    assert cluster.observer.status.slow_aggregators == []
+
+
 def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster):
     for number in range(9):
         cluster.healths[number] = replace(cluster.healths[number], is_radio_sending=False)

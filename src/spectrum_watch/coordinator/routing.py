@@ -35,6 +35,8 @@ DEMOTION_S = 5.0
 MAX_STALLED_FRACTION = 0.4
 FLEET_STALL_PERIOD_S = 2.0
 """For this long after a larger share was stalled at once, a stall singles no receiver out."""
+MAX_PEER_STALLED_FRACTION = 0.1
+"""An aggregator with that larger share stalled is cut off, if its peers have at most this share."""
 
 
 @dataclass(slots=True)
@@ -54,6 +56,10 @@ class _AggregatorView:
     """Queueing delays of polls that were not in flight together, so that a pause gives one."""
     sampled_at: float = -math.inf
     recurrent_delay_s: float = 0.0
+    stalled_fraction: float = 0.0
+    """Of its assigned receivers, or of its members if it has none."""
+    cut_off_count: int = 0
+    """The consecutive independent polls in which it was cut off from those receivers."""
     path_delay_s: float = 0.0
     """The round trip through it to its median receiver, without queueing."""
     receiver_queueing_s: float | None = None
@@ -118,7 +124,8 @@ class Routing:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
             excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
-            is_slow = excess_s > contention_delay_s
+            is_cut_off = view.cut_off_count >= RECURRENCE_COUNT
+            is_slow = is_cut_off or excess_s > contention_delay_s
             if is_slow and (free_count > 0 or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1
@@ -153,9 +160,7 @@ class Routing:
             queueing_s = round_trip_s - view.min_round_trip_s
             view.queueing_s += QUEUEING_WEIGHT * (queueing_s - view.queueing_s)
             if membership.poll_sent_at >= view.sampled_at:
-                view.samples_s.append(queueing_s)
-                view.sampled_at = now
-                view.recurrent_delay_s = sorted(view.samples_s)[-RECURRENCE_COUNT]
+                self._add_poll_sample(aggregator, queueing_s, now)
         if membership.round_trips_ms:
             self.round_trips_ms |= membership.round_trips_ms
             self._has_new_round_trips = True
@@ -186,6 +191,22 @@ class Routing:
         lost_routes, self._lost_routes = self._lost_routes, {}
         return lost_routes
 
+    def _add_poll_sample(self, aggregator: NodeId, queueing_s: float, now: float) -> None:
+        view = self._views[aggregator]
+        view.samples_s.append(queueing_s)
+        view.sampled_at, view.recurrent_delay_s = now, sorted(view.samples_s)[-RECURRENCE_COUNT]
+        receivers = self.assignments.get(aggregator) or view.members
+        view.stalled_fraction = (view.stalled & receivers).bit_count() / max(
+            receivers.bit_count(), 1
+        )
+        busy = [item for node, item in self._views.items() if self.assignments.get(node)]
+        usual_fraction = median_low([item.stalled_fraction for item in busy] or [1])
+        is_cut_off = (
+            view.stalled_fraction > MAX_STALLED_FRACTION
+            and usual_fraction <= MAX_PEER_STALLED_FRACTION
+        )
+        view.cut_off_count = view.cut_off_count + 1 if is_cut_off else 0
+
     def _lose_routes(self, aggregator: NodeId, receivers: int) -> None:
         self._lost_routes[aggregator] = self._lost_routes.get(aggregator, 0) | receivers
         self._is_stale = True
@@ -201,6 +222,9 @@ class Routing:
                     self.assignments[node] |= taken
                     self.connected |= taken
         for node, assigned in previous.items():
-            for receiver_id in iterate_bits(assigned & ~self.assignments.get(node, 0)):
+            moved = assigned & ~self.assignments.get(node, 0)
+            if moved and node in views and views[node].cut_off_count >= RECURRENCE_COUNT:
+                self._lose_routes(node, moved)
+            for receiver_id in iterate_bits(moved):
                 self.round_trips_ms.pop(receiver_id, None)
                 self._has_new_round_trips = True
