@@ -23,9 +23,9 @@ from threadpoolctl import threadpool_limits
 
 from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
-from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.lookahead import CrowdingLookahead
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
@@ -136,7 +136,7 @@ class Fleet:
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
         """Run consecutive frames, each with the earlier results that a coordinator would have."""
         solutions: list[Solution] = []
-        monitor = CrowdingMonitor()
+        lookahead = CrowdingLookahead[Solution]()
         for index, frame in enumerate(frames):
             result_end, prediction_end = (
                 max(index - lags[self.is_round_trip_costly] + 1, 0)
@@ -145,8 +145,9 @@ class Fleet:
             recent = [item.occupancy for item in solutions[:result_end]]
             recent += [s.prediction or s.occupancy for s in solutions[result_end:prediction_end]]
             solution = self.solve(frame, recent[-RECENT_FRAME_COUNT:])
-            occupancy = monitor.classify_frame(solution.occupancy)
-            solutions.append(replace(solution, occupancy=occupancy))
+            solutions.append(solution)
+            for item in lookahead.add_frame(solution, solution.occupancy):
+                item.occupancy = replace(item.occupancy, saturated=True)
         return solutions
 
     def _time_call(self, function: Callable[..., Any], *arguments: object) -> Any:

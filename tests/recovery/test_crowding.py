@@ -90,6 +90,12 @@ def test_saturation_survives_a_failover_and_ends_when_the_band_clears(fleet):
     assert not flags[-1]
 
 
+@pytest.mark.parametrize("name", ["empty", "mixed", "limit-20"])
+def test_crowded_band_is_saturated_from_its_first_frame(fleet, name):
+    frames = generate_frames(name, 10) + generate_frames("crowded", 12)
+    assert list_saturated_flags(fleet, frames) == [False] * 10 + [True] * 12
+
+
 @pytest.mark.xfail(strict=True, reason="journal/crowded-band-is-ok.md")
-def test_first_crowded_frames_of_a_small_roster_are_saturated(fleet):
+def test_three_crowded_frames_alone_are_saturated_in_a_small_roster(fleet):
     assert all(list_saturated_flags(fleet, generate_frames("crowded", 3)))

@@ -58,6 +58,8 @@ class Job:
     result: Occupancy | None = None
     """What the last iteration verified when it was last evaluated."""
     record: MapRecord | None = None
+    status_deadline: float = 0.0
+    """Until when `record` may await the later frames that decide whether it is `saturated`."""
     is_recoverable: bool = False
     """Whether `record` is `insufficient` without proof that the measurements do not exist."""
     presumed_duplicates: int = 0

@@ -5,6 +5,7 @@ Frames finish in any order and leave in frame order. Live frames come first; spa
 """
 
 from collections import Counter
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -132,12 +133,13 @@ class Scheduler:
 
     def take_records(self, now: float) -> list[MapRecord]:
         """Remove the finished frames at the head, and return their records."""
+        get_record = partial(self.solver.statuses.get_final_record, now=now)
         for job in self._recovery_jobs:
-            if job.record and job.roster == self.backfill.get_roster(job.frame):
-                self.backfill.add_result(job.record)
-        self._recovery_jobs = [job for job in self._recovery_jobs if job.record is None]
+            if (record := get_record(job)) and job.roster == self.backfill.get_roster(job.frame):
+                self.backfill.add_result(record)
+        self._recovery_jobs = [job for job in self._recovery_jobs if get_record(job) is None]
         records, jobs = [], self._jobs
-        while jobs and (record := jobs[0].record):
+        while jobs and (record := get_record(jobs[0])):
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
                 continue
@@ -183,7 +185,7 @@ class Scheduler:
         return overdue_count > MAX_STRAGGLER_FRACTION * job.roster.members.bit_count()
 
     def _count_active_jobs(self, jobs: list[Job]) -> int:
-        return sum(map(self._is_active, jobs))
+        return sum(job.record is None and self._is_active(job) for job in jobs)
 
     def _update_wait_budget(self) -> None:
         budget = self.solver.wait_budget

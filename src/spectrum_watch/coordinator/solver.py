@@ -18,11 +18,11 @@ from spectrum_watch.coordinator.job import (
 )
 from spectrum_watch.coordinator.mismatch_budget import MAX_CHANGE_PROBABILITY, MismatchBudget
 from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.wait_budget import WaitBudget
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
-from spectrum_watch.protocol.records import MapRecord, Status
-from spectrum_watch.recovery.crowding import CrowdingMonitor
+from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
@@ -49,7 +49,6 @@ class _History:
     """The latest results of one sequence of frames: the live one, or the one in recovery."""
 
     def __init__(self) -> None:
-        self.crowding = CrowdingMonitor()
         self._results: dict[int, Occupancy] = {}
 
     def add_result(self, frame: int, occupancy: Occupancy) -> None:
@@ -82,9 +81,7 @@ class Solver:
         self._histories = _History(), _History()
         if last_record and last_record.channels:
             self._histories[0].add_result(last_record.frame, convert_to_occupancy(last_record))
-        if last_record and last_record.status is Status.SATURATED:
-            for history in self._histories:
-                history.crowding.resume_saturation()
+        self.statuses = StatusDecider(configuration.band.frame_period_ms / 1000, last_record)
         self._path_delay_s = math.inf
         """The shortest time in which a quorum has answered."""
         self.wait_budget = WaitBudget(configuration)
@@ -201,9 +198,9 @@ class Solver:
         if may_end() and (count != exchange.evaluated_count or job.result is None):
             self._evaluate_answers(job, awaited, is_early=False)
         if job.result and may_end():
-            self._finish_job(job, job.result)
+            self._finish_job(job, job.result, now)
 
-    def _finish_job(self, job: Job, result: Occupancy) -> None:
+    def _finish_job(self, job: Job, result: Occupancy, now: float) -> None:
         """Set `job.record`, unless the healthy receivers that it lacks must be awaited."""
         budget, healthy = self._mismatch_budget, self._get_healthy_receivers()
         first, contributors = job.exchanges[0].replies, job.replies.contributors
@@ -217,8 +214,8 @@ class Solver:
                 return
         budget.note_map(contributors, probability)
         self.wait_budget.note_map(contributors)
-        occupancy = self._histories[job.is_recovery].crowding.classify_frame(result)
-        job.record = job.create_map(occupancy, contributors, self._routing.connected)
+        job.record = job.create_map(result, contributors, self._routing.connected)
+        self.statuses.add_result(job, result, now)
         self.abandon_attempt(job)
 
     def _get_healthy_receivers(self) -> int:

@@ -33,6 +33,7 @@ _WINDOW_LIMIT_SIGMA = 7.0
 _MIN_DISPERSION_ALLOWANCE = 2.0  # A dozen channels just under the threshold add up to 1.
 _MIN_WINDOW_ALLOWANCE = 5.5  # The best window of an idle band is near 2.5.
 _IMBALANCE_ALLOWANCE = 0.5
+_ONSET_LEVEL = 3.0
 _ALARM_LEVEL = 8.0
 _MAX_LEVEL = 11.0  # The excess over _ALARM_LEVEL bridges a weak frame, and delays the next `ok`.
 
@@ -206,6 +207,14 @@ class CrowdingMonitor:
 
     def __init__(self) -> None:
         self._level = 0.0
+
+    @property
+    def has_evidence(self) -> bool:
+        return self._level > 0
+
+    def expect_onset(self) -> None:
+        """Start the sum above 0, so that one weak frame does not hide a likely change."""
+        self._level = max(self._level, _ONSET_LEVEL)
 
     def resume_saturation(self) -> None:
         """Continue after a `saturated` map whose accumulated evidence another coordinator had."""

@@ -1,0 +1,81 @@
+"""Maps whose crowding evidence is too weak for one frame."""
+
+import dataclasses
+
+import pytest
+
+from spectrum_watch.coordinator import solver
+from spectrum_watch.coordinator.status_decider import MAX_DELAY_S
+from spectrum_watch.protocol.records import Status
+from tests.coordinator.scripted_fleet import ScriptedCluster
+from tests.peers import COORDINATOR
+
+
+@pytest.fixture
+def set_evidence(monkeypatch):
+    """Return a function that sets the evidence of the frames solved after it."""
+    verify_frame = solver.verify_frame
+
+    def set_evidence(evidence):
+        def verify_with_evidence(*arguments):
+            result = verify_frame(*arguments)
+            return result and dataclasses.replace(result, crowding_evidence=evidence)
+
+        monkeypatch.setattr(solver, "verify_frame", verify_with_evidence)
+
+    return set_evidence
+
+
+@pytest.fixture
+def cluster():
+    cluster = ScriptedCluster()
+    cluster.run_for(1)
+    return cluster
+
+
+def list_statuses(cluster, first_frame):
+    records = cluster.observer.records
+    maps = [*records, *(item for record in records for item in record.recovered)]
+    return [
+        item.status
+        for item in maps
+        if item.frame >= first_frame and item.status is not Status.INSUFFICIENT
+    ]
+
+
+@pytest.mark.parametrize("event", ["none", "failover", "outage"])
+def test_every_frame_from_the_onset_is_saturated(cluster, set_evidence, event):
+    first_frame = cluster.current_frame
+    set_evidence(1.5)
+    if event == "failover":
+        cluster.world.processes[COORDINATOR].stop()
+        cluster.run_for(0.2)
+        cluster.world.processes[COORDINATOR].start()
+    elif event == "outage":
+        cluster.set_connected(range(20))
+        cluster.run_for(4)
+        cluster.set_connected(range(40))
+    cluster.run_for(8)
+    statuses = list_statuses(cluster, first_frame)
+    assert len(statuses) >= cluster.current_frame - first_frame - 4
+    assert set(statuses) == {Status.SATURATED}
+
+
+def test_frames_are_ok_once_their_evidence_is_refuted(cluster, set_evidence):
+    first_frame = cluster.current_frame
+    set_evidence(1.5)
+    cluster.run_for(0.15)
+    set_evidence(-3)
+    records = cluster.run_for(1)
+    assert set(list_statuses(cluster, first_frame)) == {Status.OK}
+    assert cluster.get_latency_s(records[-1]) < 0.1
+
+
+def test_undecided_frame_leaves_without_later_frames(cluster, set_evidence):
+    first_frame = cluster.current_frame
+    set_evidence(1.5)
+    cluster.run_for(0.2)
+    cluster.set_connected(range(20))
+    assert list_statuses(cluster, first_frame) == []
+    cluster.run_for(MAX_DELAY_S + 0.1)
+    assert list_statuses(cluster, first_frame)[:3] == [Status.OK] * 3
