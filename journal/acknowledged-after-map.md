@@ -3,16 +3,20 @@
 **Found by.** An independent tester (a model). Ten returning radios got 2,010 such acknowledgements
 while older frames awaited recovery.
 
-**Cause.** A receiver took every frame after the oldest unrecovered one for open. It also learns of
-a map up to 0.5 s after it is saved.
+**Cause.** A receiver took every frame after the oldest unrecovered one for open. The first fix told it the
+closed ranges, and delayed a late measurement's answer by one commit. That failed whenever the map took longer,
+as in a holder stall, or the receiver restarted.
 
-**Fix.** Receivers know the closed ranges. A measurement that arrives after its frame was saved, or
-after the receiver reported the radio absent, is refused as `frame_closed` if the frame closes
-before anyone asks for it again.
+**Fix.** `receiver/absences.py` has exactly the frames for which the receiver reported the radio absent. Their
+measurements get no answer until the frame closes (`frame_closed`), is known to be `insufficient`, or is asked for
+again. The state file has these frames, and a silent radio's next two commit periods in advance.
 
-**Cost.** Its answer may wait for one more commit, without the compiled path. One that just made it
-into its map can be refused too. Still open: if the receiver learns of the map only after two
-commits, it has acknowledged. Waiting longer would break the limit on acknowledgements.
+**Cost.** Those answers wait while maps are stalled or the cluster is unreachable. No timely answer is right then: an
+acknowledgement may contradict the map, and a refusal may lose a recoverable frame. A receiver with a silent radio
+writes its state file at every commit. One that just made it into its map can be refused too.
 
-**Tests.** `test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery_is_not`.
-Expected to fail: `test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused`.
+**Not covered.** Recovery's frames cannot be stored in advance, and neither can anything on a failing disk. A
+receiver that restarts within a commit period of such an answer, and gets the measurement before it hears of the
+recovered map, acknowledges it.
+
+**Tests.** In `tests/receiver/test_answers.py`, the four `test_measurement_that_missed_...`.

@@ -12,11 +12,19 @@ cluster's time; tasks wait for that. A backlog that runs into future frames is i
 since one clock labelled it. Applying that rule to every burst was tried and dropped: a radio near
 the tolerance invalidated frames that were being solved.
 
-**Cost.** One more small write per commit while the time is unconfirmed. Still open: a reboot before
-the first probe loses the arrival times. Using the wall clock across it would invalidate correct
-measurements whenever only the second boot's clock is ahead. A backlog's frames can also be used in
-the moment before its future frames arrive.
+A reboot before the first probe restarts the monotonic clock. The state file therefore also has the wall clock's
+offset, and the next boot converts the arrival times through the wall clock, allowing 2 s for the hardware clock. A
+wall clock that was over 60 s behind the radio's is ignored, since it may never have been set.
+
+**Cost.** One more small write per commit while the time is unconfirmed. Correct, unconfirmed measurements become
+`invalid` if the reboot moves the wall clock forward by over 2 s, unless it was over 60 s behind. A backlog's frames
+can be used in the moment before its future frames arrive.
+
+**No fix exists if the reboot also corrects the clock.** Take a machine 4 s ahead that is down for 300 s, and a
+correct one that started 4 s later and is down for 296 s. They label, store and later observe exactly the same, and
+no other node saw either. Excluding both would lose the frames of every outage with a second power failure.
 
 **Tests.** `test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing`,
-`test_backlog_of_a_radio_that_is_ahead_is_invalid_too`. Expected to fail:
-`test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset`.
+`test_backlog_of_a_radio_that_is_ahead_is_invalid_too`, `test_wall_clock_times_the_frames_of_another_boot`,
+`test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset`. Expected to fail:
+`test_early_frames_are_invalid_if_the_reboot_corrects_the_clock`.

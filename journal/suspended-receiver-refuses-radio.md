@@ -7,12 +7,15 @@ receivers, they refused about 2,600 measurements as `future_frame`, and 192 fram
 the monotonic clock runs.
 
 **Fix.** A frame that seems early stays unanswered until a request confirms it, or a probe sent after
-its arrival proves the lead. If the cluster is unreachable and the radio has reconnected, the receiver
-discards the bound and stores the frames, as after a start.
+its arrival proves the lead. If the cluster is unreachable, any sign of a suspension makes the receiver discard
+the bound and store the frames, as after a start: the radio has reconnected, its frames have no gap as long as
+their lead, or the wall clock agrees with them. The first fix used only the first sign, so a brief suspension
+passed for a step of the radio's clock.
 
 **Cost.** A radio's first `future_frame` takes a round trip to the coordinator, or `link_timeout_ms`
-and a commit period without one. A radio that is ahead and connects during an outage is acknowledged
-and later `invalid`. Still open: if the radio's link survives the suspension and the cluster is
-unreachable, the receiver takes it for a step of the radio's clock, and refuses.
+and a commit period without one. During an outage, a radio that is ahead and shows one of those signs is
+acknowledged and later `invalid`. A radio that drops every frame during a suspension that also stops the wall
+clock, and keeps its link, sends exactly what a stepped clock sends, and is refused.
 
-**Tests.** `test_suspended_receiver_keeps_its_radios_backlog`, of which the last case is expected to fail.
+**Tests.** `test_suspended_receiver_keeps_its_radios_backlog`,
+`test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster`.

@@ -204,7 +204,6 @@ def test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery
     assert driver.commit() + driver.commit() == expected
 
 
-@pytest.mark.xfail(strict=True, reason="an acknowledgement waits for at most one more commit")
 def test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused():
     driver = Driver()
     driver.now += 5
@@ -212,6 +211,34 @@ def test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused():
     replies = driver.send_frames(5) + driver.commit() + driver.commit() + driver.commit()
     driver.report_saved(6)
     assert replies + driver.commit() == [Refusal(5, "frame_closed")]
+
+
+def test_measurement_that_missed_a_recovered_map_is_refused():
+    driver, open_frames = Driver(), OpenFrames(0, 10, ((5, 7),))
+    driver.now += 5
+    driver.deliver(AGGREGATOR, create_request([5, 6], 10, unclosed_count=5), open_frames)
+    assert driver.send_frames(5, 6) + driver.commit() + driver.commit() + driver.commit() == []
+    driver.deliver(AGGREGATOR, open_frames)
+    assert driver.commit() == []
+    driver.deliver(AGGREGATOR, create_request([6], 10, unclosed_count=4))
+    assert driver.commit() == [Refusal(5, "frame_closed"), Acknowledgement([6])]
+
+
+@pytest.mark.parametrize("has_matrix", [False, True])
+def test_measurement_that_missed_a_map_is_refused_after_a_restart(has_matrix):
+    driver = Driver()
+    if not has_matrix:
+        driver.restart()
+    while (frame := CLOCK_FRAME + round(100 * driver.now)) < CLOCK_FRAME + 500:
+        driver.deliver(AGGREGATOR, create_request([], CLOCK_FRAME, clock_frame=frame))
+        driver.commit()
+    request = create_request([frame], CLOCK_FRAME, clock_frame=frame + 1)
+    assert driver.deliver(AGGREGATOR, request)[-1].outcomes == {frame: Outcome.WAITING}
+    driver.restart([RADIO])
+    driver.deliver(RADIO, Matrix(generate_matrix().tobytes()))
+    assert driver.send_frames(frame) + driver.commit() + driver.commit() + driver.commit() == []
+    driver.deliver(AGGREGATOR, create_request([], frame + 1, clock_frame=frame + 500))
+    assert driver.commit() == [Refusal(frame, "frame_closed")]
 
 
 def test_radio_is_read_without_delay_while_no_requests_arrive():

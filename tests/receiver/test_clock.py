@@ -134,7 +134,6 @@ def test_unconfirmed_frames_of_another_boot_are_judged_by_the_restart(offset_s, 
     assert driver.ingest.classify_span(*frames) is expected
 
 
-@pytest.mark.xfail(strict=True, reason="arrival times do not survive a reboot")
 def test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset():
     driver = IngestDriver()
     frames = store_unconfirmed_frames(driver, 1, 4)
@@ -142,6 +141,41 @@ def test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_o
     driver.restart("second")
     driver.complete_probe()
     assert driver.ingest.classify_span(*frames) is Outcome.INVALID
+
+
+def reboot_before_the_probe(radio_offset_s, wall_clock_errors_s, downtime_s=300):
+    """Return the outcome of the frames that were sent before the first reboot."""
+    driver = IngestDriver()
+    driver.wall_clock_error_s = wall_clock_errors_s[0]
+    frames = store_unconfirmed_frames(driver, 2, radio_offset_s)
+    for boot, error_s in enumerate(wall_clock_errors_s[1:]):
+        driver.suspended_s += driver.now + downtime_s
+        driver.now, driver.wall_clock_error_s = 0.0, error_s
+        driver.restart(f"boot {boot}")
+        driver.commit()
+    driver.wall_clock_error_s = 0
+    driver.complete_probe()
+    return driver.ingest.classify_span(*frames)
+
+
+@pytest.mark.parametrize(
+    ("radio_offset_s", "wall_clock_errors_s", "expected"),
+    [
+        (4, [4, 4], Outcome.INVALID),
+        (100, [100, 100, 100], Outcome.INVALID),
+        (0, [0, 1], Outcome.STORED),
+        (0, [100, 100], Outcome.STORED),
+        (0, [-30, -330], Outcome.STORED),
+        (0, [-3600, 0], Outcome.STORED),
+    ],
+)
+def test_wall_clock_times_the_frames_of_another_boot(radio_offset_s, wall_clock_errors_s, expected):
+    assert reboot_before_the_probe(radio_offset_s, wall_clock_errors_s) is expected
+
+
+@pytest.mark.xfail(strict=True, reason="journal/clock-ahead-at-boot.md shows that no fix exists")
+def test_early_frames_are_invalid_if_the_reboot_corrects_the_clock():
+    assert reboot_before_the_probe(4, [4, 0]) is Outcome.INVALID
 
 
 def test_skip_of_a_clock_that_is_ahead_ends_at_the_first_request():
@@ -214,9 +248,7 @@ def suspend_receiver(duration_s, is_link_reopened):
         (8, False, 0.1),
         (8, True, 0.1),
         (8, True, 5),
-        pytest.param(
-            1, False, 5, marks=pytest.mark.xfail(strict=True, reason="taken as a radio's step")
-        ),
+        (1, False, 5),
     ],
 )
 def test_suspended_receiver_keeps_its_radios_backlog(duration_s, is_link_reopened, outage_s):
@@ -227,6 +259,18 @@ def test_suspended_receiver_keeps_its_radios_backlog(duration_s, is_link_reopene
     driver.commit()
     assert not driver.counters["refused_future_frame"]
     assert driver.has_frames(*frames)
+
+
+def test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster():
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    driver.complete_probe()
+    run_radio(driver, 2)
+    driver.suspended_s = 30
+    frames = store_unconfirmed_frames(driver, 5)
+    driver.complete_probe()
+    assert not driver.counters["refused_future_frame"]
+    assert driver.has_frames(*range(*frames))
 
 
 def test_frame_that_awaits_the_recheck_is_not_reported_as_skipped():

@@ -156,7 +156,7 @@ class Aggregator(StateMachine):
             return
         previous, link.health = link.health.fingerprint, health
         self._record_change(peer.number, health)
-        if self._coordinator and previous not in (None, health.fingerprint):
+        if self._coordinator and previous != health.fingerprint:
             self._report_membership(self._coordinator, None, now)  # Before any sum that uses it.
 
     def advance(self, now: float) -> float:

@@ -45,6 +45,7 @@ class FleetHealth:
         self._faults: dict[int, RadioFault] = {}
         self._versions: VersionGroups = {}
         self._link_counts: deque[tuple[float, int]] = deque()
+        self._with_matrix = 0
         self.sending = 0
         """The receivers whose radios were sending at their last report."""
         self.duplicates = 0
@@ -62,7 +63,7 @@ class FleetHealth:
     def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
         self._aggregator_counters[aggregator] = membership.counters
         for receiver_id, health in membership.changes.items():
-            if health is None or health.fingerprint is None:
+            if health is None:
                 continue
             previous = self._receivers.get(receiver_id, Health(None, None, {}))
             self._receivers[receiver_id] = health
@@ -81,12 +82,15 @@ class FleetHealth:
                 self._diagnosed = None
             if previous.fingerprint != health.fingerprint:
                 self._compared = None
-            self.matrices.set_fingerprints(
-                receiver_id, health.fingerprint, health.previous_fingerprints
-            )
+            self._with_matrix &= ~(1 << receiver_id)
+            if health.fingerprint is not None:
+                self._with_matrix |= 1 << receiver_id
+                self.matrices.set_fingerprints(
+                    receiver_id, health.fingerprint, health.previous_fingerprints
+                )
 
     def update_state(self, connected: int, roster: Roster, now: float) -> None:
-        enabled = connected & roster.enabled
+        enabled = connected & roster.enabled & self._with_matrix
         if enabled != self._compared:
             self._compared, self.duplicates = enabled, self.matrices.find_duplicates(enabled)
         counts = self._link_counts

@@ -42,7 +42,7 @@ MAX_PEER_STALLED_FRACTION = 0.1
 @dataclass(slots=True)
 class _AggregatorView:
     members: int = 0
-    """The receivers that are connected and have a matrix."""
+    """The receivers that are connected."""
     primaries: int = 0
     """The receivers that prefer this aggregator."""
     stalled: int = 0
@@ -166,7 +166,7 @@ class Routing:
             self._has_new_round_trips = True
         for receiver_id, health in membership.changes.items():
             bit = 1 << receiver_id
-            if health is None or health.fingerprint is None:
+            if health is None:
                 view.members &= ~bit
                 self._lose_routes(aggregator, bit)
             elif not view.members & bit:

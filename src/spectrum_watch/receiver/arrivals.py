@@ -15,6 +15,10 @@ RESOLUTION_S = 0.02
 MAX_RUN_COUNT = 256
 MAX_BURST_PAUSE_S = 1.0
 MAX_BURST_GAP_S = 0.1
+MAX_CLOCK_JUMP_S = 60.0
+"""A wall clock that differs from the radio's by more may never have been set."""
+REBOOT_ERROR_S = 2.0
+"""A hardware clock carries the wall clock across a reboot in whole seconds."""
 
 
 class Run(NamedTuple):
@@ -30,14 +34,15 @@ class Run(NamedTuple):
 
 
 class Arrivals:
-    def __init__(self, frame_period_s: float, runs: list[Run]) -> None:
+    def __init__(self, frame_period_s: float, runs: list[Run], wall_runs: list[Run]) -> None:
+        """`wall_runs` are those of `runs` that are from another boot, timed by the wall clock."""
         self.runs = runs
         """Disjoint, in order of arrival. A run is removed once the cluster's clock confirms it."""
         self.early = FrameSet()
         """The frames of the early runs."""
         self.is_checked = not runs
         """Whether every run has been compared with an upper bound of the cluster's time."""
-        self._frame_period_s = frame_period_s
+        self._frame_period_s, self._wall_runs = frame_period_s, wall_runs
         self._is_link_new = True
         self._resend: Run | None = None
         """The backlog with which the radio's link began, until it has caught up."""
@@ -91,19 +96,29 @@ class Arrivals:
             ]
             self._index_early_frames()
 
-    def bound_unknown_offsets(self, now: float) -> None:
-        """Use that the frames of an earlier boot had arrived by `now`. Early ones stay early."""
+    def bound_unknown_offsets(self, wall_offset_s: float, now: float) -> None:
+        """Estimate the offsets of an earlier boot's runs. Early ones stay early.
+
+        Their frames had arrived by `now`, and the wall clock tells how long before.
+        """
         for index, run in enumerate(self.runs):
-            if run.offset_s is None and not run.is_early:
-                offset_s = (run.end_frame - 1) * self._frame_period_s - now
-                self.runs[index] = run._replace(offset_s=offset_s, measured_at=now)
+            if run.offset_s is not None or run.is_early:
+                continue
+            bounds = [((run.end_frame - 1) * self._frame_period_s - now, now)]
+            for first_frame, end_frame, lead_s, wall_time, _ in self._wall_runs:
+                is_same_run = first_frame <= run.first_frame < end_frame
+                if is_same_run and lead_s is not None and lead_s <= MAX_CLOCK_JUMP_S:
+                    offset_s = lead_s + wall_offset_s - REBOOT_ERROR_S
+                    bounds.append((offset_s, min(wall_time - wall_offset_s, now)))
+            offset_s, measured_at = max(bounds, key=lambda item: item[0] + MAX_DRIFT * item[1])
+            self.runs[index] = run._replace(offset_s=offset_s, measured_at=measured_at)
+        self._wall_runs = []
 
     def check_runs(self, max_offset_s: float, is_upper_bound: bool, now: float) -> None:
         """Confirm the runs up to `max_offset_s`. If `is_upper_bound`, the others are early.
 
         An early run is still confirmed later if the cluster's clock was behind, and is corrected.
         """
-        self.bound_unknown_offsets(now)
         self.runs = [
             run._replace(is_early=run.is_early or is_upper_bound)
             for run in self.runs

@@ -3,11 +3,12 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
+from spectrum_watch.receiver.absences import Absences
 from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Write
 from spectrum_watch.receiver.store import OVERFLOW_FRAME_COUNT, Generation, MeasurementStore
 
@@ -15,8 +16,6 @@ MAX_COMMIT_FRAME_COUNT = 16_384
 SPARE_BLOCK_COUNT = 256
 """A block takes its whole size on disk, even if only one of its frames is open."""
 MAX_LEFTOVER_SHARE = 1 / 16
-MAP_NOTICE_S = 0.8
-"""How long it normally takes at most from a map's last answer until receivers know it is saved."""
 
 
 class GroupCommit:
@@ -24,12 +23,13 @@ class GroupCommit:
         self,
         configuration: Configuration,
         store: MeasurementStore,
+        absences: Absences,
         reply: Callable[[Acknowledgement], None],
         refuse_frame: Callable[[int, RefusalReason], None],
         counters: Counter[str],
     ) -> None:
         self.is_log_full = False
-        self._store, self._counters = store, counters
+        self._store, self._absences, self._counters = store, absences, counters
         self._reply, self._refuse_frame = reply, refuse_frame
         band = configuration.band
         self._capacity = configuration.measurement_log_frames
@@ -41,8 +41,6 @@ class GroupCommit:
         """Those that the last commit left unanswered. The next one answers them."""
         self._previous_link_frames: set[int] = set()
         """Unwritten frames that the radio's current link has not sent. They get no answer."""
-        self.late_arrivals: dict[int, float] = {}
-        """The arrival times of unwritten frames whose maps may already list `no_measurement`."""
 
     def start_link(self) -> None:
         generations = self._store.generations
@@ -52,6 +50,12 @@ class GroupCommit:
         free_count = max(self._capacity - self._store.written_count, 0)
         return free_count + self._buffer_capacity - len(current.unwritten)
 
+    def list_late_frames(self, generation: Generation) -> list[int]:
+        """Return the unwritten frames that arrived after the radio had been reported absent."""
+        absences, migrated = self._absences, generation.migrated_frames
+        frames = generation.unwritten if absences.end_frame else ()
+        return [frame for frame in frames if frame in absences and frame not in migrated]
+
     def accept_resend(self, generation: Generation, frame: int) -> None:
         self._previous_link_frames.discard(frame)
         if values := generation.overflow.pop(frame, None):
@@ -59,9 +63,9 @@ class GroupCommit:
         elif frame not in generation.unwritten or frame in generation.migrated_frames:
             self._reply(Acknowledgement([frame]))
 
-    def prepare_writes(self, closed: FrameSet, early: FrameSet, now: float) -> list[Write]:
+    def prepare_writes(self, closed: FrameSet, early: FrameSet) -> list[Write]:
         self._committing = list(self._store.generations)
-        self._select_batches(closed, early, now)
+        self._select_batches(closed, early)
         writes = []
         for generation in self._committing:
             if damaged_count := generation.log.damaged_count:
@@ -82,7 +86,7 @@ class GroupCommit:
                 if frame < saved_end_frame:
                     self._drop_unwritten(generation, frame, RefusalReason.DISK_ERROR)
 
-    def _select_batches(self, closed: FrameSet, early: FrameSet, now: float) -> None:
+    def _select_batches(self, closed: FrameSet, early: FrameSet) -> None:
         """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
 
         A closed frame needs no capacity, because the next commit discards it.
@@ -97,14 +101,9 @@ class GroupCommit:
         for generation in self._committing:
             batch, migrated = {}, generation.migrated_frames
             batch_size = MAX_COMMIT_FRAME_COUNT + len(migrated)
-            for frame, values in list(itertools.islice(generation.unwritten.items(), batch_size)):
-                arrived_at = self.late_arrivals.pop(frame, -math.inf)
-                if frame in closed and arrived_at > -math.inf:
-                    self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
-                elif now < arrived_at + MAP_NOTICE_S and frame not in overdue:
-                    self.late_arrivals[frame] = arrived_at
-                    self._deferred_frames.add(frame)
-                elif frame in closed or frame in migrated:
+            candidates = self._iterate_decided(generation, closed)
+            for frame, values in itertools.islice(candidates, batch_size):
+                if frame in closed or frame in migrated:
                     batch[frame] = values
                 elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
                     batch[frame] = values
@@ -115,6 +114,16 @@ class GroupCommit:
                     self._deferred_frames.add(frame)
                     self.is_log_full = True
             generation.writing = batch
+
+    def _iterate_decided(
+        self, generation: Generation, closed: FrameSet
+    ) -> Iterator[tuple[int, bytes]]:
+        """Yield the unwritten measurements that no map can list as `no_measurement`."""
+        for frame in self.list_late_frames(generation):
+            if frame in closed:
+                self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
+        late = set(self.list_late_frames(generation))
+        return (item for item in list(generation.unwritten.items()) if item[0] not in late)
 
     def _take_awaited_frame(self, frame: int) -> bool:
         """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""

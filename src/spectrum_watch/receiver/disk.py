@@ -3,6 +3,8 @@
 import logging
 import os
 import threading
+import time
+from contextlib import suppress
 from itertools import chain, groupby
 from pathlib import Path
 from queue import SimpleQueue
@@ -11,20 +13,24 @@ from spectrum_watch.durability import sync_path
 from spectrum_watch.receiver.state_file import STATE_FILES
 from spectrum_watch.receiver.storage import GENERATION_FILES, VERSION_1_LOG_FILES, Write
 
+READ_RETRY_PERIOD_S = 5.0
+
 logger = logging.getLogger(__name__)
 
 
 class _DiskFile:
     """A file that is created by its first write, so that a receiver starts on a full disk.
 
-    A read error ends the process: treating it as damage would discard data that may be intact.
+    The first read syncs it, because a killed predecessor may have been in a write.
     """
 
     def __init__(self, path: Path) -> None:
+        self.failed_reads: list[slice] = []
         self._path = path
         self._descriptor: int | None = None
-        if path.exists():
-            os.fdatasync(self._open())  # A killed predecessor may have been in a write.
+        self._is_synced = not path.exists()
+        if not self._is_synced:
+            self._open()
 
     def __len__(self) -> int:
         return 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
@@ -32,8 +38,20 @@ class _DiskFile:
     def __getitem__(self, byte_range: slice) -> bytes:
         if self._descriptor is None:
             return b""
-        start, end = byte_range.start or 0, byte_range.stop or len(self)
-        return os.pread(self._descriptor, end - start, start)
+        try:
+            return self._read(byte_range)
+        except OSError as error:
+            if not self.failed_reads:
+                logger.error("cannot read %s: %s", self._path, error.strerror)
+            self.failed_reads.append(byte_range)
+            raise
+
+    def retry_reads(self) -> None:
+        """Remove the ranges from `failed_reads` that can be read now."""
+        with suppress(OSError):
+            while self.failed_reads:
+                self._read(self.failed_reads[0])
+                del self.failed_reads[0]
 
     def write(self, offset: int, data: bytes) -> None:
         if not data and len(self) > offset:
@@ -45,6 +63,19 @@ class _DiskFile:
     def sync(self) -> None:
         if self._descriptor is not None:
             os.fdatasync(self._descriptor)
+
+    def _read(self, byte_range: slice) -> bytes:
+        if not self._is_synced:
+            self.sync()
+            self._is_synced = True
+        start, end = byte_range.start or 0, byte_range.stop or len(self)
+        data = b""
+        # A read that reaches an unreadable sector is short, and only the next one fails.
+        while start + len(data) < end and (
+            part := os.pread(self._open(), end - start - len(data), start + len(data))
+        ):
+            data += part
+        return data
 
     def _open(self) -> int:
         if self._descriptor is None:
@@ -62,7 +93,10 @@ class Disk:
         self.results: list[tuple[list[Write], str | None]] = []
         names = chain(*GENERATION_FILES, STATE_FILES, VERSION_1_LOG_FILES)
         self.files = {name: _DiskFile(directory / name) for name in names}
+        self.is_readable_again = False
+        """Set when the reads that `retry_failed_reads` repeats have succeeded for some file."""
         self._directory = directory
+        self._retry_thread: threading.Thread | None = None
         threading.Thread(target=self._serve, daemon=True).start()
 
     def perform_writes(self, writes: list[Write]) -> None:
@@ -70,6 +104,19 @@ class Disk:
             for _, offset, data in group:
                 self.files[name].write(offset, data)
             self.files[name].sync()
+
+    def retry_failed_reads(self) -> None:
+        """Start a thread, unless one runs: a read of a bad sector can block for seconds."""
+        if not (self._retry_thread and self._retry_thread.is_alive()):
+            self._retry_thread = threading.Thread(target=self._retry_reads, daemon=True)
+            self._retry_thread.start()
+
+    def _retry_reads(self) -> None:
+        time.sleep(READ_RETRY_PERIOD_S)
+        for file in self.files.values():
+            if file.failed_reads:
+                file.retry_reads()
+                self.is_readable_again |= not file.failed_reads
 
     def _serve(self) -> None:
         previous_error = None

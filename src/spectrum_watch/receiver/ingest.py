@@ -26,7 +26,8 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver.arrivals import Arrivals
+from spectrum_watch.receiver.absences import Absences
+from spectrum_watch.receiver.arrivals import MAX_CLOCK_JUMP_S, Arrivals
 from spectrum_watch.receiver.clock import ReceiverClock
 from spectrum_watch.receiver.commit import GroupCommit
 from spectrum_watch.receiver.diagnostics import RadioDiagnostics
@@ -34,8 +35,6 @@ from spectrum_watch.receiver.state_file import StateFile
 from spectrum_watch.receiver.storage import Files, Write
 from spectrum_watch.receiver.store import Generation, MeasurementStore
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
-
-MAX_CLOCK_JUMP_S = 60.0
 
 _PROBLEMS = {
     RefusalReason.FUTURE_FRAME: "the radio's clock is ahead of the cluster's",
@@ -91,11 +90,17 @@ class Ingest:
         self._reply = reply
         self._counters = counters
         owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
-        self._state_file = StateFile(files, owner, boot_id)
-        self._store = MeasurementStore(band, files, owner, self._state_file.exists)
-        self._arrivals = Arrivals(self._frame_period_s, self._state_file.read_runs())
-        self._commit = GroupCommit(configuration, self._store, reply, self._refuse_frame, counters)
-        self._absent_end_frame = 0
+        self._state_file = state = StateFile(files, owner, boot_id)
+        self._store = MeasurementStore(band, files, owner, state.exists)
+        self._arrivals = Arrivals(self._frame_period_s, state.read_runs(), state.read_wall_runs())
+        self.absences = Absences(state.absences)
+        self._commit = GroupCommit(
+            configuration, self._store, self.absences, reply, self._refuse_frame, counters
+        )
+        self._restart_frame = FRAME_LIMIT
+        """No earlier process can have stored a valid measurement of this frame or a later one."""
+        self._is_matrix_assumed = True
+        """Until the radio sends anything, its matrix may be any of the stored ones."""
         self._previous = self._store.find_preceding(FRAME_LIMIT)
         """The frame and values of the radio's last measurement, whether stored or refused."""
         self._highest_frame = self._previous[0]
@@ -129,7 +134,12 @@ class Ingest:
         reason = self._last_refusal or (
             RefusalReason.LOG_FULL if self._commit.is_log_full else None
         )
-        return self._disk_error or (reason and _PROBLEMS.get(reason))
+        read_error = "cannot read a part of the measurement log" * self.has_unreadable_files
+        return self._disk_error or (reason and _PROBLEMS.get(reason)) or read_error or None
+
+    @property
+    def has_unreadable_files(self) -> bool:
+        return bool(self._store.unreadable)
 
     @property
     def is_clock_checked(self) -> bool:
@@ -187,11 +197,15 @@ class Ingest:
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             self._closed.add_range(start, end)
+        for start, end in message.ranges:
+            self.absences.note_insufficient(start, end)
         self.saved_end_frame = max(self.saved_end_frame, message.end_frame)
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:
         self.clock.observe_reply(reply.clock_time_ms / 1000, reply.probe.sent_at, now)
         self._is_link_probed |= self.clock.has_upper_bound
+        if self._restart_frame == FRAME_LIMIT:
+            self._restart_frame = self._get_future_frame(now)
         self._process_deferred(now)
         self._check_arrivals(now)
 
@@ -209,7 +223,7 @@ class Ingest:
             elif type(message) is Matrix:
                 self._accept_matrix(message.values)
             return
-        frame, values = message.frame, message.values
+        frame, values, self._is_matrix_assumed = message.frame, message.values, False
         if len(values) != self._measurement_bytes:
             raise ProtocolError(
                 f"the measurement has {len(values)} bytes, expected {self._measurement_bytes}"
@@ -247,8 +261,6 @@ class Ingest:
                 self._arrivals.remove_frames(frame, frame + 1)
             else:
                 self._arrivals.add_frames(frame, frame + 1, arrived_at)
-            if frame < max(self.saved_end_frame, self._absent_end_frame):
-                self._commit.late_arrivals[frame] = now
             self._store_measurements(frame, [values])
         elif not is_confirmed and self.clock.has_upper_bound and backlog_frame < frame:
             # The backlog of a clock that is ahead seems punctual, until it reaches the future.
@@ -256,23 +268,22 @@ class Ingest:
             self._check_arrivals(now)
         self._previous = frame, values
 
-    def note_absence(self, end_frame: int) -> None:
-        """Record that the cluster was told not to wait for the frames before `end_frame`."""
-        self._absent_end_frame = max(self._absent_end_frame, end_frame)
-
-    def note_query(self, frame: int) -> None:
-        """Record that the cluster asked for `frame` after its measurement had arrived."""
-        self._commit.late_arrivals.pop(frame, None)
+    def reload_unreadable_files(self) -> None:
+        """No commit may be in progress."""
+        self._store.reload_unreadable()
+        if self._is_matrix_assumed:
+            self._find_last_measurement()
+        self._highest_frame = max(self._highest_frame, self._store.find_preceding(FRAME_LIMIT)[0])
 
     def get_window(self, now: float) -> Window | None:
         first_frame, current = self.newest_frame + 1, self._store.current
         if (
             current is None
             or self.newest_frame not in current.valid
-            or first_frame < max(self.saved_end_frame, self._absent_end_frame)
+            or first_frame < max(self.saved_end_frame, self.absences.end_frame)
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
             or not self.is_clock_checked
-            or self._commit.late_arrivals
+            or self._commit.list_late_frames(current)
         ):
             return None
         end_frame = first_frame + self._commit.get_free_count(current)
@@ -311,6 +322,10 @@ class Ingest:
         found = self.find_measurement(frame)
         return found[1] if found and found[0] is self._store.current else None
 
+    def may_be_unindexed(self, frame: int) -> bool:
+        """Return whether the frame may be in a log that cannot be read, or lacks its matrix."""
+        return frame < self._restart_frame and self._store.has_unindexed_log
+
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
         if self._closed.intersect_range(start, end).count_frames() == end - start:
@@ -321,8 +336,9 @@ class Ingest:
         if stored_count:
             is_invalid = stored_count == end - start and not valid_count
             return Outcome.INVALID if is_invalid else Outcome.MIXED
-        # Without the matrix, the log cannot be read yet.
-        if self.pursuit is None or end > max(self.newest_frame, self._skipped_end_frame):
+        if self.pursuit is None or self.may_be_unindexed(start):
+            return Outcome.WAITING
+        if end > max(self.newest_frame, self._skipped_end_frame):
             return Outcome.WAITING
         if any(item.measurement.frame < end for item in self._deferred):
             return Outcome.WAITING
@@ -339,15 +355,22 @@ class Ingest:
     def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
         self.inspect_radio(now)
-        if self._store.current is None:
-            return []
         if self._is_configuration_confirmed:
             self._arrivals.remove_frames(0, self.closed_end_frame)
-        writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
-        # The arrival times must be on disk before their measurements.
-        writes += self._state_file.prepare_writes(self._arrivals.runs)
-        writes += self._commit.prepare_writes(self._closed, self._arrivals.early, now)
-        return writes
+        if self._store.current and self.closed_end_frame >= self._restart_frame:
+            self._store.release_unreadable()
+        writes = []
+        if self._store.current:
+            writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
+        log_writes = self._commit.prepare_writes(self._closed, self._arrivals.early)
+        for bounds in self._closed.intersect_range(0, self.absences.end_frame).list_ranges():
+            self.absences.remove_frames(*bounds)
+        absences = self.absences.list_stored()
+        if self._store.current or absences != self._state_file.absences:
+            # The arrival times must be on disk before their measurements.
+            wall_offset_s = self.clock.get_wall_offset(now)
+            writes += self._state_file.prepare_writes(self._arrivals.runs, wall_offset_s, absences)
+        return writes + log_writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self._disk_error = error and f"cannot write the measurement log: {error}"
@@ -440,6 +463,7 @@ class Ingest:
     def _check_arrivals(self, now: float) -> None:
         arrivals, was_checked = self._arrivals, self._arrivals.is_checked
         self._limit_skipped_frames(now)
+        arrivals.bound_unknown_offsets(self.clock.get_wall_offset(now), now)
         arrivals.check_runs(self._get_max_offset(now), self.clock.has_upper_bound, now)
         if arrivals.runs and arrivals.is_checked and not was_checked:
             # Frame numbers from a clock that was ahead do not show what the radio has skipped.
@@ -449,36 +473,57 @@ class Ingest:
     def _update_clock(self, now: float) -> None:
         self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
         self._radio_offset_s = -math.inf
-        self._arrivals.bound_unknown_offsets(now)
+        self._arrivals.bound_unknown_offsets(self.clock.get_wall_offset(now), now)
         started_at = self.clock.recheck_started_at
         if started_at is not None and now - started_at > self._link_timeout_s:
-            # The cluster is unreachable. A radio closes its link to a suspended receiver.
-            self.clock.cancel_recheck(is_bound_valid=self._is_link_probed)
+            self.clock.cancel_recheck(is_bound_valid=self._has_radio_stepped(now))
             self._process_deferred(now)
         if not self.clock.has_upper_bound:
             return
         future_frame = self._get_future_frame(now)
-        self._absent_end_frame = min(self._absent_end_frame, future_frame)
+        self.absences.remove_frames(future_frame, FRAME_LIMIT)
         span = self._store.find_span(future_frame, FRAME_LIMIT)
         if span and span.start not in self._arrivals.early:
             # The cluster's clock was ahead when it confirmed them, and has been corrected.
             self._arrivals.add_frames(span.start, span.stop, now)
             self._check_arrivals(now)
 
+    def _has_radio_stepped(self, now: float) -> bool:
+        """Return whether the deferred frames are early, rather than this machine was suspended.
+
+        This decides only if the cluster is unreachable. Any sign of a suspension prevails, because
+        a refusal loses the measurements: the radio has reconnected, its frames have no gap as long
+        as their lead, or the wall clock agrees with them.
+        """
+        if not (self._is_link_probed and self._deferred):
+            return self._is_link_probed
+        period_s, frames = self._frame_period_s, [item.measurement.frame for item in self._deferred]
+        offset_s = max(
+            item.measurement.frame * period_s - item.arrived_at for item in self._deferred
+        )
+        gap_count = max(b - a - 1 for a, b in itertools.pairwise([self._previous[0], *frames]))
+        is_wall_time = offset_s <= self.clock.get_wall_offset(now) + self._tolerance_s
+        return gap_count * period_s >= offset_s - self._get_max_offset(now) and not is_wall_time
+
+    def _find_last_measurement(self) -> None:
+        self._previous = self._store.find_preceding(FRAME_LIMIT)
+        self._highest_frame = self._previous[0]
+
     def _accept_matrix(self, values: bytes) -> None:
-        current = self._store.current
-        if current and hashlib.sha256(values).digest() == current.digest:
+        current, digest = self._store.current, hashlib.sha256(values).digest()
+        if current and digest == current.digest:
             return
         expected_size = self._measurement_bytes * self._band.channel_count
         if len(values) != expected_size:
             raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
-        if self._count_frames(self.saved_end_frame, FRAME_LIMIT)[1]:
+        is_unchanged = self._is_matrix_assumed and self._store.has_matrix(digest)
+        if not is_unchanged and self._count_frames(self.saved_end_frame, FRAME_LIMIT)[1]:
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
             self._store.select_matrix(values)
         except InputError as error:
             raise ProtocolError(str(error)) from None
         self._uninspected = {}
-        if current is None:  # The log could not be read while the matrix's file was damaged.
-            self._previous = self._store.find_preceding(FRAME_LIMIT)
-            self._highest_frame = self._previous[0]
+        if self._is_matrix_assumed:  # A log cannot be read while its matrix's file is damaged.
+            self._find_last_measurement()
+        self._is_matrix_assumed = False

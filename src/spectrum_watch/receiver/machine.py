@@ -50,6 +50,9 @@ CLOCK_REPORT_PERIOD_S = 10.0
 STALLED_WRITE_S = 5.0
 """A write that delays the next commit by this long is reported."""
 
+EXPECTED_COMMIT_COUNT = 2
+"""How many commit periods ahead the state file lists a silent radio's frames as absent."""
+
 READ_AHEAD_COUNT = 128
 """Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
 
@@ -288,6 +291,7 @@ class Receiver(StateMachine):
             elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
             self.commit_time = now + period - elapsed_s
             self._run_maintenance(now)
+            self.ingest.absences.expected = self._predict_absences(now)
             self.writes = self.ingest.start_commit(now - self.slew_s)
             self.is_committing = bool(self.writes)
         elif self.is_committing and now >= self._maintained_at + self._commit_period_s:
@@ -304,6 +308,17 @@ class Receiver(StateMachine):
             self._clock_report_time = now + CLOCK_REPORT_PERIOD_S
             self._aggregators = dict.fromkeys(self._aggregators)
         self._report_health()
+
+    def _predict_absences(self, now: float) -> range:
+        """A radio stops sending a commit period or more before it is reported absent."""
+        request_age_s = self.ingest.clock.get_request_age(now - self.slew_s)
+        if self._is_radio_sending or not self._requester or request_age_s > self._link_timeout_s:
+            return range(0)
+        count = math.ceil(
+            1000 * EXPECTED_COMMIT_COUNT * self._commit_period_s / self._frame_period_ms
+        )
+        first_frame = max(self.ingest.saved_end_frame, self.ingest.newest_frame + 1)
+        return range(first_frame, self._clock_frame + count + 1)
 
     def _add_level_sample(self, frame: int) -> None:
         if values := self.ingest.get_measurement(frame):
@@ -328,18 +343,18 @@ class Receiver(StateMachine):
 
     def _answer_tasks(self, tasks: list[_OpenTask], now: float, *, were_held: bool) -> None:
         """Answer in the order asked, so that votes never follow the same frame's later terms."""
-        ingest, pursuit = self.ingest, self.ingest.pursuit
+        ingest = self.ingest
         if not ingest.is_clock_checked:
             self._tasks = (self._tasks + tasks)[-MAX_HELD_COUNT:]
             return
         for item in tasks:
             aggregator, frame, task = item
-            if pursuit is None or (frame < ingest.saved_end_frame and task.frame_offset >= 0):
+            if frame < ingest.saved_end_frame and task.frame_offset >= 0:
                 continue
-            if task.query and (found := ingest.find_measurement(frame)):
+            if not were_held:  # The answer to this task replaces those to earlier ones.
+                ingest.absences.remove_frames(frame, frame + task.frame_count)
+            if task.query and ingest.pursuit and (found := ingest.find_measurement(frame)):
                 generation, measurement = found
-                if not were_held:
-                    ingest.note_query(frame)
                 if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
                     self._old_frame = frame
                 try:
@@ -355,16 +370,18 @@ class Receiver(StateMachine):
             outcome = ingest.classify_span(frame, frame + task.frame_count)
             if outcome is Outcome.WAITING:
                 outcome = self._classify_wait(frame, now)
-                if outcome is Outcome.WAITING and task.query:
-                    ingest.note_absence(frame + 1)
                 if task.is_live:
                     self._held.append(item)
                 if were_held:
                     continue
+            if outcome is Outcome.WAITING and task.query:
+                ingest.absences.add_frame(frame, is_live=task.is_live)
             self._answers.setdefault(aggregator, ({}, {}))[1][task.id] = outcome
 
     def _classify_wait(self, frame: int, now: float) -> Outcome:
         assert self._radio_active_at is not None
+        if self.ingest.may_be_unindexed(frame):
+            return Outcome.DELAYED
         if now >= self._radio_active_at + max(self._link_timeout_s, self._sending_timeout_s):
             return Outcome.WAITING
         is_near = frame - self._newest_frame <= self._imminent_frame_count

@@ -112,6 +112,11 @@ class _ReceiverServer(Server):
     def _advance_machine(self, now: float) -> None:
         receiver = self._receiver
         receiver.stop_express(now)
+        if receiver.ingest.has_unreadable_files and not receiver.is_committing:
+            if self._disk.is_readable_again:
+                self._disk.is_readable_again = False
+                receiver.ingest.reload_unreadable_files()
+            self._disk.retry_failed_reads()
         radio = self.peers.get(receiver.radio)
         if radio is not None and self.serve_link(radio, now) and not receiver.has_latest_frame():
             self.drain_link(radio, now)

@@ -35,6 +35,7 @@ LOG_FILE = "measurements"
 VERSION_1_LOG_FILES = ("measurements-0", "measurements-1")
 BLOCK_FRAME_COUNT = 256
 MAX_GENERATION_COUNT = 16
+PAGE_BYTES = 4096
 MAX_ERASED_BLOCK_COUNT = 16
 """In one commit."""
 
@@ -45,7 +46,7 @@ _INVALID_FLAG = 1 << 63
 
 
 class File(Protocol):
-    """A file's content, read on demand. `bytes` satisfies this."""
+    """A file's content, read on demand. `bytes` satisfies this. A read may raise `OSError`."""
 
     def __len__(self) -> int: ...
 
@@ -161,6 +162,8 @@ class MeasurementLog:
         self, files: Files, file_name: str, measurement_bytes: int, matrix_digest: bytes
     ) -> None:
         self.damaged_count = 0
+        self.has_read_error = False
+        """If set, the index is incomplete, and the file must not be written."""
         self._file_name = file_name
         self._newest = -1, 0
         """The frame and block offset of the last write. That slot stays on disk when it is
@@ -229,6 +232,9 @@ class MeasurementLog:
         A start cannot tell discarded slots from open ones, so they would use up the capacity until
         the first request. Those beyond `max_leftover_count` are therefore zeroed.
         """
+        if self.has_read_error:
+            assert not batch
+            return []
         kept_masks: dict[int, int] = {}
         runs: list[tuple[int, bytearray]] = []
         next_offset = -1
@@ -283,7 +289,8 @@ class MeasurementLog:
             offset += size
 
     def _index_block(self, offset: int) -> None:
-        fields = [field for field, _ in self._read_slots(offset, self._block_bytes)]
+        data = self._read_available(offset, offset + self._block_bytes)
+        fields = [field for field, _ in _decode_slots(data, self._measurement_bytes, self._seed)]
         if not fields:
             return
         last_frame = max(field & ~_INVALID_FLAG for field in fields)
@@ -295,6 +302,17 @@ class MeasurementLog:
                 block.valid |= (field < _INVALID_FLAG) << slot
         if self._blocks.setdefault(key, block) is not block:
             self._leftovers[offset] = key, 0  # Only a discarded range can be in two blocks.
+
+    def _read_available(self, start: int, end: int) -> bytes:
+        """Return the file's bytes from `start` up to `end`, with zeros for unreadable pages."""
+        try:
+            return self._files[self._file_name][start:end]
+        except OSError:
+            self.has_read_error = True
+        bounds = [start, *range(start - start % PAGE_BYTES + PAGE_BYTES, end, PAGE_BYTES), end]
+        if len(bounds) == 2:
+            return bytes(end - start)
+        return b"".join(itertools.starmap(self._read_available, itertools.pairwise(bounds)))
 
     def _read_slots(self, offset: int, size: int) -> list[tuple[int, bytes]]:
         data = self._files.get(self._file_name, b"")[offset : offset + size]

@@ -125,29 +125,58 @@ class MeasurementStore:
         self._obsolete: set[GenerationFiles] = set()
         self._incompatible: set[GenerationFiles] = set()
         """Their matrices have another size than `band` requires. Either may be the wrong one."""
-        for names in GENERATION_FILES:
-            if not (matrix := storage.read_matrix(files, names.matrix, owner, is_owner_verified)):
-                continue
-            if len(matrix.values) != 4 * band.projection_count * band.channel_count:
-                self._incompatible.add(names)
-                continue
-            self.generations.append(generation := Generation(band, files, names, matrix.values))
-            if matrix.format_version == 1:
-                self._start_migration(generation, matrix.values)
+        self.unreadable: set[GenerationFiles] = set()
+        """A read failed, so they may hold measurements that are not indexed. They are kept."""
+        self._is_owner_verified = is_owner_verified
+        matrices = {names: self._load_generation(names) for names in GENERATION_FILES}
         # If this order is wrong, `Setup` makes the radio send its matrix again.
         self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
         self.current = self.generations[-1] if self.generations else None
+        if self.current and self.current.log.has_read_error:
+            self.select_matrix(matrices[self.current.names])
 
     @property
     def written_count(self) -> int:
         return sum(generation.log.frame_count for generation in self.generations)
+
+    @property
+    def has_unindexed_log(self) -> bool:
+        """Whether measurements from before the start may be stored although none is found."""
+        if self.unreadable or self.current:
+            return bool(self.unreadable)
+        return any(len(self._files.get(names.log, b"")) for names in GENERATION_FILES)
+
+    def has_matrix(self, digest: bytes) -> bool:
+        """Return whether the matrix is stored, or measurements that were taken with it are."""
+        if any(item.digest == digest for item in self.generations):
+            return True
+        return any(log.frame_count for log in self._open_unused_logs(digest).values())
+
+    def reload_unreadable(self) -> None:
+        unreadable, self.unreadable = self.unreadable, set()
+        others = [item for item in self.generations if item.names not in unreadable]
+        self.generations = []
+        for names in sorted(unreadable):
+            self._load_generation(names)
+        self.generations += others
+        if not self.current and self.generations and not self.unreadable:
+            self.current = self.generations[-1]
+
+    def release_unreadable(self) -> None:
+        """Delete the unreadable files. Every frame that they can hold must be closed."""
+        self.generations = [item for item in self.generations if item.names not in self.unreadable]
+        self._obsolete |= self.unreadable
+        self.unreadable = set()
 
     def select_matrix(self, values: bytes) -> None:
         """Make `values` the current matrix."""
         if len(self.list_previous_fingerprints()) >= MAX_FINGERPRINT_RANGE_COUNT:
             raise InputError(_TOO_MANY_MATRICES)
         digest = hashlib.sha256(values).digest()
-        generation = next((item for item in self.generations if item.digest == digest), None)
+        writable = (item for item in self.generations if not item.log.has_read_error)
+        generation = next(
+            (item for item in reversed(list(writable)) if item.digest == digest), None
+        )
         if generation is None:
             names = self._select_files(digest)
             generation = Generation(self._band, self._files, names, values)
@@ -219,7 +248,8 @@ class MeasurementStore:
                 generation.discard_frames(closed)
             elif len(self._files.get(generation.names.log, b"")):
                 continue
-            if generation.is_empty and generation is not self.current:
+            is_kept = generation is self.current or generation.log.has_read_error
+            if generation.is_empty and not is_kept:
                 self.generations.remove(generation)
                 self._obsolete.add(generation.names)
         return [Write(name, 0, b"") for name in itertools.chain(*sorted(self._obsolete))]
@@ -229,15 +259,48 @@ class MeasurementStore:
 
     def _select_files(self, digest: bytes) -> GenerationFiles:
         """Prefer a log that has measurements of this matrix, whose own file was damaged."""
+        logs = self._open_unused_logs(digest)
+        self.unreadable |= {names for names, log in logs.items() if log.has_read_error}
+        candidates = [
+            names
+            for names, log in logs.items()
+            if names not in self.unreadable or (log.frame_count and not log.has_read_error)
+        ]
+        if not candidates:
+            raise InputError(_TOO_MANY_MATRICES)
+        selected = max(candidates, key=lambda names: logs[names].frame_count)
+        self.unreadable.discard(selected)
+        return selected
+
+    def _open_unused_logs(self, digest: bytes) -> dict[GenerationFiles, MeasurementLog]:
         used = {generation.names for generation in self.generations}
         used |= self._obsolete | self._incompatible
-        if not (unused := [names for names in GENERATION_FILES if names not in used]):
-            raise InputError(_TOO_MANY_MATRICES)
         size = 4 * self._band.projection_count
-        return max(
-            unused,
-            key=lambda names: MeasurementLog(self._files, names.log, size, digest).frame_count,
-        )
+        return {
+            names: MeasurementLog(self._files, names.log, size, digest)
+            for names in GENERATION_FILES
+            if names not in used
+        }
+
+    def _load_generation(self, names: GenerationFiles) -> bytes:
+        """Append the stored generation, if it is usable, and return its matrix."""
+        band, files = self._band, self._files
+        try:
+            matrix = storage.read_matrix(files, names.matrix, self._owner, self._is_owner_verified)
+        except OSError:
+            self.unreadable.add(names)
+            return b""
+        if matrix is None:
+            return b""
+        if len(matrix.values) != 4 * band.projection_count * band.channel_count:
+            self._incompatible.add(names)
+            return b""
+        self.generations.append(generation := Generation(band, files, names, matrix.values))
+        if generation.log.has_read_error:
+            self.unreadable.add(names)
+        elif matrix.format_version == 1:
+            self._start_migration(generation, matrix.values)
+        return matrix.values
 
     def _start_migration(self, generation: Generation, matrix: bytes) -> None:
         """Make the next successful commit convert the data directory from format version 1."""

@@ -1,0 +1,54 @@
+"""The frames for which the cluster was told that the radio is absent. No I/O.
+
+A map lists such a receiver as `no_measurement`. So a measurement of one of these frames gets no
+answer until it is known that no map will: the frame is `insufficient`, or was asked for again. If
+the frame closes instead, the measurement is refused.
+"""
+
+from typing import NamedTuple
+
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.records import FrameRanges
+
+MAX_STORED_RANGE_COUNT = 64
+
+
+class StoredAbsences(NamedTuple):
+    live: FrameRanges = ()
+    recovery: FrameRanges = ()
+
+
+class Absences:
+    def __init__(self, stored: StoredAbsences) -> None:
+        self._live, self._recovery = FrameSet(stored.live), FrameSet(stored.recovery)
+        self.expected = range(0)
+        """The live frames that may be reported before the next commit, which must cover them."""
+
+    def __contains__(self, frame: int) -> bool:
+        return frame in self._live or frame in self._recovery
+
+    @property
+    def end_frame(self) -> int:
+        return max(self._live.end_frame, self._recovery.end_frame)
+
+    def add_frame(self, frame: int, *, is_live: bool) -> None:
+        (self._live if is_live else self._recovery).add_range(frame, frame + 1)
+
+    def remove_frames(self, frame: int, end_frame: int) -> None:
+        self._live.remove_range(frame, end_frame)
+        self._recovery.remove_range(frame, end_frame)
+
+    def note_insufficient(self, frame: int, end_frame: int) -> None:
+        """A recovered map of these frames may still be on its way to the log."""
+        self._live.remove_range(frame, end_frame)
+
+    def list_stored(self) -> StoredAbsences:
+        live = FrameSet(self._live.list_ranges())
+        live.add_range(self.expected.start, self.expected.stop)
+        return StoredAbsences(_list_bounded_ranges(live), _list_bounded_ranges(self._recovery))
+
+
+def _list_bounded_ranges(frames: FrameSet) -> FrameRanges:
+    """Return ranges that cover `frames`. The last one spans those beyond the limit."""
+    ranges = frames.list_ranges(MAX_STORED_RANGE_COUNT)
+    return (*ranges[:-1], (ranges[-1][0], frames.end_frame)) if ranges else ()
