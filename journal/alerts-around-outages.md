@@ -29,6 +29,4 @@ and merges, most when maps are recovered before the outage ends.
 **Hops.** The 10 s window that recognizes a hopper no longer runs during an outage. It opened eight more
 incidents after each long one.
 
-**Still open.** A hop that is on the air when an outage begins keeps an incident of its own. A carrier that
-alerts in a recovered map alerts again if its uncovered region returns before recovery reaches the live maps;
-avoiding that would delay live alerts. `tests/gateway/test_incident_rules.py` has an expected failure for each.
+**Later fixes.** [Hops](hop-at-outage-kept-an-incident.md), and [returning regions](returning-region-alerted-again.md).

@@ -1,13 +1,16 @@
-# An outage splits a TDMA emitter's area incident (open)
+# An outage split a TDMA emitter's area incident
 
 **Found by.** An independent tester (a model).
 
 **Symptom.** After a recovered 14 s outage, an acknowledged emitter outside its licence's area had a second, new incident.
 
-**Cause.** An incident continues across an outage only if it is on the air in the last live map. Recovered maps have no
-levels, so they raise no area alert that would merge the two parts.
+**Cause.** An incident continued across an outage only if it was on the air in the last live map. Recovered maps have no
+levels, so they raised no area alert that would merge the two parts.
 
-**Fix.** None was attempted, for lack of time.
+**Fix.** In a recovered map, a run whose licence depends on the position extends the hold of the channel's ongoing area
+incident, and so merges it with the next. A replay that extends a hold goes on through the recovered maps inside it.
 
-**Test.** `test_area_incident_continues_across_a_recovered_outage[idle_slot]` in `tests/gateway/test_licence_areas.py`
-(expected failure).
+**Cost.** The licensee's own use of the channel in an outage also keeps the incident whole. Those frames are not in
+`active_frame_count`.
+
+**Test.** `test_area_incident_continues_across_a_recovered_outage[idle_slot]` in `tests/gateway/test_licence_areas.py`.

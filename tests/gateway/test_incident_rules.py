@@ -274,7 +274,6 @@ def test_emission_alerts_once_across_an_outage_and_saturated_maps(log, tmp_path)
     assert len(list_alerts(reader)) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="recovered maps do not turn an opened incident into a hop")
 def test_hop_at_the_start_of_an_outage_ends_up_in_the_hopping_incident(log, tmp_path):
     for index in range(60):
         add_frames(log, 1, [index // 2], is_outage=41 <= index < 50)
@@ -283,10 +282,7 @@ def test_hop_at_the_start_of_an_outage_ends_up_in_the_hopping_incident(log, tmp_
     assert len(list_incidents(build_index(log, tmp_path))) == 9
 
 
-@pytest.mark.parametrize(
-    "recovered_count",
-    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a live alert does not wait"))],
-)
+@pytest.mark.parametrize("recovered_count", [2, 1])
 def test_recovered_carrier_does_not_alert_again_when_its_region_returns(
     log, tmp_path, recovered_count
 ):

@@ -256,11 +256,7 @@ def test_list_with_a_superseded_edit_reverts_nothing(tmp_path):
     assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
-@pytest.mark.parametrize(
-    "active_count",
-    [101, pytest.param(100, marks=pytest.mark.xfail(strict=True, reason="replays lack levels"))],
-    ids=["active_slot", "idle_slot"],
-)
+@pytest.mark.parametrize("active_count", [101, 100], ids=["active_slot", "idle_slot"])
 def test_area_incident_continues_across_a_recovered_outage(tmp_path, active_count):
     log = create_log(LOCAL)
     add_window(log, range(active_count), [(0, 100)])

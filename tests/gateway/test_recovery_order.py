@@ -47,8 +47,8 @@ class RecoveringLog(MemoryLog):
         settings = api.IncidentSettings(HOLD_FRAMES / 10)
         self.append(attachments=[encode_attachment(licences=[], incident_settings=settings)])
 
-    def add_frame(self, channels, is_outage=False, recovered=(), status=Status.OK, attachments=()):
-        record = create_record(self.end_frame, channels, status)
+    def add_frame(self, channels, is_outage=False, recovered=(), attachments=(), **fields):
+        record = create_record(self.end_frame, channels, **fields)
         maps = tuple(self.awaited.pop(frame) for frame in sorted(recovered))
         self.maps |= {item.frame: item for item in maps}
         (self.awaited if is_outage else self.maps)[record.frame] = record

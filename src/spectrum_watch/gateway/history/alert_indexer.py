@@ -3,8 +3,8 @@
 One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Replays of
 outages add the alerts that recovered maps imply, and those are stored.
 
-Clients hold ids and the log holds actions that name them, so legacy records (see `is_legacy_frame`)
-keep the rules of release 0.2.0, which took recovered maps in log order.
+Clients hold ids and the log holds actions that name them, so each record keeps the rules of the
+release that saved it (see `read_rule_version`). Legacy records take recovered maps in log order.
 """
 
 import sqlite3
@@ -14,7 +14,7 @@ import msgspec
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.history.alerts import get_live_key, get_recovered_key, store_alert
 from spectrum_watch.gateway.history.blocks import Key, KeyAllocator
-from spectrum_watch.gateway.history.changes import index_attachments, is_legacy_frame
+from spectrum_watch.gateway.history.changes import index_attachments, read_rule_version
 from spectrum_watch.gateway.history.database import compress, decompress
 from spectrum_watch.gateway.history.detector import Detector, Violation, create_checkpoint
 from spectrum_watch.gateway.history.hopping import load_hop_filter, save_hop_filter
@@ -36,6 +36,8 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     live: bytes
     recovered: bytes
     previous_record: MapRecord | None
+    listed_end_frames: dict[int, int] = {}
+    """For each channel, one past its last live listing since `Detector.covered_end_frame`."""
 
 
 def create_initial_checkpoint(first_frame: int) -> bytes:
@@ -55,7 +57,8 @@ class AlertIndexer:
         self._recovered = Detector(database, band, regions, state.recovered)
         self._recovered_hops = load_hop_filter(database, band, is_recovered=True)
         self._previous_record = state.previous_record
-        self._keys = KeyAllocator(is_legacy_frame(database, self._live.end_frame))
+        self._listed_end_frames = state.listed_end_frames
+        self._keys = KeyAllocator(read_rule_version(database, self._live.end_frame))
         self._incidents = IncidentTracker(database, band, self._keys)
         context = ReplayContext(database, band, regions, self._incidents, self._keys)
         self._replays = ReplayScheduler(reader, context)
@@ -67,7 +70,8 @@ class AlertIndexer:
         save_hop_filter(self._database, self._recovered_hops)
         detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
         previous_record = self._previous_record and _remove_payloads(self._previous_record)
-        return msgspec.msgpack.encode(_Checkpoint(*detectors, previous_record))
+        state = _Checkpoint(*detectors, previous_record, self._listed_end_frames)
+        return msgspec.msgpack.encode(state)
 
     def add_block(
         self, block_frame: int, records: list[MapRecord], hashes: dict[int, bytes]
@@ -80,7 +84,7 @@ class AlertIndexer:
             self._incidents.start_record(record.frame)
             if record.attachments:
                 attachments = index_attachments(database, record)
-                self._keys.is_legacy = is_legacy_frame(database, record.frame)
+                self._keys.rule_version = read_rule_version(database, record.frame)
                 for attachment in attachments:
                     self._incidents.add_attachment(record.frame, attachment, self._live_hops)
             self._index_outage(record)
@@ -100,7 +104,8 @@ class AlertIndexer:
             if record.status is not Status.INSUFFICIENT:
                 self._replays.end_outage(record.frame)
         elif record.status is Status.INSUFFICIENT:
-            state = ReplayState(self._live.encode_checkpoint(), self._live_hops.copy_state())
+            hops = self._incidents.copy_hop_state(self._live_hops)
+            state = ReplayState(self._live.encode_checkpoint(), hops)
             self._replays.start_outage(record.frame, state)
             if previous and self._keys.is_legacy:
                 row = previous.frame, compress(encode_record(_remove_payloads(previous)))
@@ -119,7 +124,14 @@ class AlertIndexer:
             incidents.add_transmissions(overdue, self._recovered_hops)
         if violations and earliest_frame != record.frame:
             from_frame = min(ok_end_frame, record.frame - 1)
-            violations = self._omit_repeated(violations, from_frame, record.frame)
+            channels = self._replays.find_alerted_channels(from_frame, record.frame)
+            if self._keys.rule_version >= 3:
+                channels |= self._find_suspended(violations, earliest_frame, record.frame)
+            violations = self._omit_repeated(violations, channels, record.frame)
+        if live.covered_end_frame == record.end_frame:
+            self._listed_end_frames.clear()
+        else:
+            self._listed_end_frames |= dict.fromkeys(record.channels, record.end_frame)
         for violation in violations:
             if earliest_frame != record.frame and not violation.outside_area:
                 store_uncertain_alert(self._database, violation, earliest_frame)
@@ -134,11 +146,23 @@ class AlertIndexer:
             incidents.add_record(record, live.alerted_channels, hops)
         return bool(violations)
 
+    def _find_suspended(
+        self, violations: list[Violation], covered_end_frame: int, frame: int
+    ) -> set[int]:
+        """Return the channels whose alerted run in a replay no live map has certainly ended."""
+        from_frames = {
+            channel: self._listed_end_frames.get(channel, covered_end_frame)
+            for item in violations
+            if not item.outside_area
+            for channel in item.unlicensed_channels
+        }
+        return self._replays.find_open_runs(from_frames, frame)
+
     def _omit_repeated(
-        self, violations: list[Violation], from_frame: int, frame: int
+        self, violations: list[Violation], channels: set[int], frame: int
     ) -> list[Violation]:
-        """Remove the runs that a replay past `from_frame` has alerted for, and still has open."""
-        channels, remaining = self._replays.find_alerted_channels(from_frame, frame), []
+        """Remove the runs on `channels`, which a replay has alerted for and still has open."""
+        remaining = []
         for violation in violations:
             item = violation.remove_channels(() if violation.outside_area else channels)
             if item.unlicensed_channels:

@@ -22,10 +22,15 @@ Key = tuple[int, int]
 class KeyAllocator:
     """Issues keys at the indexer's log position, above those of the record's live alerts."""
 
-    def __init__(self, is_legacy: bool) -> None:
-        self.is_legacy = is_legacy
-        """Whether the record keeps the rules of release 0.2.0, under which no key is allocated."""
+    def __init__(self, rule_version: int) -> None:
+        self.rule_version = rule_version
+        """That of the record: see `read_rule_version`."""
         self.start_record(0)
+
+    @property
+    def is_legacy(self) -> bool:
+        """Whether the record keeps the rules of release 0.2.0, under which no key is allocated."""
+        return self.rule_version == 1
 
     def start_record(self, frame: int) -> None:
         self._frame, self._number = frame, FIRST_ALLOCATED_NUMBER

@@ -96,6 +96,10 @@ class Detector:
         is_open = channel in self._tracker.runs
         return bool(is_open and self._licensing and self._licensing.has_only_areas(channel, frame))
 
+    def list_area_licensed(self, frame: int) -> list[int]:
+        """Return the channels for which `needs_position` holds."""
+        return [item for item in sorted(self._tracker.runs) if self.needs_position(item, frame)]
+
     def update_licences(self, frame: int) -> None:
         """Load the table of `frame` if it is another, for maps that lack the log's attachments."""
         if load_licensing(self._database, self._band, frame) is not self._licensing:

@@ -5,6 +5,7 @@ is over by then is a hop. See journal/hopping-incidents.md.
 """
 
 import sqlite3
+from bisect import insort
 from collections.abc import Iterator
 from math import ceil
 from operator import attrgetter
@@ -31,6 +32,23 @@ class Transmission(msgspec.Struct, array_like=True, gc=False):
     channels: list[int]
     alerted_end_frame: int
     """One past the last frame in which it was listed or unobservable."""
+    is_copy: bool = False
+    """An earlier pass held it when unobserved frames began, and has its alerts and listings."""
+    earlier_alert_count: int = 0
+    """The alerts that earlier passes have."""
+
+    @property
+    def alert_count(self) -> int:
+        return self.span.alert_count + self.earlier_alert_count
+
+    @property
+    def is_unobserved(self) -> bool:
+        """Whether frames that cannot show its end followed its last listing."""
+        return self.span.end_frame < self.alerted_end_frame
+
+    def copy_extent(self) -> "Transmission":
+        fields = self.span.copy_extent(), [*self.channels], self.alerted_end_frame
+        return Transmission(self.key, *fields, True, self.alert_count)
 
 
 class HopState(msgspec.Struct, array_like=True):
@@ -63,8 +81,9 @@ class HopFilter:
         self._latest = {channel: item for item in held for channel in item.channels}
 
     def copy_state(self) -> HopState:
-        """Return the state without the held transmissions."""
-        return HopState(self.state.end_frame, dict(self.state.recent_frames))
+        """Return the state for a later pass, with copies of the held transmissions."""
+        held = [item.copy_extent() for item in self.state.held]
+        return HopState(self.state.end_frame, dict(self.state.recent_frames), held)
 
     def find_held(self, channel: int, frame: int) -> Transmission | None:
         item = self._latest.get(channel)
@@ -75,6 +94,19 @@ class HopFilter:
             if not self.find_held(channel, frame):
                 item.channels.append(channel)
                 self._latest[channel] = item
+
+    def extend_held(self, channels: list[int], frame: int, end_frame: int) -> None:
+        """Note that what is held on `channels` in `frame` lasts until `end_frame`."""
+        for item in filter(None, (self.find_held(channel, frame) for channel in channels)):
+            item.alerted_end_frame = end_frame
+
+    def adopt_held(self, item: Transmission) -> bool:
+        """Hold another pass's transmission, unless one of its channels is held. Return whether."""
+        if not self._latest.keys().isdisjoint(item.channels):
+            return False
+        insort(self.state.held, item, key=attrgetter("span.start_frame"))
+        self._latest |= dict.fromkeys(item.channels, item)
+        return True
 
     def hold_if_hopping(self, item: Transmission) -> bool:
         """Note an alert on channels that have no incident. Return whether it is now held."""
@@ -120,7 +152,7 @@ class HopFilter:
         for channel in item.channels:
             if self._latest.get(channel) is item:
                 del self._latest[channel]
-        gap_frames = self._gap_frames if item.span.alert_count > 1 else 0
+        gap_frames = self._gap_frames if item.alert_count > 1 else 0
         return item, item.alerted_end_frame + gap_frames < self.state.end_frame
 
 

@@ -9,8 +9,9 @@ from collections.abc import Iterable
 from spectrum_watch import api
 from spectrum_watch.gateway.history.blocks import KeyAllocator
 from spectrum_watch.gateway.history.hold_times import HoldTimes
+from spectrum_watch.gateway.history.hopping import Transmission
 from spectrum_watch.gateway.history.incident_states import IncidentStates
-from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, insert_span
+from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Span, insert_span
 
 
 class IncidentRegrouper:
@@ -37,17 +38,63 @@ class IncidentRegrouper:
         kept, removed = sorted((earlier, later), key=lambda item: item.key)
         for span in removed.spans:
             insert_span(kept.spans, span, hold)
-        kept.actions = tuple(sorted(kept.actions + removed.actions, key=lambda item: item.frame))
         (kept if source is removed else removed).end_suppressions(_get_state_priority(source)[0])
         kept.suppressions += removed.suppressions
         if source is removed:
             self._states.set_state(kept, source.state)
             kept.suppressed_by = source.suppressed_by
             kept.suppressed_until_frame = source.suppressed_until_frame
-        self._table.replace_with_alias(removed.key, kept.key)
+        self.replace_incident(removed, kept)
         self._table.write_incident(kept)
         self._states.expire_suppression(kept)
         return kept
+
+    def extend_area_incident(self, channel: int, frames: range, hold: HoldTimes) -> bool:
+        """Hold the channel's incident through `frames`, if it is ongoing and outside an area.
+
+        Return whether its hold was shorter.
+        """
+        if not (incident := self._table.find_previous(channel, frames.start)):
+            return False
+        span = incident.spans[incident.find_span_index(frames.start)]
+        if not span.is_outside_area or span.hold_end_frame <= frames.start:
+            return False
+        was_shorter = span.hold_end_frame < frames.stop
+        span.hold_end_frame = max(span.hold_end_frame, frames.stop)
+        self.merge_following(incident, [channel], frames, hold)
+        return was_shorter
+
+    def list_opened_by(self, hop: Transmission) -> list[Incident]:
+        """Return the incidents whose first span is a part of `hop`.
+
+        One whose state an officer has set stays apart, so that the state remains its own.
+        """
+        frames = range(hop.span.start_frame, hop.alerted_end_frame)
+        found = {
+            incident.key: incident
+            for channel in hop.channels
+            for _, incident in self._table.list_assignments(channel, frames)
+            if frames.start <= incident.start_frame
+            and incident.spans[0].end_frame <= frames.stop < incident.hop_end_frame
+            and not any(item.action in api.ACTION_STATES for item in incident.actions)
+        }
+        return list(found.values())
+
+    def replace_incident(self, removed: Incident, kept: Incident) -> None:
+        """Give `kept` the id and the actions of `removed`."""
+        kept.actions = tuple(sorted(kept.actions + removed.actions, key=lambda item: item.frame))
+        self._table.replace_with_alias(removed.key, kept.key)
+
+    def remove_first_span(self, incident: Incident) -> Span:
+        """The caller adds the span to another incident, and removes `incident` if it is empty."""
+        span = incident.spans.pop(0)
+        for channel in sorted(span.channels):
+            self._table.unassign_channel(channel, range(span.start_frame, span.end_frame))
+            for later in [item for item in incident.spans if channel in item.channels][:1]:
+                self._table.assign_channel(channel, later.start_frame, incident.key)
+        if incident.spans:
+            incident.opening_frame = incident.start_frame
+        return span
 
     def find_bridged(self, channel: int, idle_frames: range) -> tuple[Incident, int] | None:
         """Return the incident and span index that an outage extended beyond `idle_frames`."""

@@ -46,6 +46,7 @@ class Span(msgspec.Struct, array_like=True, gc=False):
 
     Copies of a span share the dictionary, so it is never mutated.
     """
+    is_outside_area: bool = False
 
     @property
     def recovered(self) -> bool:
@@ -55,6 +56,10 @@ class Span(msgspec.Struct, array_like=True, gc=False):
     def active_frame_count(self) -> int:
         bitmap = int.from_bytes(b"".join(self.recovered_bitmaps.values()))
         return self.live_frame_count + bitmap.bit_count()
+
+    def copy_extent(self) -> "Span":
+        """Return a span of the same frames and channels, without alerts or counted listings."""
+        return Span(self.start_frame, self.end_frame, self.hold_end_frame, set(self.channels))
 
     def add_recovered_frame(self, frame: int) -> None:
         block, offset = divmod(frame, BLOCK_FRAMES)
@@ -75,6 +80,7 @@ class Span(msgspec.Struct, array_like=True, gc=False):
         self.peak_score_tenths = max(self.peak_score_tenths, part.peak_score_tenths)
         self.alert_count += part.alert_count
         self.live_frame_count += part.live_frame_count
+        self.is_outside_area |= part.is_outside_area
         if part.recovered_bitmaps:
             self._add_bitmaps(part.recovered_bitmaps)
 
@@ -115,6 +121,13 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
     suppressed_by: Key | None = None
     suppressed_until_frame: int | None = None
     """A listing from this frame on makes it new again."""
+    hop_end_frame: int = 0
+    """If a held transmission opened it, the `end_frame` from which that is too long for a hop."""
+
+    @property
+    def may_be_hop(self) -> bool:
+        """Whether only unobserved frames have kept it out of the hopping incident."""
+        return self.end_frame < self.hop_end_frame
 
     @property
     def start_frame(self) -> int:
@@ -265,6 +278,11 @@ class IncidentTable:
     def assign_channel(self, channel: int, frame: int, key: Key) -> None:
         row = channel, frame, *key
         self._database.execute("REPLACE INTO incident_channels VALUES (?, ?, ?, ?)", row)
+        self._latest.pop(channel, None)
+
+    def unassign_channel(self, channel: int, frames: range) -> None:
+        statement = "DELETE FROM incident_channels WHERE channel = ? AND frame >= ? AND frame < ?"
+        self._database.execute(statement, (channel, frames.start, frames.stop))
         self._latest.pop(channel, None)
 
     def list_assignments(self, channel: int, frames: range) -> list[tuple[int, Incident]]:

@@ -16,7 +16,12 @@ from spectrum_watch.gateway.history.blocks import Key, KeyAllocator, parse_key
 from spectrum_watch.gateway.history.changes import Attachment
 from spectrum_watch.gateway.history.detector import Violation
 from spectrum_watch.gateway.history.hold_times import HoldTimes
-from spectrum_watch.gateway.history.hopping import HopFilter, Transmission
+from spectrum_watch.gateway.history.hopping import (
+    HopFilter,
+    HopState,
+    Transmission,
+    count_hop_frames,
+)
 from spectrum_watch.gateway.history.incident_regrouping import IncidentRegrouper
 from spectrum_watch.gateway.history.incident_states import IncidentStates
 from spectrum_watch.gateway.history.incident_table import (
@@ -72,7 +77,8 @@ class IncidentTracker:
         frame, channels = violation.frame, set(violation.unlicensed_channels)
         start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
         extent = start_frame, end_frame, self.hold.compute_end_frame(frame + 1), channels
-        return Span(*extent, violation.score_tenths, alert_count, listing_count)
+        counts = violation.score_tenths, alert_count, listing_count
+        return Span(*extent, *counts, is_outside_area=violation.outside_area is not None)
 
     def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
         part = self.create_span(violation)
@@ -90,11 +96,12 @@ class IncidentTracker:
                 held.alerted_end_frame = max(held.alerted_end_frame, part.end_frame)
                 return
         owners = self._find_owners(part, channels, frame, hops)
-        if may_be_hop and (new := [channel for channel in channels if not owners[channel]]):
+        owned = [channel for channel, item in owners.items() if self._is_certain(item, frame)]
+        if may_be_hop and (new := [channel for channel in channels if channel not in owned]):
             # A hop beside an incident must not widen it: in time it would absorb its neighbours.
             item = Transmission(*_select_channels(key, part, new), new, part.end_frame)
             if hops.hold_if_hopping(item):
-                if not (channels := [channel for channel in channels if owners[channel]]):
+                if not (channels := owned):
                     return
                 key, part = _select_channels(key, replace(part, alert_count=0), channels)
         self._add_part(key, part, channels, frame, hops)
@@ -109,10 +116,45 @@ class IncidentTracker:
     ) -> None:
         """Add what `hops` has released."""
         for item, is_hop in items:
+            if is_hop and hops.is_recovered:
+                self._convert_to_hop(item, hops)
+            if item.is_copy:
+                self._add_copy(item, is_hop, hops)
+                continue
             # Without an alert, it is the start of a run that a later pass gave no incident.
-            is_hop |= self._must_regroup(hops) and not item.span.alert_count
+            if self._must_regroup(hops) and not item.span.alert_count:
+                frame_count = item.span.end_frame - item.span.start_frame
+                is_hop |= self._keys.rule_version < 3 or frame_count < count_hop_frames(self._band)
             channels = [_HOP_CHANNEL] if is_hop else item.channels
-            self._add_part(item.key, item.span, channels, item.span.start_frame, hops)
+            may_be_hop = item.is_unobserved and not is_hop and self._keys.rule_version >= 3
+            frame = item.span.start_frame
+            self._add_part(item.key, item.span, channels, frame, hops, may_be_hop=may_be_hop)
+
+    def copy_hop_state(self, hops: HopFilter) -> HopState:
+        state = hops.copy_state()
+        return state if self._keys.rule_version >= 3 else replace(state, held=[])
+
+    def _add_copy(self, item: Transmission, is_hop: bool, hops: HopFilter) -> None:
+        """Add a transmission's recovered part to the incident of the part before the outage."""
+        span = item.span
+        if not (span.recovered or span.alert_count or (item.is_unobserved and not is_hop)):
+            return
+        owners = self._find_owners(span, item.channels, span.start_frame, hops)
+        channels = [_HOP_CHANNEL] if is_hop and not any(owners.values()) else item.channels
+        key = self._keys.allocate_key(max(span.channels) - min(span.channels) + 1)
+        self._add_part(key, span, channels, span.start_frame, hops)
+
+    def _convert_to_hop(self, item: Transmission, hops: HopFilter) -> None:
+        """Move to the hopping incident what an earlier pass, lacking maps, made of a hop."""
+        for incident in self.regrouper.list_opened_by(item):
+            span = self.regrouper.remove_first_span(incident)
+            span.hold_end_frame = item.span.hold_end_frame
+            frame, key = span.start_frame, self._keys.allocate_key()
+            self._add_part(key, span, [_HOP_CHANNEL], frame, hops)
+            if incident.spans:
+                incident.hop_end_frame = incident.start_frame + count_hop_frames(self._band)
+            elif group := self._find_incident(_HOP_CHANNEL, frame, span.hold_end_frame, hops):
+                self.regrouper.replace_incident(incident, group)
 
     def add_record(
         self,
@@ -138,12 +180,15 @@ class IncidentTracker:
                 key, span, incident = held.key, held.span, None
                 held.alerted_end_frame = end_frame
             elif incident := self._find_incident(channel, frame, hold_end_frame, hops):
+                if incident.may_be_hop and score is not None and not listing_count:
+                    continue  # An earlier pass has given the listing to the hopping incident.
                 key, span = incident.key, incident.spans[-1]
                 if frame < span.start_frame:
                     span = incident.spans[incident.find_span_index(frame)]
             else:
                 continue
-            keys.add(key)
+            if not (held and held.is_copy):  # A copy's key can name the hopping incident.
+                keys.add(key)
             if score is None:
                 # A replay can have ended the live run's incident while the outage goes on.
                 is_continuous = span.hold_end_frame >= self.hold.compute_end_frame(frame)
@@ -188,20 +233,34 @@ class IncidentTracker:
         return [
             channel
             for channel in sorted(channels)
-            if not (hops.find_held(channel, frame) or self._find_incident(channel, frame, 0, hops))
+            if not hops.find_held(channel, frame)
+            and (not (item := self._find_incident(channel, frame, 0, hops)) or item.may_be_hop)
         ]
 
     def _add_part(
-        self, key: Key, part: Span, channels: list[int], frame: int, hops: HopFilter
+        self,
+        key: Key,
+        part: Span,
+        channels: list[int],
+        frame: int,
+        hops: HopFilter,
+        *,
+        may_be_hop: bool = False,
     ) -> None:
-        """Add `part` to the oldest incident that its `channels` have, or open it as a new one."""
+        """Add `part` to the oldest incident that its `channels` have, or open it as a new one.
+
+        It `may_be_hop` if unobserved frames hide its end.
+        """
         hold_end_frame = part.hold_end_frame
         owners = self._find_owners(part, channels, frame, hops)
+        if may_be_hop and not any(self._is_certain(item, frame) for item in owners.values()):
+            owners = {}
         incident = min(filter(None, owners.values()), key=lambda item: item.key, default=None)
         if incident is None:
             # The webhook waits only for the transmissions that the live pass holds.
             delivery_key = self._keys.allocate_key() if self._must_regroup(hops) else key
             incident = Incident(key, [part], frame, delivery_key, channels == [_HOP_CHANNEL])
+            incident.hop_end_frame = frame + count_hop_frames(self._band) if may_be_hop else 0
             self._states.apply_suppression(incident, frame)
             self._table.write_incident(incident)
             must_assign = True
@@ -225,6 +284,16 @@ class IncidentTracker:
         if self._must_regroup(hops):
             frames = range(frame, hold_end_frame)
             self.regrouper.merge_following(incident, channels, frames, self.hold)
+
+    def _is_certain(self, owner: Incident | None, frame: int) -> bool:
+        """Return whether no recovered map can remove `owner` from `frame`.
+
+        Another one takes no hop, which would be left behind as an incident.
+        """
+        if owner is None or self._keys.rule_version < 3:
+            return owner is not None
+        end_frame = owner.spans[owner.find_span_index(frame)].end_frame
+        return not owner.may_be_hop and frame < self.hold.compute_end_frame(end_frame)
 
     def _must_regroup(self, hops: HopFilter) -> bool:
         return hops.is_recovered and not self._keys.is_legacy

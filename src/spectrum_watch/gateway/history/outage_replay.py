@@ -7,6 +7,7 @@ alert that an earlier pass raised, which the table `uncertain_alerts` tells.
 
 import sqlite3
 from collections.abc import Collection
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -17,9 +18,15 @@ from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.history.alerts import store_alert
 from spectrum_watch.gateway.history.blocks import KeyAllocator
 from spectrum_watch.gateway.history.detector import Detector, Violation
-from spectrum_watch.gateway.history.hopping import HopFilter, HopState, count_hop_frames
+from spectrum_watch.gateway.history.hopping import (
+    HopFilter,
+    HopState,
+    Transmission,
+    count_hop_frames,
+)
 from spectrum_watch.gateway.history.incident_table import Span, insert_span
 from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
+from spectrum_watch.gateway.history.recovered import read_maps
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
 
@@ -48,6 +55,8 @@ class ReplayState(msgspec.Struct, array_like=True):
     pending: list[PendingViolation] = []
     idle_frames: dict[int, int] = {}
     """For each idle channel whose incident continues across the outage, its first idle frame."""
+    area_hold_end_frame: int = 0
+    """The latest frame to which this pass has extended an incident outside a licence's area."""
 
 
 def store_uncertain_alert(
@@ -64,21 +73,29 @@ class OutageReplay:
         self.detector = Detector(context.database, context.band, context.regions, state.detector)
         self._hops = HopFilter(context.band, state.hops, is_recovered=True)
         self._pending, self._idle_frames = state.pending, state.idle_frames
+        self._area_hold_end_frame = state.area_hold_end_frame
 
     @property
     def is_settled(self) -> bool:
         """Whether every pass over the latest map has the same open runs, with nothing undecided."""
-        return not self._pending and self.detector.covered_end_frame == self.detector.end_frame
+        detector = self.detector
+        if self._pending or detector.covered_end_frame != detector.end_frame:
+            return False
+        if self._hops.state.held and self._context.keys.rule_version >= 3:
+            return False
+        frames = range(detector.end_frame, self._area_hold_end_frame)
+        return not (frames and next(read_maps(self._context.database, frames, 1), None))
 
     def get_state(self) -> ReplayState:
-        checkpoint = self.detector.encode_checkpoint()
-        return ReplayState(checkpoint, self._hops.state, self._pending, self._idle_frames)
+        fields = self._hops.state, self._pending, self._idle_frames, self._area_hold_end_frame
+        return ReplayState(self.detector.encode_checkpoint(), *fields)
 
     def copy_state(self) -> ReplayState:
         """Return the state for a later pass from this frame. This pass keeps what it counted."""
         pending = [replace(item, spans=[]) for item in self._pending]
-        checkpoint = self.detector.encode_checkpoint()
-        return ReplayState(checkpoint, self._hops.copy_state(), pending, dict(self._idle_frames))
+        hops = self._incidents.copy_hop_state(self._hops)
+        fields = hops, pending, dict(self._idle_frames), self._area_hold_end_frame
+        return ReplayState(self.detector.encode_checkpoint(), *fields)
 
     def get_alerted_channels(self) -> set[int]:
         pending = (item.violation.unlicensed_channels for item in self._pending)
@@ -86,6 +103,8 @@ class OutageReplay:
 
     def absorb_state(self, state: ReplayState) -> None:
         """Take over what a pass that stopped at this frame has counted. It knew fewer maps."""
+        if self._context.keys.rule_version >= 3:
+            state.hops.held = [item for item in state.hops.held if not self._adopt_held(item)]
         hops = HopFilter(self._context.band, state.hops, is_recovered=True)
         self._incidents.add_transmissions(hops.release_overdue(FRAME_LIMIT), hops)
         for other in state.pending:
@@ -101,6 +120,19 @@ class OutageReplay:
             else:
                 self._add_listings(other.spans, channels)
 
+    def adopt_live_hops(self, state: HopState) -> None:
+        """This pass has not seen the alerts of the live maps, which `state` has."""
+        self._hops.state.recent_frames = state.recent_frames
+        for item in state.held:
+            self._adopt_held(item)
+
+    def _adopt_held(self, item: Transmission) -> bool:
+        """Go on holding `item` if this pass neither holds its channels nor has them pending."""
+        pending = (other.violation.unlicensed_channels for other in self._pending)
+        if set(item.channels).intersection(chain.from_iterable(pending)):
+            return False
+        return self._hops.adopt_held(item)
+
     def _absorb_span(self, item: PendingViolation, span: Span) -> None:
         span.start_frame = max(span.start_frame, item.violation.frame)
         insert_span(item.spans, span, self._incidents.hold)
@@ -110,7 +142,7 @@ class OutageReplay:
         self._end_idle_spans(FRAME_LIMIT)
 
     def add_record(
-        self, record: MapRecord, *, is_new: bool, is_final: bool, is_decided: bool
+        self, record: MapRecord, *, is_new: bool, is_live: bool, is_final: bool, is_decided: bool
     ) -> None:
         """Add the next map or `insufficient` record.
 
@@ -131,15 +163,27 @@ class OutageReplay:
         self._pending = undecided
         for item in undecided:
             self._count_listing(item, record, is_new)
+            if self._context.keys.rule_version >= 3:  # It can be the next slot of a held call.
+                hops.extend_held(item.violation.unlicensed_channels, record.frame, record.end_frame)
             for span in item.spans[-1:] if is_final else ():
                 span.hold_end_frame = self._incidents.hold.compute_end_frame(record.end_frame)
         channels = self.get_alerted_channels()
         self._incidents.add_record(
             record, channels, hops, listing_count=int(is_new), is_final=is_final
         )
+        if is_final and not is_live and self._context.keys.rule_version >= 3:
+            self._extend_area_incidents(record)
         self._note_idle_channels(previous_channels - detector.alerted_channels, record.frame)
         if not is_final:
             self._idle_frames.clear()
+
+    def _extend_area_incidents(self, record: MapRecord) -> None:
+        """`record` has no levels, so a run that needs a position can be an incident's emitter."""
+        hold = self._incidents.hold
+        frames = range(record.frame, hold.compute_end_frame(record.end_frame))
+        for channel in self.detector.list_area_licensed(record.frame):
+            if self._incidents.regrouper.extend_area_incident(channel, frames, hold):
+                self._area_hold_end_frame = frames.stop
 
     def _count_listing(self, item: PendingViolation, record: MapRecord, is_new: bool) -> None:
         if channels := set(item.violation.unlicensed_channels).intersection(record.channels):

@@ -61,6 +61,23 @@ class ReplayScheduler:
         self._extend_task(frame, task, log_frame, log_frame)
         return OutageReplay(self._context, task.state).get_alerted_channels()
 
+    def find_open_runs(self, from_frames: dict[int, int], log_frame: int) -> set[int]:
+        """Return the channels with an open, alerted run in any replay past their `from_frames`.
+
+        Those replays are scheduled to go on, like that of `find_alerted_channels`.
+        """
+        found: set[int] = set()
+        query = "SELECT frame, task FROM replays WHERE frame > ? ORDER BY frame"
+        from_frame = min(from_frames.values(), default=FRAME_LIMIT)
+        for frame, data in self._database.execute(query, (from_frame,)).fetchall():
+            task = decode_blob(data, _Task)
+            alerted = OutageReplay(self._context, task.state).get_alerted_channels()
+            if channels := {item for item in alerted if from_frames.get(item, frame) < frame}:
+                self._remove_task(frame)
+                self._extend_task(frame, task, log_frame, log_frame)
+                found |= channels
+        return found
+
     def add_record(self, record: MapRecord) -> None:
         """Queue the recovered maps of `record`, which the index has, and run the due replays."""
         for item in record.recovered:
@@ -105,6 +122,8 @@ class ReplayScheduler:
                 task.state = replay.get_state()
                 self._store_task(frame, task, head.end_frame + pause_count)
                 return
+            if task.follows_live_map and self._context.keys.rule_version >= 3:
+                self._enter_outage(replay, frame)
             saved = next(read_maps(self._database, range(frame, FRAME_LIMIT), 1), None)
             next_map_frame = saved.record.frame if saved else FRAME_LIMIT
             is_awaited = next_map_frame != frame and self._is_awaited(head, frame)
@@ -128,7 +147,11 @@ class ReplayScheduler:
             is_live = is_map and next_map_frame != frame
             is_certain = task.follows_live_map and replay.detector.covered_end_frame == frame
             replay.add_record(
-                record, is_new=is_new, is_final=not is_awaited, is_decided=is_live and is_certain
+                record,
+                is_new=is_new,
+                is_live=is_live,
+                is_final=not is_awaited,
+                is_decided=is_live and is_certain,
             )
             task.follows_live_map, task.is_skipping = is_live, task.is_skipping and not is_map
             repeated_count += not is_new
@@ -139,6 +162,11 @@ class ReplayScheduler:
             elif not is_new and replay.is_settled and record.end_frame >= task.min_end_frame:
                 replay.finish_pass()
                 return
+
+    def _enter_outage(self, replay: OutageReplay, frame: int) -> None:
+        """If an outage starts at `frame`, give `replay` the live pass's hops there."""
+        for (data,) in self._database.execute("SELECT task FROM outages WHERE frame = ?", (frame,)):
+            replay.adopt_live_hops(decode_blob(data, _Task).state.hops)
 
     def _dequeue_map(self, task: _Task, frame: int) -> bool:
         """Return whether `frame` has a new map, and if so restart the timeout from its arrival."""
