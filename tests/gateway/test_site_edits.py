@@ -5,8 +5,16 @@ import os
 import msgspec
 import pytest
 
-from spectrum_watch.formats.sites import Site
-from spectrum_watch.gateway.history.changes import Attachment, SiteList, decode_attachment
+from spectrum_watch.cli.evidence import report_bundle
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.formats.sites import Site, describe_sites
+from spectrum_watch.gateway.history.changes import (
+    Attachment,
+    SiteList,
+    decode_attachment,
+    encode_attachment,
+)
 from spectrum_watch.gateway.history.database import compress, open_snapshot
 from spectrum_watch.gateway.history.sites import read_site_history
 from tests.gateway.mock_cluster import (
@@ -59,6 +67,26 @@ def test_later_edit_wins(tmp_path, edits, expected):
 def test_lists_of_release_0_3_0_keep_their_effect(tmp_path):
     edits = [(0, "b", 1, False), (0, "c", 2, False), (1, "b", 1, True)]
     assert apply_edits(tmp_path, edits, version=2) == "b"
+
+
+def test_bundle_has_the_sites_of_its_last_frame_and_verifies_against_the_service(tmp_path):
+    with MockCluster(tmp_path) as mock:
+        sites = describe_sites(mock.cluster.configuration.receivers)
+        moved = [sites[0]._replace(latitude=1.25), *sites[1:]]
+        for items in sites, moved:
+            site_list = SiteList(1, items, mock.log.end_frame, False)
+            mock.log.append(attachments=[encode_attachment(site_list=site_list)])
+        mock.start_gateways(0)
+        path = tmp_path / "a.evidence.jsonl"
+        with Subscriber(mock.urls[:1], token="admin-token") as subscriber:
+            for frame, expected in enumerate((sites, moved), FIRST_FRAME):
+                interval = {"from_frame": frame, "to_frame": frame + 1}
+                path.write_bytes(
+                    subscriber.open_response("GET", "/v1/exports/evidence", interval).read()
+                )
+                manifest = verify_bundle(path, None).manifest
+                assert manifest.receivers[0].latitude == expected[0].latitude
+                report_bundle(path, None, subscriber, as_json=False)
 
 
 def test_list_at_start_has_the_modification_time_of_its_file(tmp_path):

@@ -2,7 +2,10 @@
 
 from pathlib import Path
 
+import msgspec
+
 from spectrum_watch.cli.options import error_console, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S
 from spectrum_watch.cli.tables import replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
@@ -117,12 +120,21 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
             )
     if bundle.signed_by:
         return  # The signature covers the locations, which the operator may have corrected since.
-    sites = [
-        Site(item.latitude, item.longitude, item.region)
-        for item in subscriber.get_fleet().receivers
-    ]
+    receivers = subscriber.get_fleet().receivers
+    sites = [Site(item.latitude, item.longitude, item.region) for item in receivers]
+    if sites[: len(manifest.receivers)] != manifest.receivers:  # A receiver may have moved since.
+        sites = _fetch_sites(subscriber, manifest.to_frame - 1)
     for number, site in enumerate(manifest.receivers):
         if sites[number : number + 1] != [site]:
             raise InputError(
                 f"the bundle's location of receiver {number} differs from the service's"
             )
+
+
+def _fetch_sites(subscriber: Subscriber, frame: int) -> list[Site]:
+    """Return the sites in the service's own bundle of `frame`."""
+    interval = {"from_frame": frame, "to_frame": frame + 1}
+    response = subscriber.open_response(
+        "GET", "/v1/exports/evidence", interval, timeout_s=QUERY_TIMEOUT_S, stream=False
+    )
+    return msgspec.json.decode(response.content.partition(b"\n")[0], type=Manifest).receivers

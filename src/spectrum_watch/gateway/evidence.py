@@ -11,6 +11,7 @@ from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, 
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import list_log_frames
+from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.checkpoints import (
@@ -51,7 +52,9 @@ def read_checkpoints(reader: LogReader, frames: range, limit: int) -> bytes:
 
 
 def generate_evidence(reader: LogReader, author: Author, frames: range) -> Iterator[bytes]:
-    manifest = create_manifest(reader.configuration, reader.list_receivers(), frames)
+    with open_snapshot(reader, frames.stop) as database:
+        sites = read_site_history(database).list_sites(frames.stop - 1)
+    manifest = create_manifest(reader.configuration, sites, frames)
     yield from generate_signed_bundle(reader, author, manifest, [])
 
 
