@@ -175,6 +175,17 @@ def test_recovered_frame_counts_once_for_all_channels_of_an_incident(log, tmp_pa
     assert incident["active_frame_count"] == 11
 
 
+def test_merged_incident_counts_each_live_map_once(log, tmp_path):
+    add_frames(log, 2, [10, 11], is_outage=True)
+    add_frames(log, 1)
+    add_frames(log, 2, [10])
+    add_frames(log, 5, [10, 11])
+    add_frames(log, 3, [11])
+    add_frames(log, 1, recovered=list(log.awaited))
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["active_frame_count"] == 12
+
+
 def add_bursts(log, burst_count):
     for _ in range(burst_count):
         add_frames(log, 1, [10])

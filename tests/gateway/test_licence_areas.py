@@ -90,6 +90,33 @@ def test_incident_of_a_slotted_transmission_lasts_as_long_as_it(tmp_path):
     assert (incident["alert_count"], incident["active_frame_count"]) == (1, 750)
 
 
+@pytest.mark.parametrize("slot_count", [0, 1, 130])
+def test_incident_of_a_slotted_transmission_has_its_slots_after_the_last_report(
+    tmp_path, slot_count
+):
+    log = create_log(LOCAL)
+    report = LevelReport(log.end_frame, b"\xff" * 5, [create_segment(5, 0, 98, OTHER_SITE)])
+    slot_frames = [
+        log.end_frame + offset for offset in range(102 + 6 * slot_count) if offset % 6 < 2
+    ]
+    for offset in range(1000):
+        is_listed = log.end_frame in slot_frames or 0 < log.end_frame - slot_frames[-1] - 5 < 50
+        log.append([5] * is_listed, levels=encode_report(report) * (offset == 200))
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["end_frame"] == slot_frames[-1] + 1
+    assert incident["active_frame_count"] == len(slot_frames)
+
+
+def test_covering_licence_ends_the_incident_of_a_slotted_transmission(tmp_path):
+    log = create_log(LOCAL)
+    add_window(log, range(0, 100, 2), [(0, 99)])
+    frame = log.append([5]).end_frame
+    log.append(attachments=[encode_attachment(licences=[NATIONAL])])
+    for offset in range(50):
+        log.append([5] * (offset % 2))
+    assert [item["end_frame"] for item in list_incidents(build_index(log, tmp_path))] == [frame]
+
+
 @pytest.mark.parametrize("final_table", [[], [LOCAL]])
 @pytest.mark.parametrize("covering", [NATIONAL, replace(LOCAL, latitude=2, longitude=2)])
 def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, covering, final_table):

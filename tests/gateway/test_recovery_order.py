@@ -159,6 +159,11 @@ def test_alerts_and_incidents_agree_with_the_final_maps(tmp_path_factory, seed):
             if item["first_channel"] == channel
         ] == [[item[0][0], item[-1][-1] + 1, len(item), sum(map(len, item))] for item in expected]
 
+    for item in incidents:
+        channels = set(range(item["first_channel"], item["last_channel"] + 1))
+        maps = filter(None, map(log.maps.get, range(item["start_frame"], item["end_frame"])))
+        assert item["active_frame_count"] <= sum(bool(channels & {*each.channels}) for each in maps)
+
     by_id = {name: find_incident(reader, name, log.end_frame) for name in scenario.incident_ids}
     for note, incident_id in scenario.notes.items():
         assert note in [action.note for action in by_id[incident_id].actions]

@@ -15,6 +15,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.levels import (
+    MAX_GAP_FRAME_COUNT,
     MAX_SEGMENT_COUNT,
     REFRESH_WINDOW_COUNT,
     RUN_FORMAT,
@@ -24,6 +25,7 @@ from spectrum_watch.protocol.levels import (
     LevelSummary,
     Segment,
     add_levels,
+    count_slot_frames,
     encode_report,
     get_window_size,
 )
@@ -32,9 +34,6 @@ from spectrum_watch.protocol.records import MapRecord, Status
 TARGET_SAMPLE_COUNT = 50
 """Averages frame-to-frame fading to a standard deviation of 0.9 dB."""
 MIN_SAMPLE_COUNT = 4
-MAX_GAP_FRAME_COUNT = 4
-MAX_SLOT_MS = 30
-"""The slots of a TDMA call form one segment. A longer emission can be another station's turn."""
 MAX_SINGLE_FRAME_COUNT = 8
 """Per window. A frequency hopper would otherwise fill every report."""
 SUMMARY_TIMEOUT_S = 1.6
@@ -79,7 +78,7 @@ class LevelCollector:
         self._send, self._get_assignments = send, get_assignments
         self._window_size = get_window_size(band)
         self._stride = -(-self._window_size // TARGET_SAMPLE_COUNT)
-        self._max_slot_frames = -(-MAX_SLOT_MS // band.frame_period_ms) + 1
+        self._max_slot_frames = count_slot_frames(band)
         self.reset_state()
 
     def reset_state(self) -> None:

@@ -20,6 +20,9 @@ MAX_SEGMENT_COUNT = 28
 """Per window. It bounds the log's growth to about 2 kB per second."""
 MAX_SAMPLE_COUNT = 255
 REFRESH_WINDOW_COUNT = 5
+MAX_GAP_FRAME_COUNT = 4
+MAX_SLOT_MS = 30
+"""The slots of a TDMA call form one segment. A longer emission can be another station's turn."""
 CODES_PER_DB = 2
 RUN_FORMAT = "<HBB"
 """A run is a channel and a half-open range of indices into a request's frames."""
@@ -33,6 +36,11 @@ _Bitmap = Annotated[bytes, Meta(max_length=MAX_RECEIVER_COUNT // 8)]
 def get_window_size(band: Band) -> int:
     """Return the number of frames that one request covers: about one second."""
     return max(1000 // band.frame_period_ms, 1)
+
+
+def count_slot_frames(band: Band) -> int:
+    """Return the most frames that can list one slot."""
+    return -(-MAX_SLOT_MS // band.frame_period_ms) + 1
 
 
 def add_levels(strongest: Strongest, levels: Iterable[tuple[int, int]]) -> None:

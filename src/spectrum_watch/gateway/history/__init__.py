@@ -12,6 +12,7 @@
   `incident_regrouping` splits and merges incidents around outages. `incidents` queries them.
 - `hopping`: tells hops from other transmissions, for `incident_tracker`.
 - `level_indexer`: indexes level reports, from which `levels` derives positions.
+- `slot_follower`: continues a slotted transmission's area incident between its level reports.
 - `sites`: the receivers' locations and regions at each frame.
 - `checksums`: detects damage to the file.
 - `blocks`: the unit of replay.

@@ -27,6 +27,7 @@ from spectrum_watch.gateway.history.outage_replay import (
 )
 from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
+from spectrum_watch.gateway.history.slot_follower import SlotFollower, SlotTrack
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
@@ -38,6 +39,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     previous_record: MapRecord | None
     listed_end_frames: dict[int, int] = {}
     """For each channel, one past its last live listing since `Detector.covered_end_frame`."""
+    slot_tracks: dict[int, SlotTrack] = {}
 
 
 def create_initial_checkpoint(first_frame: int) -> bytes:
@@ -58,8 +60,9 @@ class AlertIndexer:
         self._recovered_hops = load_hop_filter(database, band, is_recovered=True)
         self._previous_record = state.previous_record
         self._listed_end_frames = state.listed_end_frames
+        self._slots = SlotFollower(reader, database, state.slot_tracks)
         self._keys = KeyAllocator(read_rule_version(database, self._live.end_frame))
-        self._incidents = IncidentTracker(database, band, self._keys)
+        self._incidents = IncidentTracker(reader, database, self._keys)
         context = ReplayContext(database, band, regions, self._incidents, self._keys)
         self._replays = ReplayScheduler(reader, context)
 
@@ -70,7 +73,9 @@ class AlertIndexer:
         save_hop_filter(self._database, self._recovered_hops)
         detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
         previous_record = self._previous_record and _remove_payloads(self._previous_record)
-        state = _Checkpoint(*detectors, previous_record, self._listed_end_frames)
+        state = _Checkpoint(
+            *detectors, previous_record, self._listed_end_frames, self._slots.tracks
+        )
         return msgspec.msgpack.encode(state)
 
     def add_block(
@@ -136,14 +141,20 @@ class AlertIndexer:
             if earliest_frame != record.frame and not violation.outside_area:
                 store_uncertain_alert(self._database, violation, earliest_frame)
             incidents.add_alert(get_live_key(violation), violation, hops)
+        if record.levels and self._keys.rule_version >= 3:
+            reported = (item for item in violations + continuations if item.outside_area)
+            channels = {channel for item in reported for channel in item.unlicensed_channels}
+            continuations += self._slots.start_tracks(
+                channels - live.alerted_channels, record.frame
+            )
         for violation in continuations:
             end_frame = incidents.get_listed_end_frame(violation.first_channel)
             if violation.outside_area and violation.outside_area.end_frame > end_frame:
                 self._add_without_alert(violation)
         if earliest_frame != record.frame and not self._keys.is_legacy:
             self._resume_runs(record)
-        if live.alerted_channels:
-            incidents.add_record(record, live.alerted_channels, hops)
+        if channels := live.alerted_channels | self._slots.add_record(record):
+            incidents.add_record(record, channels, hops)
         return bool(violations)
 
     def _find_suspended(

@@ -11,12 +11,16 @@ from spectrum_watch.gateway.history.blocks import KeyAllocator
 from spectrum_watch.gateway.history.hold_times import HoldTimes
 from spectrum_watch.gateway.history.hopping import Transmission
 from spectrum_watch.gateway.history.incident_states import IncidentStates
-from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Span, insert_span
+from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Span
+from spectrum_watch.gateway.history.span_insertion import add_distinct_span
+from spectrum_watch.gateway.worker import LogReader
 
 
 class IncidentRegrouper:
-    def __init__(self, table: IncidentTable, states: IncidentStates, keys: KeyAllocator) -> None:
-        self._table, self._states, self._keys = table, states, keys
+    def __init__(
+        self, reader: LogReader, table: IncidentTable, states: IncidentStates, keys: KeyAllocator
+    ) -> None:
+        self._reader, self._table, self._states, self._keys = reader, table, states, keys
 
     def merge_following(
         self, incident: Incident, channels: Iterable[int], frames: range, hold: HoldTimes
@@ -37,7 +41,7 @@ class IncidentRegrouper:
                 return earlier
         kept, removed = sorted((earlier, later), key=lambda item: item.key)
         for span in removed.spans:
-            insert_span(kept.spans, span, hold)
+            add_distinct_span(self._reader, kept, span, hold)
         (kept if source is removed else removed).end_suppressions(_get_state_priority(source)[0])
         kept.suppressions += removed.suppressions
         if source is removed:

@@ -47,6 +47,8 @@ class Span(msgspec.Struct, array_like=True, gc=False):
     Copies of a span share the dictionary, so it is never mutated.
     """
     is_outside_area: bool = False
+    live_end_frame: int = 0
+    """One past the last frame in `live_frame_count`."""
 
     @property
     def recovered(self) -> bool:
@@ -80,6 +82,7 @@ class Span(msgspec.Struct, array_like=True, gc=False):
         self.peak_score_tenths = max(self.peak_score_tenths, part.peak_score_tenths)
         self.alert_count += part.alert_count
         self.live_frame_count += part.live_frame_count
+        self.live_end_frame = max(self.live_end_frame, part.live_end_frame)
         self.is_outside_area |= part.is_outside_area
         if part.recovered_bitmaps:
             self._add_bitmaps(part.recovered_bitmaps)

@@ -11,7 +11,6 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from spectrum_watch import api
-from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key, KeyAllocator, parse_key
 from spectrum_watch.gateway.history.changes import Attachment
 from spectrum_watch.gateway.history.detector import Violation
@@ -32,6 +31,8 @@ from spectrum_watch.gateway.history.incident_table import (
     read_settings,
     write_settings,
 )
+from spectrum_watch.gateway.history.span_insertion import add_distinct_span
+from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status
 
 _HOP_CHANNEL = -1
@@ -43,15 +44,16 @@ class IncidentTracker:
     Each pass over maps in frame order has its own `HopFilter`, which it gives to every call.
     """
 
-    def __init__(self, database: sqlite3.Connection, band: Band, keys: KeyAllocator) -> None:
-        self._database, self._band, self._keys = database, band, keys
+    def __init__(self, reader: LogReader, database: sqlite3.Connection, keys: KeyAllocator) -> None:
+        self._reader, self._band = reader, reader.configuration.band
+        self._database, self._keys = database, keys
         self._settings = read_settings(database)
         if not self._settings.hold_changes:
             self._settings.hold_changes.append((0, self._count_frames(self._settings.hold_s)))
         self.hold = HoldTimes(self._settings.hold_changes, keys)
         self._table = IncidentTable(database)
         self._states = IncidentStates(self._table, keys)
-        self.regrouper = IncidentRegrouper(self._table, self._states, keys)
+        self.regrouper = IncidentRegrouper(reader, self._table, self._states, keys)
 
     def start_record(self, log_frame: int) -> None:
         self._keys.start_record(log_frame)
@@ -77,8 +79,10 @@ class IncidentTracker:
         frame, channels = violation.frame, set(violation.unlicensed_channels)
         start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
         extent = start_frame, end_frame, self.hold.compute_end_frame(frame + 1), channels
-        counts = violation.score_tenths, alert_count, listing_count
-        return Span(*extent, *counts, is_outside_area=violation.outside_area is not None)
+        span = Span(*extent, violation.score_tenths, alert_count, listing_count)
+        if violation.outside_area:
+            span.is_outside_area, span.live_end_frame = True, end_frame
+        return span
 
     def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
         part = self.create_span(violation)
@@ -213,6 +217,7 @@ class IncidentTracker:
                     span.hold_end_frame = hold_end_frame
                 if not hops.is_recovered:
                     span.live_frame_count += listing_count
+                    span.live_end_frame = end_frame
                 elif listing_count:
                     span.add_recovered_frame(frame)
                 if incident and incident.suppressed_until_frame:
@@ -277,7 +282,7 @@ class IncidentTracker:
                 return
             is_earlier = part.start_frame < incident.start_frame
             must_assign = bool(added) or is_earlier or not all(owners.values())
-            insert_span(incident.spans, part, self.hold)
+            add_distinct_span(self._reader, incident, part, self.hold)
         for channel in channels if must_assign else ():
             self._table.assign_channel(channel, frame, incident.key)
         self._states.expire_suppression(incident)

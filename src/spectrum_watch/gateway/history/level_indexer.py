@@ -68,6 +68,17 @@ def index_levels(
     return continuations
 
 
+def get_area_end_frame(database: sqlite3.Connection, channel: int) -> int:
+    """Return the frame before which an incident has the channel's latest violation, or 0."""
+    query = "SELECT coalesce(max(end_frame), 0) FROM area_transmissions WHERE channel = ?"
+    return int(database.execute(query, (channel,)).fetchone()[0])
+
+
+def set_area_end_frame(database: sqlite3.Connection, channel: int, end_frame: int) -> None:
+    statement = "UPDATE area_transmissions SET end_frame = ? WHERE channel = ?"
+    database.execute(statement, (end_frame, channel))
+
+
 def forget_area_violations(database: sqlite3.Connection, channels: list[int]) -> None:
     """Let the transmissions on `channels`, which a licence now covers, alert again."""
     for channel in channels:
