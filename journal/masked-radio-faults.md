@@ -9,9 +9,8 @@ traffic's variance, and samples were spaced in frames.
 **Fix.** A local pursuit removes the strong channels. Each one's amplitude is tested for a tone, and
 the residual for an offset. Samples are spaced in time.
 
-**Cost.** A classification takes up to 6.6 ms of CPU instead of 2.6, every 10 s. Still open: beyond
-about 125 ms per frame it takes up to 200 frames. Even at 64 frames per sample, 3 of about 1,000
-healthy samples showed a tone until the limit was lowered for small samples.
+**Cost.** A classification takes up to 6.6 ms of CPU instead of 2.6, every 10 s. Even at 64 frames per
+sample, 3 of about 1,000 healthy samples showed a tone until the limit was lowered for small samples.
+Frames over 125 ms: `long-frames-delayed-diagnoses.md`.
 
-**Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to
-fail at 500 ms.
+**Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`.

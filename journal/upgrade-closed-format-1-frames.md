@@ -10,6 +10,12 @@ last map before it appends, and lists every later frame. No earlier frame can ha
 theirs with that map. While 41 to 59% of the receivers are upgraded, 0.1.0 servers still make the others
 discard. No newer node takes part in that, so the guide stops the servers first.
 
+**That remainder has no fix in newer code.** On real processes, 16 of 32 receivers were upgraded for 15 s under 0.1.0
+servers, and 253 acknowledged frames got no map. With those 16 merely stopped, so that only 0.1.0 ran, 249 were lost.
+0.1.0 saves such frames as `insufficient`, and its receivers overwrite them within two commits, which leaves under
+60% of the measurements on any disk. New receivers could prevent that only by answering 0.1.0's fusion protocol. The
+same run lost no frame with 0.2.0 servers, or with the servers upgraded first.
+
 **Cost.** The first map after such an upgrade waits for the search.
 
 **Test.** `test_frames_after_the_last_map_of_a_format_1_log_are_recovered` in

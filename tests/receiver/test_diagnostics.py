@@ -1,6 +1,7 @@
 """Faulty radios are named, and healthy ones are not."""
 
 from functools import cache
+from itertools import product
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from spectrum_watch.receiver.diagnostics import (
     RadioDiagnostics,
     classify_measurements,
 )
+from spectrum_watch.receiver.tone_evidence import compute_tone_evidence
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.simulation.scenarios import SCENARIOS, RadioArray, Scenario
 from tests.peers import generate_matrix
@@ -38,6 +40,19 @@ def simulate_fleet(name):
 @pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"faulty"}))
 def test_healthy_fleet_has_no_fault(name):
     assert find_radio_faults(SITES, simulate_fleet(name)[0]) == {}
+
+
+@pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"faulty"}))
+def test_few_frames_of_a_healthy_radio_prove_no_fault(name):
+    _, matrix, values = simulate_fleet(name)
+    for size in 8, 22, 50:
+        for start in range(0, len(values) - size, size):
+            window = values[start : start + size]
+            assert classify_measurements(matrix, window, is_conclusive=True) in (None, "signal")
+
+
+def test_burst_is_no_tone():
+    assert compute_tone_evidence(np.append(NOISE[:99, 0] / 20, 3)) < 0
 
 
 @pytest.mark.parametrize("name", ["mixed", "hopping"])
@@ -108,11 +123,22 @@ def diagnose_radio(kind, frame_period_ms, receiver_id):
     return set(conditions[:30]), conditions[-1]
 
 
-TOO_FEW_FRAMES = pytest.mark.xfail(strict=True, reason="a diagnosis needs 2 samples of 64 frames")
+TOO_FEW_FRAMES = pytest.mark.xfail(strict=True, reason="50 frames cannot tell a tone from fading")
 
 
-@pytest.mark.parametrize("frame_period_ms", [10, 100, pytest.param(500, marks=TOO_FEW_FRAMES)])
-@pytest.mark.parametrize("kind", ["spur:333", "projection_offsets", "dc_offset"])
+@pytest.mark.parametrize(
+    ("kind", "frame_period_ms"),
+    [
+        *product(["spur:333", "projection_offsets", "dc_offset"], [10, 100]),
+        *product(["projection_offsets", "dc_offset"], [250, 500]),
+        pytest.param("spur:333", 500, marks=TOO_FEW_FRAMES),
+    ],
+)
 def test_fault_beside_stronger_traffic_is_named_within_25_seconds(kind, frame_period_ms):
     for receiver_id in range(4):
         assert diagnose_radio(kind, frame_period_ms, receiver_id) == ({None, "signal"}, kind)
+
+
+def test_most_spurs_are_named_within_125_long_frames():
+    results = [diagnose_radio("spur:333", 200, receiver_id) for receiver_id in range(8)]
+    assert results.count(({None, "signal"}, "spur:333")) >= 6

@@ -4,6 +4,7 @@ The result is only reported. It excludes no measurement from a map.
 """
 
 import math
+from collections import deque
 from collections.abc import Container, Mapping
 from itertools import compress
 
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.protocol.radio_conditions import RadioCondition
+from spectrum_watch.receiver.tone_evidence import compute_tone_evidence
 from spectrum_watch.recovery.matrix import PreparedMatrix
 from spectrum_watch.recovery.pursuit import is_valid_measurement
 from spectrum_watch.recovery.statistics import Shape
@@ -37,18 +39,38 @@ MAX_NOISE_DEVIATIONS = 6.0
 MIN_SIGNAL_DEVIATIONS = 12.0
 MIN_SQUARED_NORM = 0.01
 
+WINDOW_DURATION_MS = 22_000
+WINDOW_STRIDE_MS = 2000
+MIN_WINDOW_FRAME_COUNT = 8
+CONCLUSIVE_EVIDENCE = 18.0
+"""Minus the natural logarithm of a conclusive test's false alarm probability. That is under one
+report a day among 800 receivers that each hear 20 channels."""
 
-def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float32]) -> str | None:
-    """Return the condition of distinct, valid [frames, M] measurements, or None if unclear."""
+
+def classify_measurements(
+    matrix: PreparedMatrix, measurements: NDArray[np.float32], *, is_conclusive: bool = False
+) -> str | None:
+    """Return the condition of distinct, valid [frames, M] measurements, or None if unclear.
+
+    If `is_conclusive`, a fault needs no second sample, however few frames this one has.
+    """
     values = measurements.astype(np.float64)
     frame_count, projection_count = values.shape
     dc_direction = np.ones(projection_count)
     if matrix.whitening is not None:
         values, dc_direction = values @ matrix.whitening, dc_direction @ matrix.whitening
     values /= np.sqrt(np.mean(values**2))
-    identity = np.eye(projection_count)
-    if condition := _classify_mean(matrix.columns, dc_direction, values, identity):
-        return condition
+    identity, min_ratio = np.eye(projection_count), MIN_OFFSET_POWER_RATIO
+    if is_conclusive:  # By Student's law, P(ratio > r) < (1 + r)^((1 - frame_count) / 2).
+        evidence = CONCLUSIVE_EVIDENCE + math.log(len(matrix.columns))
+        min_ratio = max(min_ratio, math.expm1(2 * evidence / (frame_count - 1)))
+    if condition := _classify_mean(matrix.columns, dc_direction, values, identity, min_ratio):
+        if condition != RadioCondition.PROJECTION_OFFSETS:
+            return condition
+        # The sample means of strong channels may be what the best direction leaves unexplained.
+        _, projection = _select_channels(matrix.columns, values)
+        refined = _classify_mean(matrix.columns, dc_direction, values, projection, min_ratio)
+        return refined or condition
     directions = (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
     channel_sums, frame_peaks = [], np.zeros(frame_count, np.float32)
     for start in range(0, len(matrix.columns), BLOCK_CHANNEL_COUNT):
@@ -62,15 +84,20 @@ def classify_measurements(matrix: PreparedMatrix, measurements: NDArray[np.float
         deviations = max(steady_deviations, _standardize_peaks(matrix.shape, frame_peaks))
         if deviations >= MIN_SIGNAL_DEVIATIONS:
             return RadioCondition.SIGNAL
-        return RadioCondition.NOISE_ONLY if deviations < MAX_NOISE_DEVIATIONS else None
+        has_enough_frames = not is_conclusive or frame_count >= MIN_SAMPLE_FRAME_COUNT
+        is_noise = deviations < MAX_NOISE_DEVIATIONS and has_enough_frames
+        return RadioCondition.NOISE_ONLY if is_noise else None
     # Strong channels mask a weaker fault, so test each channel's own amplitude and the residual.
     channels, projection = _select_channels(matrix.columns, values)
-    if condition := _classify_mean(matrix.columns, dc_direction, values, projection):
+    if condition := _classify_mean(matrix.columns, dc_direction, values, projection, min_ratio):
         return condition
     columns = matrix.columns[channels].astype(np.float64)
-    powers = np.linalg.solve(columns @ columns.T, columns @ values.T) ** 2
-    limit = MAX_TONE_KURTOSIS - KURTOSIS_MARGIN * max(1 - frame_count / SAMPLE_FRAME_COUNT, 0)
-    is_tone = np.mean(powers**2, axis=1) < limit * np.mean(powers, axis=1) ** 2
+    amplitudes = np.linalg.solve(columns @ columns.T, columns @ values.T)
+    if is_conclusive:
+        is_tone = [compute_tone_evidence(row) > CONCLUSIVE_EVIDENCE for row in amplitudes]
+    else:
+        limit = MAX_TONE_KURTOSIS - KURTOSIS_MARGIN * max(1 - frame_count / SAMPLE_FRAME_COUNT, 0)
+        is_tone = np.mean(amplitudes**4, axis=1) < limit * np.mean(amplitudes**2, axis=1) ** 2
     tones = list(compress(channels, is_tone))
     return f"{RadioCondition.SPUR}:{min(tones)}" if tones else RadioCondition.SIGNAL
 
@@ -125,6 +152,7 @@ def _classify_mean(
     dc_direction: NDArray[np.float64],
     values: NDArray[np.float64],
     projection: NDArray[np.float64],
+    min_power_ratio: float,
 ) -> str | None:
     """Return the condition that explains a significant mean of `values` after `projection`."""
     mean = projection @ values.mean(axis=0)
@@ -136,14 +164,40 @@ def _classify_mean(
     }
     condition = max(directions, key=lambda key: abs(directions[key] @ mean))
     amplitudes = values @ directions[condition]
-    if amplitudes.mean() ** 2 <= MIN_OFFSET_POWER_RATIO * amplitudes.var():
+    if amplitudes.mean() ** 2 <= min_power_ratio * amplitudes.var():
         return None
     is_explained = amplitudes.mean() ** 2 > mean @ mean / 2
     return condition if is_explained else RadioCondition.PROJECTION_OFFSETS
 
 
+class _RecentFrames:
+    """Looks for a conclusive fault in the latest frames, if two samples would take too long."""
+
+    def __init__(self, frame_period_ms: int) -> None:
+        self.fault: str | None = None
+        self.has_signal = False
+        self._measurements: deque[bytes] = deque(maxlen=SAMPLE_FRAME_COUNT)
+        self._min_size = max(WINDOW_DURATION_MS // frame_period_ms, MIN_WINDOW_FRAME_COUNT)
+        self._stride, self._new_count = max(WINDOW_STRIDE_MS // frame_period_ms, 1), 0
+
+    def add_measurements(self, matrix: PreparedMatrix, measurements: list[bytes]) -> None:
+        self._measurements.extend(measurements)
+        self._new_count += len(measurements)
+        if self._new_count < self._stride:
+            return
+        self.fault, self.has_signal, self._new_count = None, False, 0
+        distinct = list(dict.fromkeys(reversed(self._measurements)))
+        size = min(self._min_size, SAMPLE_FRAME_COUNT)
+        while size <= len(distinct) and self.fault is None:
+            window = np.frombuffer(b"".join(distinct[:size]), "<f4").reshape(size, -1)
+            condition = classify_measurements(matrix, window, is_conclusive=True)
+            self.has_signal |= condition == RadioCondition.SIGNAL
+            self.fault = None if condition == RadioCondition.SIGNAL else condition
+            size += size // 2
+
+
 class RadioDiagnostics:
-    """Reports a condition other than `SIGNAL` only if two samples in a row show it."""
+    """Reports a fault if two samples in a row show it, or if recent long frames prove it."""
 
     def __init__(self, receiver_id: int, frame_period_ms: int) -> None:
         self._frame_period_ms = frame_period_ms
@@ -153,6 +207,8 @@ class RadioDiagnostics:
         # Different first sizes keep the receivers of one machine from classifying at the same time.
         self._sample_size = size // 2 + receiver_id * 37 % size
         self._skip_count = 0
+        is_slow = MIN_SAMPLE_FRAME_COUNT * frame_period_ms > SAMPLE_DURATION_MS
+        self._recent = _RecentFrames(frame_period_ms) if is_slow else None
         self._confirmed: str | None = None
         self._latest: str | None = None
         self._event: RadioCondition | None = None
@@ -160,7 +216,9 @@ class RadioDiagnostics:
 
     @property
     def condition(self) -> str | None:
-        return self._event or self._confirmed
+        recent = self._recent
+        signal = RadioCondition.SIGNAL if recent and recent.has_signal else None
+        return self._event or (recent and recent.fault) or self._confirmed or signal
 
     def record_event(self, condition: RadioCondition, now: float) -> None:
         self._event, self._event_time = condition, now
@@ -176,6 +234,8 @@ class RadioDiagnostics:
             is_repeated = is_valid_measurement(values)
             event = RadioCondition.REPEATED_BUFFER if is_repeated else RadioCondition.INVALID_VALUES
             self.record_event(event, now)
+        if self._recent:
+            self._recent.add_measurements(matrix, measurements)
         stride_ms = SAMPLE_STRIDE_MS if self._latest == self._confirmed else CONFIRMATION_STRIDE_MS
         stride = max(stride_ms // self._frame_period_ms, 1)
         self._sample.update(measurements[self._skip_count :: stride][: self._sample_size])

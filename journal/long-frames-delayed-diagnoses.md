@@ -1,0 +1,30 @@
+# With long frames, naming a faulty radio took up to 200 frames
+
+**Found by.** An independent tester (a model), with a DC offset and 100 ms frames. The first fix left frames over
+125 ms.
+
+**Cause.** A diagnosis needed two consecutive samples of 64 frames, however strong the fault.
+
+**Fix.** With such frames a receiver also tests its latest 22 s, and longer windows, every 2 s. One window suffices,
+because its thresholds follow from its size and a false alarm probability of e^-18: Student's law for an offset, and
+a likelihood ratio instead of the kurtosis for a tone. Beside 20 channels of up to 30 dB, in 12 runs per frame
+period, a 20 dB DC offset was named within 25 s with frames of up to 1 s, and projection offsets up to 500 ms (27 s
+at 1 s). A spur of random phase took a median of 67 frames, and over 110 in 3 of 24 runs. `noise_only` took about 65.
+
+**Cost.** Up to seven classifications of 4.5 ms every 2 s, only with frames over 125 ms.
+
+**The rest is impossible.** A spur of random phase differs from a fading channel only in its amplitudes' law, by 0.29
+nats per frame at 20 dB. By the Neyman-Pearson lemma no test beats the likelihood ratio that knows the level, the
+channel and the start. In 200,000 simulated spurs, that test needs these false alarm probabilities. The counts are
+false reports a day, for 800 receivers with 20 channels each and one test per 25 s.
+
+| Frames in 25 s | To name half of the spurs | To name 90% |
+|---|---|---|
+| 25 (1 s frames) | 8e-5, or 4,200 | 4e-3, or 200,000 |
+| 50 (500 ms) | 4e-8, or 2 | 9e-6, or 500 |
+| 80 | 5e-12 | 5e-9, or 0.3 |
+
+With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
+
+**Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to fail for a spur at
+500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.
