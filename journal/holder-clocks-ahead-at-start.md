@@ -11,6 +11,10 @@ and the connected receivers' (`aggregation/clocks.py`). A receiver reports the l
 newest measurement, so a fleet that boots with late clocks follows its radios. Frames that 60% of the
 radios have passed [need no clock](two-late-clocks-stopped-maps.md), so late clocks delay no map.
 
+The run on real processes then showed a second bug: while the holders stayed ahead, each frame timed out at
+its true end, before its measurements had arrived, so that live maps did not resume. The limit now leaves a
+frame the usual 70% of the latency budget.
+
 **Cost.** If most receivers have a late clock and no radio, a new leader's `insufficient` records wait
 for the radios or the clocks. Each receiver repeats its `Health` every 10 s.
 

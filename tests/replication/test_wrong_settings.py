@@ -111,3 +111,22 @@ def test_refusal_at_an_aggregator_reaches_the_gateway():
     cluster.world.run_for(1)
     status = cluster.world.processes[GATEWAY].machine.get_fleet_status(cluster.world.now)
     assert status.refusals == ["frame_period_ms is 20"]
+
+
+@pytest.mark.parametrize("has_live_map", [False, True])
+def test_live_maps_resume_while_the_holders_clocks_stay_ahead(has_live_map):
+    cluster, saved_maps = start_cluster({}, lambda _: has_live_map)
+    cluster.world.run_for(2)
+    radios = cluster.list_processes(Role.RADIO)
+    for process in cluster.list_processes(*Role):
+        process.clock_step_s = 40 * (process.node.role is Role.HOLDER)
+        if process in radios and has_live_map:
+            process.stop()
+        elif process not in radios and not has_live_map:
+            process.start()
+    cluster.world.run_for(4)
+    for process in radios:
+        process.start()
+    cluster.world.run_for(4)
+    assert 0 <= get_log_age(cluster, saved_maps) < 1
+    assert {item.record.status for item in saved_maps.saved[-20:]} == {Status.OK}

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from enum import Enum, auto
 
+from spectrum_watch.aggregation.deadline import LIMIT_FRACTION
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.protocol.fusion import Outcome
@@ -56,6 +57,7 @@ class OutageTimer:
         self._band = configuration.band
         self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
+        self._wait_s = LIMIT_FRACTION * configuration.timing.latency_budget_ms / 1000
         self.tick_count = 0
         """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
         self._reset_tick = self._quorum_tick = 0
@@ -90,7 +92,10 @@ class OutageTimer:
         return max(job.waiting_tick, self._reset_tick) < limit_tick
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
-        """Exclude the frames that have ended only by a clock that no radio has confirmed."""
+        """Exclude the frames that have ended only by a clock that no radio has confirmed.
+
+        A frame that has only just ended is excluded too, since its measurements are in transit.
+        """
         offset_s = self._clock_offset_s
         time = self._get_min_cluster_time(now) if offset_s is None else now + offset_s
-        return 0 if time is None else min(end_frame, self._band.get_frame(time))
+        return 0 if time is None else min(end_frame, self._band.get_frame(time - self._wait_s))
