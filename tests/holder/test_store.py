@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
 from spectrum_watch.holder.blocks import DamagedBlockError, encode_block
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
@@ -79,8 +80,8 @@ def test_database_of_another_cluster_is_refused(tmp_path, change):
 def test_newer_format_is_refused(tmp_path):
     create_history(tmp_path, 3)
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    with open_store(tmp_path) as store, pytest.raises(InputError, match="format version 3"):
+        connection.execute("PRAGMA user_version = 4")
+    with open_store(tmp_path) as store, pytest.raises(InputError, match="format version 4"):
         store.load()
 
 
@@ -211,3 +212,14 @@ def test_block_outside_the_chain_is_never_returned(tmp_path, offsets):
             store.read_block(GENESIS.frame + offsets[0])
         with pytest.raises(CorruptStoreError, match="chain breaks"):
             read_all(store)
+
+
+def test_first_write_makes_releases_without_its_attachment_version_refuse_the_database(tmp_path):
+    """A gateway ignores attachments of a later version, so the holders must not start."""
+    create_history(tmp_path, 10)
+    execute_statement(tmp_path / DATABASE_NAME, "PRAGMA user_version = 2")
+    with open_store(tmp_path) as store:
+        HolderLog(store).flush()
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+    assert version >= decode_attachment(encode_attachment()).version

@@ -1,10 +1,10 @@
-"""A holder's durable state, and its SQLite storage format (version 2).
+"""A holder's durable state, and its SQLite storage format (version 3).
 
 Opening reads the state row and the records after the last block, so its cost does not depend on
 the history's size. Blocks are checked when they are read.
 
-Version 2 has version 1's tables, and may hold version 2 records. The first write to a version 1
-database raises its `user_version`. The table `seal` is optional, and the first write creates it.
+All versions have the same tables. A later one may hold records and attachments that earlier releases
+would ignore, so the first write raises `user_version`. It also creates the optional table `seal`.
 """
 
 import logging
@@ -30,7 +30,7 @@ from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);
