@@ -15,9 +15,7 @@ get none. Levels that are already saved do not change.
 **Test.** `test_each_turn_is_a_segment_and_slots_share_one` in `tests/location/test_levels.py`.
 
 **Still open.** Two simultaneous emitters 30 km apart get one position in 28% of cases
-(`test_two_close_emitters_have_no_position_or_a_right_one`). The region filter omits what has no levels, such
-as emissions in recovered maps (`test_region_filters_together_list_a_recovered_emission`): receivers measure
-levels only for recent frames. Both tests are expected failures.
+(`test_two_close_emitters_have_no_position_or_a_right_one`, an expected failure).
 
 **Failed attempts on close emitters.** Each was tried with `benchmarks/locator.py` on 300 or 400 single emitters
 and as many pairs. The table gives the share of pairs that get a position.
@@ -30,8 +28,3 @@ and as many pairs. The table gives the share of pairs that get a position.
 
 The last rejected every pair only when 68% of single emitters lost their position, and so their area alerts.
 Sixteen levels under 8 dB of shadowing do not separate the two cases, so the locator is unchanged.
-
-**The region filter.** The log has nothing from which to derive the region of an item without levels. Listing
-it in every region would be wrong in all but one. A page that omits one now says so, in the API, the commands
-and the dashboard (`test_region_filters_report_omitting_items_without_levels`). Measuring levels during
-recovery was not tried, and would leave out transmissions beyond 28 a second.

@@ -9,6 +9,9 @@
 **Fix.** An item without levels matches every region. It has an `origin` with a null `region`, which the commands and
 the dashboard show, and its page has `observation.includes_unknown_regions` in place of `omits_unknown_regions`.
 
+**Rejected.** Only saying that a page omits something left the item in no list. Measuring levels during recovery would
+still leave out transmissions beyond 28 a second.
+
 **Cost.** Regions' lists overlap, and have most of a fast hopper's hops. A client that needs only proven items drops
 those whose `origin.region` is null.
 

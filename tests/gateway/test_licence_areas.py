@@ -117,6 +117,18 @@ def test_covering_licence_ends_the_incident_of_a_slotted_transmission(tmp_path):
     assert [item["end_frame"] for item in list_incidents(build_index(log, tmp_path))] == [frame]
 
 
+def test_area_incident_has_the_origin_of_the_violator_beside_a_licensee(tmp_path):
+    log = create_log(LOCAL)
+    add_window(log, range(20), [(0, 20)])
+    add_window(log, range(100), [(0, 100)], LICENSED_SITE)
+    add_window(log, range(20), [(0, 20)])
+    reader, frames = build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame)
+    alerts = json.loads(read_alerts(reader, frames, None, 9, origin=OriginQuery(locate=True)))
+    (region,) = {item["origin"]["region"] for item in alerts["alerts"]}
+    (incident,) = list_incidents(reader, origin=OriginQuery(region, locate=True))
+    assert incident["alert_count"] == 2 and incident["origin"]["position"]
+
+
 @pytest.mark.parametrize("final_table", [[], [LOCAL]])
 @pytest.mark.parametrize("covering", [NATIONAL, replace(LOCAL, latitude=2, longitude=2)])
 def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, covering, final_table):

@@ -27,8 +27,8 @@ def generate_incident_evidence(
     with open_snapshot(reader, frames.stop) as database:
         search = OriginSearch(reader, database)
         selection = select_levels(band, load_incident(database, incident.id))
-        incident.origin = origin = search.find_origin(*selection)
-        reports = [range(frame, frame + 1) for frame in search.list_report_frames(*selection)]
+        incident.origin = origin = search.find_origin(selection)
+        reports = [range(frame, frame + 1) for frame in search.list_report_frames(selection)]
         licences = _list_licences(database, band, incident)
         sites = read_site_history(database).list_sites(frames[-1])
     manifest = create_manifest(reader.configuration, sites, frames)

@@ -24,7 +24,7 @@ from spectrum_watch.gateway.history.database import (
     open_snapshot,
 )
 from spectrum_watch.gateway.history.detector import Detector, Violation
-from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
+from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import encode_event, encode_json
@@ -87,10 +87,10 @@ def get_recovered_key(map_key: Key, violation: Violation) -> Key:
     return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
 
 
-def _get_extent(item: Violation) -> tuple[list[int], range]:
+def _get_extent(item: Violation) -> LevelExtent:
     """Omit a licensed neighbour. An alert about an area can follow the end of its emission."""
     end_frame = item.outside_area.end_frame if item.outside_area else item.frame + 1
-    return item.unlicensed_channels, range(item.start_frame, end_frame)
+    return LevelExtent(item.unlicensed_channels, range(item.start_frame, end_frame))
 
 
 def _find_violations(

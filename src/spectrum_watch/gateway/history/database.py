@@ -64,7 +64,8 @@ CREATE TABLE replays (frame INTEGER PRIMARY KEY, due_frame INTEGER, is_blocked I
 CREATE INDEX replays_by_due_frame ON replays (due_frame);
 CREATE TABLE level_segments (
     channel INTEGER, end_frame INTEGER, start_frame INTEGER, log_frame INTEGER, number INTEGER,
-    sample_count INTEGER, strongest_id INTEGER, site_frame INTEGER, PRIMARY KEY (channel, end_frame)
+    sample_count INTEGER, strongest_id INTEGER, site_frame INTEGER, is_licensed INTEGER,
+    PRIMARY KEY (channel, end_frame)
 ) WITHOUT ROWID;
 CREATE TABLE area_violations (log_frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE area_transmissions (

@@ -19,7 +19,7 @@ from spectrum_watch.gateway.history.database import (
     read_position,
     require_current,
 )
-from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
+from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.history.recovered import iterate_maps, iterate_recovered_before
 from spectrum_watch.gateway.history.sites import read_regions
@@ -105,7 +105,7 @@ def find_emissions(
         and item.start_frame < frames.stop
         and item.end_frame > frames.start
         and (get_key(item) >= cursor[:2] or search.has_moved(item, cursor))
-        and origins.matches_region(origin, _get_extent(item))
+        and origins.matches_region(origin, LevelExtent(*_get_extent(item)))
     )
     moved = []
     for item in matches:
@@ -119,7 +119,7 @@ def find_emissions(
     emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
     search.check_complete(found)
     for emission in emissions:
-        emission.origin = origins.find_listed_origin(origin, _get_extent(emission))
+        emission.origin = origins.find_listed_origin(origin, LevelExtent(*_get_extent(emission)))
     return emissions, search.format_cursor(cursor, next_key) if next_key else None
 
 

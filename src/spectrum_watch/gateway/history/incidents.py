@@ -1,7 +1,6 @@
 """Incident queries."""
 
 import sqlite3
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 from spectrum_watch import api
@@ -23,11 +22,10 @@ from spectrum_watch.gateway.history.incident_table import (
     resolve_alias,
     select_incidents,
 )
-from spectrum_watch.gateway.history.levels import ANY_ORIGIN, OriginQuery, OriginSearch
+from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import FRAME_LIMIT
 
 HOP_ORIGIN_FRAMES = 6000
 
@@ -136,7 +134,7 @@ def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.In
     with open_snapshot(reader, end_frame) as database:
         band, row = reader.configuration.band, load_incident(database, incident_id)
         (incident,) = _describe_incidents(database, band, [row])
-        incident.origin = OriginSearch(reader, database).find_origin(*select_levels(band, row))
+        incident.origin = OriginSearch(reader, database).find_origin(select_levels(band, row))
         return incident
 
 
@@ -175,13 +173,13 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
     return clause, values
 
 
-def select_levels(band: Band, incident: Incident) -> tuple[Sequence[int], range, int]:
-    """Return the arguments of an `OriginSearch`: for a hopper, those of its latest hops."""
+def select_levels(band: Band, incident: Incident) -> LevelExtent:
+    """Select a hopper's latest hops, and omit a licensee that shares the channels."""
     frames = range(incident.start_frame, incident.end_frame)
-    channels = sorted(incident.sum_spans().channels)
+    channels = sorted((total := incident.sum_spans()).channels)
     if not incident.is_hopping:
-        return channels, frames, FRAME_LIMIT
-    return channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band)
+        return LevelExtent(channels, frames, omits_licensed=total.is_outside_area)
+    return LevelExtent(channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band))
 
 
 def _get_end_frame(database: sqlite3.Connection) -> int:

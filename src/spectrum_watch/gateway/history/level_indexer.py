@@ -36,14 +36,16 @@ def index_levels(
             continue
         channel, start_frame = segment.channel, report.first_frame + segment.start_offset
         end_frame = report.first_frame + segment.end_offset
-        details = record.frame, number, segment.sample_count, segment.strongest[0][1], site_frame
-        database.execute(
-            "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
-            (channel, end_frame, start_frame, *details),
-        )
         licensing = load_licensing(database, band, end_frame - 1)
         area = _locate_violator(database, band, sites, report, segment, is_legacy)
-        if licensing and (area or segment in proven):
+        is_outside_area = bool(area) or segment in proven
+        is_licensed = licensing is not None and licensing.covers_channel(channel, end_frame - 1)
+        details = record.frame, number, segment.sample_count, segment.strongest[0][1], site_frame
+        database.execute(
+            "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            (channel, end_frame, start_frame, *details, is_licensed and not is_outside_area),
+        )
+        if licensing and is_outside_area:
             first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
             found.append((channel, start_frame, range(first_frame, end_frame), area))
     from_frame = min((item[2].start for item in found), default=record.frame)

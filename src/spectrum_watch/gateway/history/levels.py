@@ -40,8 +40,16 @@ class OriginQuery(NamedTuple):
 
 ANY_ORIGIN = OriginQuery()
 
-LevelExtent = tuple[Sequence[int], range] | tuple[Sequence[int], range, int]
-"""The arguments of `OriginSearch.find_origin`."""
+
+class LevelExtent(NamedTuple):
+    """Selects the transmissions in `channels` and `frames`."""
+
+    channels: Sequence[int]
+    frames: range
+    length_limit: int = FRAME_LIMIT
+    """Those of this many frames or more are ignored."""
+    omits_licensed: bool = False
+    """Ignore those on a licensed channel, unless they were located outside its areas."""
 
 
 class _Row(NamedTuple):
@@ -55,14 +63,13 @@ class _Row(NamedTuple):
 
 def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
-        return encode_json(OriginSearch(reader, database).find_origin(channels, frames))
+        return encode_json(
+            OriginSearch(reader, database).find_origin(LevelExtent(channels, frames))
+        )
 
 
 class OriginSearch:
-    """Uses the latest MAX_REPORT_COUNT reports on transmissions in given channels and frames.
-
-    Transmissions of `length_limit` frames or more are ignored.
-    """
+    """Uses the latest MAX_REPORT_COUNT reports on the transmissions of a `LevelExtent`."""
 
     def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
         self._reader, self._database = reader, database
@@ -77,21 +84,17 @@ class OriginSearch:
         if region is not None and region not in (names := read_regions(self._database).names):
             raise InputError(f"no receiver has region {region!r}; choose from {sorted(names)[:20]}")
 
-    def find_origin(
-        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
-    ) -> api.Origin:
-        rows, measured = self._find_rows(channels, frames, length_limit), []
+    def find_origin(self, extent: LevelExtent) -> api.Origin:
+        rows, measured = self._find_rows(extent), []
         sites = self._get_sites(rows[0].site_frame) if rows else []
         for row in rows:
             report = self._get_report(row.log_frame)
             measured.append(Measured(report.segments[row.number], report.responders))
         return describe_origin(sites, measured)
 
-    def find_region(
-        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
-    ) -> str | None:
-        """Return `find_origin(channels, frames).region` without reading the log."""
-        rows = self._find_rows(channels, frames, length_limit)
+    def find_region(self, extent: LevelExtent) -> str | None:
+        """Return `find_origin(extent).region` without reading the log."""
+        rows = self._find_rows(extent)
         sites = self._get_sites(rows[0].site_frame) if rows else []
         if rows and rows[0].strongest_id < len(sites):
             return sites[rows[0].strongest_id].region
@@ -99,34 +102,31 @@ class OriginSearch:
 
     def matches_region(self, query: OriginQuery, extent: LevelExtent) -> bool:
         """An item without levels can be in any region, so it matches every one."""
-        return query.region is None or self.find_region(*extent) in (query.region, None)
+        return query.region is None or self.find_region(extent) in (query.region, None)
 
     def find_listed_origin(self, query: OriginQuery, extent: LevelExtent) -> api.Origin | None:
         """Return a list item's origin if `query` asks for it, or filters by an unknown region."""
-        is_unknown = query.region is not None and self.find_region(*extent) is None
+        is_unknown = query.region is not None and self.find_region(extent) is None
         self.has_unknown_regions |= is_unknown
-        return self.find_origin(*extent) if query.locate or is_unknown else None
+        return self.find_origin(extent) if query.locate or is_unknown else None
 
-    def list_report_frames(
-        self, channels: Sequence[int], frames: range, length_limit: int = FRAME_LIMIT
-    ) -> list[int]:
+    def list_report_frames(self, extent: LevelExtent) -> list[int]:
         """Return the ascending frames of the records that `find_origin` uses."""
-        return sorted({row.log_frame for row in self._find_rows(channels, frames, length_limit)})
+        return sorted({row.log_frame for row in self._find_rows(extent)})
 
-    def _find_rows(
-        self, channels: Sequence[int], frames: range, length_limit: int
-    ) -> Sequence[_Row]:
+    def _find_rows(self, extent: LevelExtent) -> Sequence[_Row]:
         """Return the segments, from the most samples to the fewest."""
+        channels, frames, length_limit, omits_licensed = extent
         margin = (REFRESH_WINDOW_COUNT + 1) * get_window_size(self._reader.configuration.band)
         self._check_complete(frames.stop + 3 * margin)
-        bounds = frames.start, frames.stop + margin, frames.stop, length_limit
+        bounds = frames.start, frames.stop + margin, frames.stop, length_limit, omits_licensed
         rows = [
             _Row(*row)
             for channel in channels
             for row in self._database.execute(
                 "SELECT log_frame, number, sample_count, strongest_id, site_frame "
                 "FROM level_segments WHERE channel = ? AND end_frame > ? AND end_frame <= ? "
-                "AND start_frame < ? AND end_frame - start_frame < ? "
+                "AND start_frame < ? AND end_frame - start_frame < ? AND NOT (? AND is_licensed) "
                 "ORDER BY end_frame DESC LIMIT ?",
                 (channel, *bounds, MAX_REPORT_COUNT),
             )

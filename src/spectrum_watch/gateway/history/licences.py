@@ -55,6 +55,10 @@ class Licensing:
             coverage = self._coverage[period] = self.table.compute_coverage(frame)
         return [channel for channel in channels if not coverage[channel]]
 
+    def covers_channel(self, channel: int, frame: int) -> bool:
+        """Return whether `channel` is licensed anywhere."""
+        return not self.list_unlicensed([channel], frame, self.get_period(frame))
+
     def covers_area(self, channel: int, frame: int, area: Area) -> bool:
         if (key := (self.get_period(frame), channel, area)) not in self._area_coverage:
             self._area_coverage[key] = self.table.covers_area(channel, frame, area)
@@ -66,7 +70,7 @@ class Licensing:
         if period not in self._global_coverage:
             self._global_coverage[period] = self.table.compute_coverage(frame, everywhere=True)
         is_global = self._global_coverage[period][channel]
-        return not (is_global or self.list_unlicensed([channel], frame, period))
+        return not is_global and self.covers_channel(channel, frame)
 
 
 def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Licensing | None:
