@@ -2,6 +2,7 @@
 
 import json
 import sys
+from datetime import UTC, datetime
 from itertools import islice
 
 import msgspec
@@ -25,6 +26,7 @@ from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.protocol.levels import LevelReport, encode_report
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import (
+    BAND,
     FIRST_FRAME,
     MemoryLog,
     MockCluster,
@@ -127,6 +129,30 @@ def test_area_incident_has_the_origin_of_the_violator_beside_a_licensee(tmp_path
     (region,) = {item["origin"]["region"] for item in alerts["alerts"]}
     (incident,) = list_incidents(reader, origin=OriginQuery(region, locate=True))
     assert incident["alert_count"] == 2 and incident["origin"]["position"]
+
+
+@pytest.mark.parametrize("period", [1, 2], ids=["carrier", "slots"])
+@pytest.mark.parametrize("expires", [False, True], ids=["removed", "expired"])
+def test_transmission_alerts_again_from_the_end_of_its_covering_licence(tmp_path, expires, period):
+    log, frame = create_log(LOCAL), FIRST_FRAME + 1 + 101 * 13
+    instant = datetime.fromtimestamp(BAND.get_start_time(frame) - 0.001, UTC)
+    covering = replace(NATIONAL, valid_until=instant if expires else None)
+    tables = {2: [LOCAL, covering]} | ({} if expires else {13: [LOCAL]})
+    for index in range(16):
+        segment = create_segment(5, FIRST_FRAME + 1 - log.end_frame, 99, OTHER_SITE)
+        report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, [segment]))
+        attachments = [encode_attachment(licences=tables[index])] if index in tables else []
+        for offset in range(101):
+            fields = {
+                "attachments": attachments * (offset == 0),
+                "levels": report * (offset == 100),
+            }
+            log.append([5] * (offset % period == 0), **fields)
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [(item["start_frame"], item["alert_count"]) for item in incidents] == [
+        (FIRST_FRAME + 1, 1),
+        (frame, 1),
+    ]
 
 
 @pytest.mark.parametrize("final_table", [[], [LOCAL]])

@@ -6,10 +6,10 @@ from itertools import count, takewhile
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import Measured, is_heard_near_areas, locate_segment
 from spectrum_watch.formats.sites import Site
-from spectrum_watch.gateway.history.changes import is_legacy_frame
+from spectrum_watch.gateway.history.changes import read_rule_version
 from spectrum_watch.gateway.history.database import encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
-from spectrum_watch.gateway.history.licences import load_licensing
+from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area
@@ -28,7 +28,8 @@ def index_levels(
     history = read_site_history(database)
     site_frame = history.find_change_frame(report.first_frame)
     sites = history.list_sites(site_frame)
-    is_legacy = is_legacy_frame(database, record.frame)
+    rule_version = read_rule_version(database, record.frame)
+    is_legacy = rule_version == 1
     found: list[tuple[int, int, range, Area | None]] = []
     proven = _list_proven_segments(database, band, sites, record, report) if is_legacy else []
     for number, segment in enumerate(report.segments):
@@ -53,7 +54,12 @@ def index_levels(
     added, continuations = [], []
     for channel, start_frame, frames, area in sorted(found, key=lambda item: item[:2]):
         query = "SELECT end_frame FROM area_transmissions WHERE channel = ? AND start_frame = ?"
-        if known := database.execute(query, (channel, start_frame)).fetchone():
+        known = database.execute(query, (channel, start_frame)).fetchone()
+        if area and rule_version >= 3:  # A licence that covered it meanwhile ended the violation.
+            unchecked = range(known[0] if known else frames.start, frames.stop)
+            if frame := find_covered_end_frame(database, band, channel, area, unchecked):
+                known, frames = None, range(max(frames.start, frame), frames.stop)
+        if known:
             frames = range(max(frames.start, known[0]), max(frames.stop, known[0]))
         score, *fields = _summarize_listings(maps, channel, frames)
         listings = Listings(*fields)

@@ -6,7 +6,7 @@ interrupted load therefore changes nothing.
 """
 
 import sqlite3
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -81,6 +81,19 @@ def load_licensing(database: sqlite3.Connection, band: Band, frame: int) -> Lice
         (frame,),
     ).fetchone()
     return _decode_licensing(database, band, *row) if row else None
+
+
+def find_covered_end_frame(
+    database: sqlite3.Connection, band: Band, channel: int, area: Area, frames: range
+) -> int | None:
+    """Return one past the last of `frames` in which a licence covered an emitter in `area`."""
+    while frames and (licensing := load_licensing(database, band, frames[-1])):
+        if licensing.covers_area(channel, frames[-1], area):
+            return frames.stop
+        loaded = range(max(frames.start, licensing.frame), frames.stop)
+        index = bisect_left(loaded, licensing.get_period(frames[-1]), key=licensing.get_period)
+        frames = range(frames.start, loaded[index])
+    return None
 
 
 @cached(LRUCache(3), key=lambda database, *arguments: arguments)
