@@ -322,3 +322,23 @@ def test_state_follows_the_maps_the_regions_and_the_stream(page, mock):
     page.goto("/")
     expect(page.locator("#problems")).to_contain_text("The map stream failed")
     expect(page.locator("#state")).to_have_text("connecting")
+
+
+FETCH_HEALTH = "fetch('healthz', {signal: AbortSignal.timeout(10_000)}).then((item) => item.ok)"
+
+
+def test_more_streams_than_connections_all_deliver(browser, mock):
+    """Each window has two streams, and Chromium opens six connections to an origin."""
+    load_licence(mock)
+    with browser.new_context(base_url=mock.urls[0]) as context:
+        pages = [context.new_page() for _ in range(4)]
+        for page in pages:
+            page.goto("/#alerts")
+            expect(page.get_by_text("New alerts, latest")).to_be_visible()
+            expect(page.locator("main")).not_to_contain_text("Connecting…")
+        for channel in 2345, 2400:
+            record = mock.log.append([channel])
+            for page in pages:
+                feed = page.locator("section", has_text="New alerts, latest")
+                expect(feed.get_by_text(f"{record.frame}-{channel}")).to_have_count(1)
+                assert page.evaluate(FETCH_HEALTH)

@@ -227,3 +227,16 @@ def test_repeat_of_a_request_that_never_arrived_is_saved(page, mock, view_urls):
         click_button(page, "Quarantine")
         expect(page.locator("output")).to_contain_text(expected)
     assert len(mock.coordinator.changes) == change_count + 1
+
+
+def test_second_press_does_not_submit_the_cleared_fields(page, mock, view_urls):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls["incident"])
+    page.get_by_label(DURATION_LABEL).fill("2 h")
+    for expected in ("Saved: suppress", "Not saved again"):
+        page.get_by_role("button", name="Suppress", exact=True).press("Enter")
+        expect(page.locator("output")).to_contain_text(expected)
+    page.get_by_label(DURATION_LABEL).click()
+    click_button(page, "Suppress")
+    expect(page.locator("output")).to_contain_text("Saved: suppress")
+    assert len(mock.coordinator.changes) == change_count + 2

@@ -1,6 +1,5 @@
 // The alerts view: unlicensed emissions, live or in an interval.
 
-import { followEvents } from "./api.js";
 import {
   createOriginLink,
   createRegionBadge,
@@ -16,6 +15,7 @@ import { renderListPanel } from "./paging.js";
 import { isNow } from "./parsing.js";
 import { createStalenessNote, updateChildren } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
+import { followEvents } from "./streams.js";
 
 const MAX_ROW_COUNT = 200;
 const RENDER_PERIOD_MS = 500;

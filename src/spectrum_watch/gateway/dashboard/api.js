@@ -1,9 +1,6 @@
-// The HTTP API. Event streams use fetch, because EventSource cannot send a bearer token.
+// The HTTP API.
 
 const TOKEN_KEY = "spectrum-watch-token";
-const RETRY_DELAY_MS = 1000;
-const STALL_TIMEOUT_MS = 15_000; // Gateways send a heartbeat every 10 s.
-
 export const QUERY_TIMEOUT_MS = 60_000;
 
 let pendingToken = null;
@@ -44,46 +41,6 @@ export async function sendRequest(path, parameters, options = {}) {
 
 export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
   return (await sendRequest(path, parameters, options)).json();
-}
-
-/**
- * Call `handleEvent` with each event's JSON, resuming after the last event id for ever.
- * `handleState` gets null whenever data arrives, and the cause whenever the stream fails.
- */
-export async function followEvents(path, parameters, { handleEvent, handleState, signal }) {
-  let lastEventId = null;
-  while (!signal.aborted) {
-    const stall = new AbortController();
-    const startTimer = () => setTimeout(() => stall.abort(new Error("no data")), STALL_TIMEOUT_MS);
-    let timer = startTimer();
-    try {
-      const response = await sendRequest(path, parameters, {
-        headers: lastEventId === null ? {} : { "last-event-id": lastEventId },
-        signal: AbortSignal.any([signal, stall.signal]),
-      });
-      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      let partialEvent = "";
-      for (;;) {
-        clearTimeout(timer);
-        timer = startTimer();
-        const { value, done } = await reader.read();
-        if (done) throw new Error("closed by the gateway");
-        handleState?.(null);
-        const events = (partialEvent + value).split("\n\n");
-        partialEvent = events.pop();
-        for (const event of events) {
-          lastEventId = /(?:^|\n)id: (.*)/.exec(event)?.[1] ?? lastEventId;
-          const data = /(?:^|\n)data: ([^\n]*)/.exec(event)?.[1];
-          if (data) handleEvent(JSON.parse(data));
-        }
-      }
-    } catch (error) {
-      if (!signal.aborted) handleState?.(error.message);
-    }
-    clearTimeout(timer);
-    stall.abort();
-    await sleep(RETRY_DELAY_MS);
-  }
 }
 
 function promptForToken(rejectedToken, needsAdmin) {

@@ -165,11 +165,22 @@ export function createActionForm(fields, actions) {
   form.onkeydown = (event) => {
     if (event.repeat && event.key === "Enter") event.preventDefault();
   };
+  // And a second press. The button that cleared them is inactive until the user enters a field.
+  let clearingLabel = null;
+  for (const type of ["focusin", "input"]) {
+    form.addEventListener(type, ({ target }) => buttons.includes(target) || (clearingLabel = null));
+  }
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (form.ariaBusy) return;
     const label = event.submitter?.value;
     if (!label) return output.replaceChildren("Choose an action with its button.");
+    if (label === clearingLabel) {
+      return output.replaceChildren(
+        `Not saved again: ${label} has just been saved. To repeat it, select a field first.`,
+      );
+    }
+    clearingLabel = null;
     output.replaceChildren();
     const values = readFields(form, fields, label);
     if (!values) return focusInvalidField(form);
@@ -177,8 +188,9 @@ export function createActionForm(fields, actions) {
     form.ariaBusy = true;
     for (const button of buttons) button.ariaDisabled = true;
     output.replaceChildren(`${label}: working…`);
+    const clearFields = createFieldClearer(form, () => (clearingLabel = label));
     try {
-      output.replaceChildren((await actions[label](values, createFieldClearer(form))) ?? "");
+      output.replaceChildren((await actions[label](values, clearFields)) ?? "");
     } catch (error) {
       output.replaceChildren(createError({ message: `${label} failed: ${error.message}` }));
     }
@@ -189,12 +201,16 @@ export function createActionForm(fields, actions) {
   return form;
 }
 
-function createFieldClearer(form) {
+/** Return a function that clears `form`, and calls `handleCleared` if that removed a text. */
+function createFieldClearer(form, handleCleared) {
   const entries = [...form.querySelectorAll("input")].map((input) => [input, input.value]);
   return () => {
     for (const [input, submittedValue] of entries) {
       if (input.type === "checkbox") input.checked = false;
-      else if (input.value === submittedValue) input.value = "";
+      else if (submittedValue && input.value === submittedValue) {
+        input.value = "";
+        handleCleared();
+      }
     }
   };
 }

@@ -1,8 +1,9 @@
 // The present: the gateway's status, its map stream, and how old the latest map is.
 
-import { followEvents, getJson, sendRequest, sleep } from "./api.js";
+import { getJson, sendRequest, sleep } from "./api.js";
 import { Band, formatTime } from "./format.js";
 import { Regions } from "./regions.js";
+import { followEvents } from "./streams.js";
 
 const STATUS_PERIOD_MS = 1000;
 const TICK_PERIOD_MS = 250;
