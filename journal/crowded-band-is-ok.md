@@ -6,9 +6,26 @@
 frames. A coordinator that follows a `saturated` map now starts with a full sum
 (`test_saturation_survives_a_failover_and_ends_when_the_band_clears`).
 
-**Open: the first crowded frames of a small roster.** One frame does not hold the evidence. With 32 receivers the best
-possible test flags 38% (`experiments/crowding_bound.py`). The expected failure is
-`test_first_crowded_frames_of_a_small_roster_are_saturated`, also in `tests/recovery/test_crowding.py`.
+**Fixed: the first crowded frames of a small roster.** One frame does not hold the evidence, but the following ones do.
+A frame whose pooled sum is above 0 now waits for them, and is `saturated` if the sum reaches its alarm before it returns
+to 0 (`recovery/lookahead.py`). A rise of 3 dB in the residual level starts the sum at 3, so that a weak first frame
+waits too. Over 25 onsets of 20 `crowded` frames, each after 30 of `mixed` (seed 1):
+
+| Contributors | 20 | 32 | 48 | 64 | 100 |
+|---|---|---|---|---|---|
+| `ok` frames of 500, before | 472 | 216 | 160 | 122 | 33 |
+| Now | 432 | 5 | 0 | 0 | 0 |
+| `mixed` frames that wait | 28% | 7.6% | 0.5% | 0 | 0 |
+
+The cost is that wait: usually a few frames, and at most 12 or 0.5 s. With 32 receivers, 532 instead of 377 of 750
+`co-sited` frames were `saturated`; most of their channels are unlisted there. The tests are in
+`tests/coordinator/test_status_decider.py`, and `test_crowded_band_is_saturated_from_its_first_frame`.
+
+**Open: a crowded burst of a few frames, and crowding with about 20 contributors.** The measurements do not hold the
+evidence. With 32 receivers the best possible test of one frame flags 38%, and with 20 it flags 1.5%
+(`experiments/crowding_bound.py`). That test knows the emitters' count and powers; ours needs about four frames with 32.
+Frames of 0.5 s or more do not wait. The expected failure is
+`test_three_crowded_frames_alone_are_saturated_in_a_small_roster` in `tests/recovery/test_crowding.py`.
 
 **Open: an over-full map lists other occupied channels than SOMP.** The exact search does end there, and was tried
 with 800 receivers. `crowded` took 15.5 iterations, 1,400 µs per receiver and 27 ms of the coordinator per frame,

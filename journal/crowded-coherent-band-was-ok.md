@@ -13,7 +13,7 @@ matrices, and called their bands of 20 channels `saturated`.
 **Cost.** No bytes or iterations. With 30 to 36 channels and strongly coherent matrices, up to 1 of 10 complete maps was
 `saturated`.
 
-**Still open.** With two entries per column the allowance is needed, and a crowded band can be `ok`.
+Two entries per column needed [a measured variance](sub-band-matrices-are-saturated.md).
 
 **Tests.** In `tests/recovery/test_coherent_matrices.py`: `test_band_of_100_channels_is_saturated`, and
-`test_band_of_150_channels_is_saturated_with_two_entries_per_column` (expected to fail).
+`test_band_of_150_channels_is_saturated_with_two_entries_per_column`.

@@ -27,3 +27,15 @@ misread four files. Those are cases of the same tests.
 A third (a model) found that the second version loaded an assignment at the midpoint of its band as the whole band.
 Special cases by layout had failed twice, so one rule now compares every two ranges of a row: one that holds another
 must be mostly filled by it, or the file is refused. That also refuses a range with an off-centre carrier and no bandwidth.
+
+Later testers (models) found five more. Each is now refused, and is a case of the same tests.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A register with every row commented out loaded | Only a mixture was refused | A comment mark is accepted only as `#12` in every row |
+| `licence end` was ignored if it held `2020` or `31-Dec-25` | Only full dates could contradict a row | Years, two-digit years and spreadsheet day numbers do too |
+| `effective to`, `exp. date` or `state` was ignored | Their names were unknown | More names are compared |
+| `low` and `high` beside an assigned frequency licensed the whole band | Only `range` was compared with it | Every layout is read and compared |
+| A frequency within 1% of a band's centre licensed the band | That passed for rounding | Rounding is at most 5 kHz |
+
+An end column with a name in another language is still only reported as ignored.

@@ -13,5 +13,21 @@ at 64 × 4,096, and rosters of 32 must keep working.
 receiver's term known, that made up to 4.7% of fault-free maps differ from SOMP
 (`experiments/single_receiver_filter.py`), against the promised 1%.
 
+**No fix exists.** Excluding the receiver, or withholding the map, was considered next. Any rule sees the same frame
+from a spur as from an emitter next to that receiver which the others hear weakly. Whatever it does instead of listing
+the channel differs from SOMP over the healthy roster. By the Neyman-Pearson lemma, the best rule lists the channel if
+the other terms' sum exceeds a limit. `experiments/single_receiver_bound.py` gives the spur's least rate for a required
+match with every such emitter:
+
+| Contributors | 100% match | 99% | 95% |
+|---|---|---|---|
+| 20 | 6.6e-3 | 6.1e-3 | 4.2e-3 |
+| 32 | 9.8e-4 | 8.8e-4 | 5.6e-4 |
+| 64 | 4.9e-5 | 4.3e-5 | 2.6e-5 |
+
+So the promised 95% leaves over half of the false channels. A lasting spur can be told from an emitter over many
+frames, and `status` names it for quarantine. Excluding it automatically with 20 of 32 contributors would turn every map
+into `insufficient`, to avoid 0.7% with a false channel.
+
 **Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`; the
 expected failure `test_one_spur_creates_no_channel_among_20_contributors` in `tests/recovery/test_fusion.py`.

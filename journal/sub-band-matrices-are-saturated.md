@@ -1,14 +1,40 @@
-# With sub-band matrices, an empty band is `saturated` (open)
+# With sub-band matrices, an empty band was `saturated`
 
 **Found by** an independent tester (a model). With eight common sub-bands, 100 of 100 maps were `saturated`, with noise
-alone and with 20 channels. The reference has the same fault.
+alone and with 20 channels. With two non-zero entries per column, a crowded band was `ok`.
 
-**Cause.** The window statistic assumes independent scores. A sub-band's channels share its rows' part of the noise energy,
-so their scores rise and fall together.
+**Cause.** The crowding test assumed that idle scores are uncorrelated, with one mean and a known variance. A sub-band's
+channels share its rows' part of the residual, so they rise and fall together, and a fit lowers them together. For sparse
+matrices the variance was bounded rather than known, and the bound hid emitters.
 
-**Not fixed.** No limit separates the cases: with 48 receivers the statistic is 14.4 for this empty band, and 13.8 for 400
-adjacent channels with Gaussian matrices. It needs the variance of a window's sum for the fleet's matrices. Answers do
-not carry that, and an empty band has no candidates, and so no sketches.
+**Fix.** Each answer says whether its matrix has dependent terms. If so, the variance is measured: aggregators also sum
+the squared weights. A frame that still looks crowded gets an audit (`recovery/assessment.py`), with two tests that hold
+for any pattern of magnitudes:
 
-**Test.** `test_empty_band_with_sub_band_matrices_is_not_saturated` in `tests/recovery/test_coherent_matrices.py`
-(expected to fail).
+| Test | Shows |
+|---|---|
+| Studentized terms | Emitters within a sub-band, and a sub-band whose rows are all fitted |
+| The difference from a scan of pseudo-random noise | A sub-band with more power than the fit leaves of white noise |
+
+The first alone removed the false alarms, but left 11 of 12 frames of 150 graded channels `ok`. Requiring some dispersion
+beside the unexplained share was tried too, and lost most crowded frames of sparse matrices. The test also used the wrong
+scan when two had the same size, which made 2 of 400 frames of 8 channels `saturated`.
+
+**Result.** With 48 receivers and eight sub-bands, `saturated` maps of 20:
+
+| Empty | 8 channels | 20 | 30 | 150 equal | 150 graded | 400 adjacent |
+|---|---|---|---|---|---|---|
+| 0 | 0 | 0 | 4 | 15 | 20 | 20 |
+
+These ran before the [lookahead](crowded-band-is-ok.md), so the first frames are missed. Thirty random channels often
+fill a sub-band's eight rows.
+
+**Cost.** One byte per answer and eight per scan in a sum. Nothing else changes for Gaussian matrices. With adjacent
+sub-bands nearly every frame takes one more iteration, of about 2 KB per answer (calculated).
+
+**Limits.** The reference's status still assumes independent scores. The noise test takes a receiver's noise to be
+white. With two entries per column, 32 receivers cannot tell 150 equal channels from noise, and 4 of 200 frames of 30
+channels were `saturated`.
+
+**Tests.** `tests/recovery/test_audit.py`; `test_empty_band_with_sub_band_matrices_is_not_saturated` and
+`test_band_of_150_channels_is_saturated_with_two_entries_per_column` in `tests/recovery/test_coherent_matrices.py`.
