@@ -3,7 +3,7 @@
 Opening reads the state row and the records after the last block, so its cost does not depend on
 the history's size. Blocks are checked when they are read.
 
-All versions have the same tables. A later one may hold records and attachments that earlier releases
+All versions have the same tables. A later one may hold records and attachments that older releases
 would ignore, so the first write raises `user_version`. It also creates the optional table `seal`.
 """
 
