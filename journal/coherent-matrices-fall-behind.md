@@ -10,5 +10,19 @@ terms and scan. An iteration verifies the path only up to the first step that th
 (`recovery/calibration.py`) cut count-sketch matrices from 11 iterations to about 7, but masts near the limit of detection
 still take up to 20.
 
+A second attempt used 13 such worlds of 48 to 64 receivers. The two with sub-band matrices and marginal masts are the worst.
+In them SOMP selects idle channels, by near-ties among hundreds that each fit reorders, so no model predicts more than a step or two.
+
+| Planner | Mean iterations | Worst two worlds | Coordinator time |
+|---|---|---|---|
+| Unchanged | 7.6 | 21, 15 | 1 |
+| From the fourth query, no model: follow the measured terms ahead of the scans, and measure 15 states below the last one | 7.1 | 16, 12 | 1.25 |
+| The same, with scans along the likeliest branch | 7.0 | 16, 12 | 1.35 |
+| The same, with 38 states | 6.8 | 14, 11 | 1.5 |
+
+The times are of a Python prototype, but its answers were also as large or larger, about 20 kB per receiver and frame. More
+samples, more bytes, more rivals, a later elimination and deeper queries each changed the iterations by under 5%. None was kept.
+A longer `frame_period_ms` lets such a fleet keep pace.
+
 **Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` (expected to fail) counts
 iterations with sub-band matrices: about 20, where 10 fit a frame period.

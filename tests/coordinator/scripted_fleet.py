@@ -41,14 +41,14 @@ HOLDER = NodeId(Role.HOLDER, 0)
 
 
 @cache
-def get_pursuit_and_values(number):
+def get_pursuit_and_values(number, channel):
     matrix = generate_matrix(number)
-    return LocalPursuit(matrix), (generate_values(number) + 2 * matrix[:, ACTIVE_CHANNEL]).tobytes()
+    return LocalPursuit(matrix), (generate_values(number) + 2 * matrix[:, channel]).tobytes()
 
 
 @lru_cache(maxsize=1 << 14)
-def compute_payload(number, query):
-    pursuit, values = get_pursuit_and_values(number)
+def compute_payload(number, channel, query):
+    pursuit, values = get_pursuit_and_values(number, channel)
     return pursuit.answer_query(query, values)
 
 
@@ -114,7 +114,8 @@ class AggregatorWithReceivers(Aggregator):
             if outcome in PROVISIONAL_OUTCOMES and task.is_live:
                 self._held[number].append((frame, task))
             if outcome is Outcome.STORED and task.query:
-                answer.payloads[task.id] = compute_payload(number, task.query)
+                channel = cluster.get_channel(frame)
+                answer.payloads[task.id] = compute_payload(number, channel, task.query)
             elif index >= len(held) or outcome not in PROVISIONAL_OUTCOMES:
                 answer.outcomes[task.id] = outcome
         return answer
@@ -147,12 +148,13 @@ class Observer(StateMachine):
 
 
 class ScriptedCluster:
-    """Tests set `healths` (by connected id), `delays_s`, `get_outcome` and `alter_sums`."""
+    """Tests set `healths` (by connected id), `delays_s`, `alter_sums` and the `get_` functions."""
 
     def __init__(self, receiver_count=40, timing=TIMING, band=BAND):
         self.band = band
         self.delays_s, self.closed_end_frames = {}, Counter()
         self.get_outcome = lambda number, frame: Outcome.STORED
+        self.get_channel = lambda frame: ACTIVE_CHANNEL
         self.alter_sums = lambda sums: sums
         self.set_connected(range(receiver_count))
         self.world = world = World(Random(0))

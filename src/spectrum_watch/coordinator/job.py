@@ -52,6 +52,8 @@ class Job:
     is_recovery: bool = False
     is_bulk: bool = False
     """Its queries are planned only from complete sums, which takes fewer iterations."""
+    is_deferred: bool = False
+    """Whether its first query awaits the result of a key frame (`hint_history.py`)."""
     exchanges: list[Exchange] = field(default_factory=list)
     """The iterations of the current attempt."""
     next_query: Query | None = None

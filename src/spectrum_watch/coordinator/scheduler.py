@@ -14,6 +14,7 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.hint_history import flag_deferred_jobs
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.outage_policy import (
     OutageTimer,
@@ -31,7 +32,7 @@ MAX_UNFINISHED_COUNT = 192
 """More would overflow the receivers' caches of measurements."""
 MAX_IN_FLIGHT_COUNT = 512
 """Frames that await only stragglers use no capacity, and count only toward this limit. So do pinned
-frames: they are unfinished because of their iteration count, not because of a queue."""
+and deferred frames: they are unfinished because of an iteration count, not because of a queue."""
 MAX_STRAGGLER_FRACTION = 0.1
 """More overdue receivers than this, apart from the slow ones, indicate an overload."""
 MAX_JOB_COUNT = 2000
@@ -93,8 +94,10 @@ class Scheduler:
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
     def create_tasks(self, saved_end_frame: int, now: float) -> list[tuple[Task, bytes]]:
+        unfinished = [job for job in self._jobs if job.record is None]
+        flag_deferred_jobs(unfinished, self._routing.deadlines, now)
         # Splitting a range can exceed the limit under which frames open.
-        live = [job for job in self._jobs if job.record is None and self._is_active(job)]
+        live = [job for job in unfinished if self._is_active(job)]
         recovery = [job for job in self._recovery_jobs if job.record is None]
         live_limit = MAX_UNFINISHED_COUNT + sum(job.is_pinned for job in live)
         due = [job for job in live[:live_limit] + recovery if job.needs_task]
@@ -115,6 +118,8 @@ class Scheduler:
         limit = self.solver.evaluation_count + MAX_EVALUATION_COUNT
         is_oldest = True
         for job in self._list_unfinished_jobs():
+            if not (is_tick or is_oldest or job in updated_jobs):
+                continue
             if self.solver.evaluation_count >= (recovery_limit if job.is_recovery else limit):
                 return True
             is_due = is_tick or job in updated_jobs or (is_oldest and job.result)
@@ -176,6 +181,8 @@ class Scheduler:
 
     def _is_active(self, job: Job) -> bool:
         """Return whether `job` uses the fleet's capacity, rather than awaiting a few receivers."""
+        if job.is_deferred:
+            return False
         slow = self._routing.deadlines.slow
         if slow and not job.needs_task and job.exchanges[-1].quorum_at is None:
             return bool(job.replies.silent & ~slow)

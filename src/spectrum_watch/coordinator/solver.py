@@ -10,6 +10,7 @@ from collections import Counter
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.coordinator.hint_history import HintHistory
 from spectrum_watch.coordinator.job import (
     MAX_UNPINNED_ITERATION_COUNT,
     Exchange,
@@ -23,7 +24,6 @@ from spectrum_watch.coordinator.wait_budget import WaitBudget
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
 from spectrum_watch.protocol.records import MapRecord
-from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
@@ -45,21 +45,6 @@ MAX_MISSING_FRACTION = 0.015
 """Excluding the missing receivers is cheap if they are this few, and unlikely to matter."""
 
 
-class _History:
-    """The latest results of one sequence of frames: the live one, or the one in recovery."""
-
-    def __init__(self) -> None:
-        self._results: dict[int, Occupancy] = {}
-
-    def add_result(self, frame: int, occupancy: Occupancy) -> None:
-        self._results[frame] = occupancy
-        if len(self._results) > RECENT_FRAME_COUNT:
-            del self._results[min(self._results)]
-
-    def list_results(self) -> list[Occupancy]:
-        return [self._results[frame] for frame in sorted(self._results)]
-
-
 class Solver:
     def __init__(
         self,
@@ -78,9 +63,9 @@ class Solver:
         self._next_task_id = 0
         self._tasks: dict[int, tuple[Job, Exchange, dict[NodeId, int]]] = {}
         """Each open task, with the assignments under which it was sent."""
-        self._histories = _History(), _History()
+        self._histories = HintHistory(), HintHistory()
         if last_record and last_record.channels:
-            self._histories[0].add_result(last_record.frame, convert_to_occupancy(last_record))
+            self._histories[0].add_hint(last_record.frame, convert_to_occupancy(last_record))
         self.statuses = StatusDecider(configuration.band.frame_period_ms / 1000, last_record)
         self._path_delay_s = math.inf
         """The shortest time in which a quorum has answered."""
@@ -98,7 +83,7 @@ class Solver:
         asked = self._choose_receivers(job)
         query, job.next_query = job.next_query, None
         if query is None and not job.is_range:
-            recent = self._histories[job.is_recovery].list_results()
+            recent = self._histories[job.is_recovery].list_hints(job.frame)
             query = plan_first_query(self._shape, recent, self._choose_policy(job, asked))
         task = Task(
             self._next_task_id,
@@ -237,14 +222,14 @@ class Solver:
         is_hint = is_early and len(iterations) == 1
         job.result = None if is_hint else verify_frame(self._shape, iterations)
         if job.result:
-            self._histories[job.is_recovery].add_result(job.frame, job.result)
+            self._histories[job.is_recovery].add_hint(job.frame, job.result)
             return
         policy = self._choose_policy(job, contributors | awaited)
         if is_hint or not (is_early and requires_all_replies(self._shape, iterations, policy)):
             job.next_query = plan_query(self._shape, iterations, policy)
             job.overdue = 0
             if prediction := get_prediction(job.next_query):  # A hint until the result replaces it.
-                self._histories[job.is_recovery].add_result(job.frame, prediction)
+                self._histories[job.is_recovery].add_hint(job.frame, prediction)
 
     def get_awaited_receivers(self, job: Job) -> int:
         """Return the receivers whose answers to the last iteration are worth waiting for."""

@@ -19,8 +19,9 @@ from spectrum_watch.recovery.kernels.answers import write_answer
 from spectrum_watch.recovery.pursuit import OUTPUT_HEADROOM_BYTES, KernelArguments
 
 QUEUE_TASK_COUNT = 256
-OLD_FRAME_COUNT = 512
-"""The first rows of the measurements are a ring of backlog and recovery frames."""
+OLD_FRAME_COUNT = 1024
+"""The first rows of the measurements are a ring of backlog and recovery frames. It holds the 512
+that can be in flight, and the read-ahead."""
 ANSWER_BUFFER_BYTES = OUTPUT_HEADROOM_BYTES // 2
 """No further task is answered once a message has this size."""
 

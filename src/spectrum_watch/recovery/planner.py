@@ -93,7 +93,7 @@ class Budget:
         return self.second_stage if iteration_number == 2 else self.middle_stage
 
 
-_CHEAP_STAGE = Stage(Effort(2.5, 24, 200, 32), 600)
+_CHEAP_STAGE = Stage(Effort(1.2, 8, 80, 12), 600)
 _COSTLY_STAGES = (
     Stage(Effort(3.0, 128, 800, 96), 1000),
     Stage(Effort(3.0, 128, 800, 96, noise_scale=1.5, min_result_probability=0.01), 1500, 0.03),
