@@ -7,6 +7,8 @@ import pytest
 
 from benchmarks.fusion import Fleet
 from benchmarks.worlds import World, compare_world, create_frames, create_matrix
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.reference import Reference
 
 CARRIERS = World(
@@ -86,3 +88,11 @@ def test_iteration_count_fits_a_frame_period():
         near_count=20, hop_period=1,
     )  # fmt: skip
     assert compare_world(world, 8).mean_iteration_count <= 10
+
+
+def test_one_sketch_per_candidate_detects_two_sub_bands():
+    """At 1,672 channels, the first sketch's signs cancel within each half of the band."""
+    fleet = Fleet(create_matrices(World(2, 100, "sub-band", channel_count=1672)))
+    query = Query(tuple(range(0, 1672, 80)), sketch_count=1)
+    total = fleet.collect(query, dict.fromkeys(range(100), np.ones(64, "<f4").tobytes()))
+    assert Iteration(query, total).decode_evidence(fleet.shape).is_coherent

@@ -48,9 +48,16 @@ def compute_sketches(
 
 
 def compute_sketch_codes(columns: NDArray[np.float32]) -> NDArray[np.uint8]:
-    """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch."""
+    """Return [channel, sketch] codes of unit `columns`. A code's square is linear in the sketch.
+
+    Each channel starts at a pseudo-random sketch. One set of signs can cancel for a whole sub-band,
+    so even a query with a `sketch_count` of 1 must use several.
+    """
     channel_count, projection_count = columns.shape
     sketches = compute_sketches(columns, slice(None)) + _sum_neighbour_correlations(columns)
+    offsets = np.frombuffer(hashlib.shake_128(b"sketch order").digest(channel_count), "u1")
+    indices = (offsets[:, None] + np.arange(MAX_SKETCH_COUNT)) % MAX_SKETCH_COUNT
+    sketches = np.take_along_axis(sketches, indices, axis=1)
     fractions = (sketches / compute_sketch_limit(projection_count, channel_count) + 1) / 2
     return np.asarray(np.rint(np.sqrt(fractions.clip(0, 1)) * MAX_COARSE_CODE), np.uint8)
 
