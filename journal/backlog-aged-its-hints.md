@@ -20,6 +20,7 @@ pass of recovery had no useful hints. And each step of the coordinator examined 
 
 **Fix.** A backlog solves every 16th frame first, and the others take the nearest result as their hint. Deferred frames do not
 count toward the window, so the throughput on long links stays. A step between ticks skips the frames without new answers.
+Crowding evidence is now pooled in frame order, since a crowded key frame would make earlier, clear frames `saturated`.
 
 With cheap round trips, the planner's first skip now tolerates 1.2σ of error instead of 2.5σ, and it draws a third of the samples.
 It had spent most of a query on steps that the verifier skipped. Iterations are unchanged (2.54, 2.56), with a fifth fewer bytes.
@@ -32,4 +33,5 @@ live maps, and slowed recovery on long links.
 **Cost.** A backlog's maps wait for about three more round trips. Receivers keep 1,024 old frames instead of 512: 128 KiB more.
 Live frames are never deferred, so a fleet with just enough CPU for good hints stays 3 to 5 s behind (calculated).
 
-**Tests.** `tests/coordinator/test_hint_history.py`.
+**Tests.** `tests/coordinator/test_hint_history.py`, and `test_backlog_pools_its_frames_in_order` in
+`tests/coordinator/test_status_decider.py`.

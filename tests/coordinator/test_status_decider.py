@@ -8,6 +8,12 @@ from spectrum_watch.coordinator import solver
 from spectrum_watch.coordinator.status_decider import MAX_DELAY_S
 from spectrum_watch.protocol.records import Status
 from tests.coordinator.scripted_fleet import ScriptedCluster
+from tests.coordinator.test_lasting_defects import (
+    RECEIVER_COUNT,
+    create_cluster,
+    require_iterations,
+    restart_coordinator,
+)
 from tests.peers import COORDINATOR
 
 
@@ -79,3 +85,23 @@ def test_undecided_frame_leaves_without_later_frames(cluster, set_evidence):
     assert list_statuses(cluster, first_frame) == []
     cluster.run_for(MAX_DELAY_S + 0.1)
     assert list_statuses(cluster, first_frame)[:3] == [Status.OK] * 3
+
+
+def test_backlog_pools_its_frames_in_order(monkeypatch):
+    """Key frames finish before the frames in front of them. Channel 1 marks a crowded frame."""
+    require_iterations(monkeypatch, 2)
+    verify_frame = solver.verify_frame
+
+    def verify_with_evidence(*arguments):
+        result = verify_frame(*arguments)
+        evidence = 11 if result and result.channels == (1,) else -1
+        return result and dataclasses.replace(result, crowding_evidence=evidence)
+
+    monkeypatch.setattr(solver, "verify_frame", verify_with_evidence)
+    cluster = create_cluster()
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.15)
+    first_frame, onset_frame = cluster.current_frame, cluster.current_frame + 300
+    cluster.get_channel = lambda frame: int(frame >= onset_frame)
+    restart_coordinator(cluster, downtime_s=6)
+    cluster.run_for(5)
+    assert list_statuses(cluster, first_frame)[:400] == [Status.OK] * 300 + [Status.SATURATED] * 100

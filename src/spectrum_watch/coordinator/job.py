@@ -60,6 +60,8 @@ class Job:
     result: Occupancy | None = None
     """What the last iteration verified when it was last evaluated."""
     record: MapRecord | None = None
+    unpooled_result: Occupancy | None = None
+    """That of `record`, until every earlier frame's crowding evidence has been pooled."""
     status_deadline: float = 0.0
     """Until when `record` may await the later frames that decide whether it is `saturated`."""
     is_recoverable: bool = False

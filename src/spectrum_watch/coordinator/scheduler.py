@@ -138,6 +138,7 @@ class Scheduler:
 
     def take_records(self, now: float) -> list[MapRecord]:
         """Remove the finished frames at the head, and return their records."""
+        self.solver.statuses.pool_live_results(self._jobs, now)
         get_record = partial(self.solver.statuses.get_final_record, now=now)
         for job in self._recovery_jobs:
             if (record := get_record(job)) and job.roster == self.backfill.get_roster(job.frame):

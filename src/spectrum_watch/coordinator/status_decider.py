@@ -22,6 +22,22 @@ class StatusDecider:
             self._timeout_s = min(MAX_UNDECIDED_COUNT * frame_period_s, MAX_DELAY_S)
 
     def add_result(self, job: Job, result: Occupancy, now: float) -> None:
+        """Take the `result` of `job`. Only a frame in recovery is pooled at once."""
+        if job.is_recovery:
+            self._pool_result(job, result, now)
+        else:
+            job.unpooled_result = result
+
+    def pool_live_results(self, jobs: list[Job], now: float) -> None:
+        """Pool the finished `jobs` at the head. A backlog finishes far from its frames' order."""
+        for job in jobs:
+            if job.record is None:
+                break
+            if result := job.unpooled_result:
+                job.unpooled_result = None
+                self._pool_result(job, result, now)
+
+    def _pool_result(self, job: Job, result: Occupancy, now: float) -> None:
         """Update the records of `job`, whose `result` this is, and of the undecided jobs."""
         job.status_deadline = now + self._timeout_s
         for item in self._lookaheads[job.is_recovery].add_frame(job, result):
