@@ -135,3 +135,13 @@ def test_hop_is_not_left_behind_by_an_incident_that_ended_in_an_outage(tmp_path)
     assert [item["end_frame"] for item in incidents if not item["hop_channel_count"]] == [
         FIRST_FRAME + 43
     ]
+
+
+def test_live_alert_does_not_wait_for_a_replay_that_has_timed_out(tmp_path):
+    """The region is never covered, and the outage's second frame is never recovered."""
+    log = RecoveringLog()
+    add_frames(log, 2, [10], is_outage=True, offline_count=10)
+    add_frames(log, 1, recovered=list(log.awaited)[:1], offline_count=10)
+    add_frames(log, 150, offline_count=10)
+    add_frames(log, 1, [10], offline_count=10)
+    assert len(list_alerts(build_index(log, tmp_path))) == 2

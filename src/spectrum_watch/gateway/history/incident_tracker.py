@@ -152,7 +152,7 @@ class IncidentTracker:
         """Move to the hopping incident what an earlier pass, lacking maps, made of a hop."""
         for incident in self.regrouper.list_opened_by(item):
             span = self.regrouper.remove_first_span(incident)
-            span.hold_end_frame = item.span.hold_end_frame
+            span.hold_end_frame = self.hold.compute_end_frame(span.end_frame)
             frame, key = span.start_frame, self._keys.allocate_key()
             self._add_part(key, span, [_HOP_CHANNEL], frame, hops)
             if incident.spans:

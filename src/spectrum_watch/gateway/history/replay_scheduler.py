@@ -70,7 +70,8 @@ class ReplayScheduler:
         query = "SELECT frame, task FROM replays WHERE frame > ? ORDER BY frame"
         from_frame = min(from_frames.values(), default=FRAME_LIMIT)
         for frame, data in self._database.execute(query, (from_frame,)).fetchall():
-            task = decode_blob(data, _Task)
+            if (task := decode_blob(data, _Task)).timeout_frame is None:
+                continue
             alerted = OutageReplay(self._context, task.state).get_alerted_channels()
             if channels := {item for item in alerted if from_frames.get(item, frame) < frame}:
                 self._remove_task(frame)
