@@ -155,6 +155,33 @@ def test_transmission_alerts_again_from_the_end_of_its_covering_licence(tmp_path
     ]
 
 
+@pytest.mark.parametrize("period", [1, 2], ids=["carrier", "slots"])
+def test_violation_on_a_licensees_transmission_ends_when_the_licensee_is_located(tmp_path, period):
+    log, origin = create_log(LOCAL), OriginQuery(locate=True)
+    for index in range(32):
+        site = OTHER_SITE if index in (2, 18) else LICENSED_SITE
+        add_window(log, range(0, 101, period), [(FIRST_FRAME + 1 - log.end_frame, 99)], site)
+    incidents = list_incidents(build_index(log, tmp_path), origin=origin)
+    assert [(item["alert_count"], item["ongoing"]) for item in incidents] == [(1, False)] * 2
+    assert all(item["duration_s"] < 2.1 for item in incidents)
+    assert all(item["origin"]["position"]["latitude"] > 1.5 for item in incidents)
+
+
+def test_hops_outside_their_areas_form_one_incident_without_a_call(tmp_path):
+    log = create_log(replace(LOCAL, low_hz=100e6, high_hz=164e6))
+    segments = [
+        create_segment(2 * index, 4 * index, 4 * index + 4, OTHER_SITE) for index in range(25)
+    ]
+    segments.append(create_segment(60, 90, 99, OTHER_SITE))
+    report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, segments))
+    for offset in range(300):
+        channels = [offset // 4 * 2] * (offset < 100) + [60] * (offset in range(90, 180, 2))
+        log.append(channels, levels=report * (offset == 200))
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [item["hop_channel_count"] for item in incidents] == [0] * 8 + [17, 0]
+    assert (incidents[-1]["first_channel"], incidents[-1]["active_frame_count"]) == (60, 45)
+
+
 @pytest.mark.parametrize("final_table", [[], [LOCAL]])
 @pytest.mark.parametrize("covering", [NATIONAL, replace(LOCAL, latitude=2, longitude=2)])
 def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, covering, final_table):

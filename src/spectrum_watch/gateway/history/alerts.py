@@ -90,7 +90,11 @@ def get_recovered_key(map_key: Key, violation: Violation) -> Key:
 def _get_extent(item: Violation) -> LevelExtent:
     """Omit a licensed neighbour. An alert about an area can follow the end of its emission."""
     end_frame = item.outside_area.end_frame if item.outside_area else item.frame + 1
-    return LevelExtent(item.unlicensed_channels, range(item.start_frame, end_frame))
+    return LevelExtent(
+        item.unlicensed_channels,
+        range(item.start_frame, end_frame),
+        omits_licensed=item.outside_area is not None,
+    )
 
 
 def _find_violations(

@@ -69,8 +69,12 @@ CREATE TABLE level_segments (
 ) WITHOUT ROWID;
 CREATE TABLE area_violations (log_frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE area_transmissions (
-    channel INTEGER PRIMARY KEY, start_frame INTEGER, end_frame INTEGER
+    channel INTEGER PRIMARY KEY, start_frame INTEGER, end_frame INTEGER, is_violation INTEGER,
+    area BLOB
 );
+CREATE TABLE ended_violations (
+    log_frame INTEGER, channel INTEGER, PRIMARY KEY (log_frame, channel)
+) WITHOUT ROWID;
 CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE hops (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE incidents (

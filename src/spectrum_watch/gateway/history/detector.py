@@ -144,6 +144,11 @@ class Detector:
                 start_frame, score = item.start_frame, item.peak_score_tenths
                 violations.append(Violation(frame, first, last, start_frame, score, channels))
         if record.levels:
+            query = "SELECT channel FROM ended_violations WHERE log_frame = ?"
+            for (channel,) in self._database.execute(query, (frame,)):
+                if channel in self._emitter_areas:  # Only the licensee is left on the channel.
+                    del self._emitter_areas[channel]
+                    alerted.remove(channel)
             violations += self._list_area_violations(frame, violations)
             self._clear_relicensed(frame)
         return sorted(violations, key=lambda item: (item.ordinal, item.first_channel))

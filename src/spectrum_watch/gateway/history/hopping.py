@@ -152,6 +152,8 @@ class HopFilter:
         for channel in item.channels:
             if self._latest.get(channel) is item:
                 del self._latest[channel]
+        if item.span.is_outside_area:  # Its alert came late, so it can have ended after the limit.
+            return item, item.alerted_end_frame - item.span.start_frame < self._hop_frames
         gap_frames = self._gap_frames if item.alert_count > 1 else 0
         return item, item.alerted_end_frame + gap_frames < self.state.end_frame
 

@@ -31,7 +31,7 @@ from spectrum_watch.gateway.history.incident_table import (
     read_settings,
     write_settings,
 )
-from spectrum_watch.gateway.history.span_insertion import add_distinct_span
+from spectrum_watch.gateway.history.span_insertion import add_distinct_span, count_shared_maps
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status
 
@@ -86,7 +86,9 @@ class IncidentTracker:
 
     def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
         part = self.create_span(violation)
-        self.add_span(key, part, violation.frame, hops, may_be_hop=not violation.outside_area)
+        is_brief = part.end_frame - part.start_frame < count_hop_frames(self._band)
+        may_be_hop = is_brief and (self._keys.rule_version >= 3 or not violation.outside_area)
+        self.add_span(key, part, violation.frame, hops, may_be_hop=may_be_hop)
 
     def add_span(
         self, key: Key, part: Span, frame: int, hops: HopFilter, *, may_be_hop: bool
@@ -95,6 +97,7 @@ class IncidentTracker:
         channels = sorted(part.channels)
         for channel in channels:
             if held := hops.find_held(channel, frame):
+                part.live_frame_count -= count_shared_maps(self._reader, held.span, part)
                 held.span.add_part(part)
                 hops.add_channels(held, channels, frame)
                 held.alerted_end_frame = max(held.alerted_end_frame, part.end_frame)

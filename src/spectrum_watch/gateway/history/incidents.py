@@ -179,7 +179,9 @@ def select_levels(band: Band, incident: Incident) -> LevelExtent:
     channels = sorted((total := incident.sum_spans()).channels)
     if not incident.is_hopping:
         return LevelExtent(channels, frames, omits_licensed=total.is_outside_area)
-    return LevelExtent(channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band))
+    return LevelExtent(
+        channels, frames[-HOP_ORIGIN_FRAMES:], count_hop_frames(band), total.is_outside_area
+    )
 
 
 def _get_end_frame(database: sqlite3.Connection) -> int:

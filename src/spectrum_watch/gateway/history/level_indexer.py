@@ -2,22 +2,34 @@
 
 import sqlite3
 from itertools import count, takewhile
+from typing import NamedTuple
+
+import numpy as np
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import Measured, is_heard_near_areas, locate_segment
 from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.changes import read_rule_version
-from spectrum_watch.gateway.history.database import encode_blob
+from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.location.geodesy import Area
+from spectrum_watch.location.geodesy import Area, compute_gaps_km
 from spectrum_watch.protocol.levels import LevelReport, Segment, decode_report
 from spectrum_watch.protocol.records import MapRecord
 
 MAX_LOOKBACK_FRAMES = 6000
 """How far before the end of its measurement a violation can start."""
+
+
+class _Transmission(NamedTuple):
+    """A channel's latest located transmission."""
+
+    start_frame: int
+    end_frame: int
+    is_violation: bool
+    area: Area | None
 
 
 def index_levels(
@@ -31,6 +43,7 @@ def index_levels(
     rule_version = read_rule_version(database, record.frame)
     is_legacy = rule_version == 1
     found: list[tuple[int, int, range, Area | None]] = []
+    covered: list[tuple[int, int, int, Area]] = []
     proven = _list_proven_segments(database, band, sites, record, report) if is_legacy else []
     for number, segment in enumerate(report.segments):
         if not segment.strongest:
@@ -38,7 +51,7 @@ def index_levels(
         channel, start_frame = segment.channel, report.first_frame + segment.start_offset
         end_frame = report.first_frame + segment.end_offset
         licensing = load_licensing(database, band, end_frame - 1)
-        area = _locate_violator(database, band, sites, report, segment, is_legacy)
+        position, area = _locate_emitter(database, band, sites, report, segment, is_legacy)
         is_outside_area = bool(area) or segment in proven
         is_licensed = licensing is not None and licensing.covers_channel(channel, end_frame - 1)
         details = record.frame, number, segment.sample_count, segment.strongest[0][1], site_frame
@@ -49,27 +62,34 @@ def index_levels(
         if licensing and is_outside_area:
             first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
             found.append((channel, start_frame, range(first_frame, end_frame), area))
+        elif position and rule_version >= 3:
+            covered.append((channel, start_frame, end_frame, position))
     from_frame = min((item[2].start for item in found), default=record.frame)
     maps = list(reader.iterate_records(from_frame, record.frame))
     added, continuations = [], []
     for channel, start_frame, frames, area in sorted(found, key=lambda item: item[:2]):
-        query = "SELECT end_frame FROM area_transmissions WHERE channel = ? AND start_frame = ?"
-        known = database.execute(query, (channel, start_frame)).fetchone()
+        known = _read_transmission(database, channel)
+        known = known if known and known.start_frame == start_frame else None
+        if known and not known.is_violation:
+            known, frames = None, range(max(frames.start, known.end_frame), frames.stop)
         if area and rule_version >= 3:  # A licence that covered it meanwhile ended the violation.
-            unchecked = range(known[0] if known else frames.start, frames.stop)
+            unchecked = range(known.end_frame if known else frames.start, frames.stop)
             if frame := find_covered_end_frame(database, band, channel, area, unchecked):
                 known, frames = None, range(max(frames.start, frame), frames.stop)
         if known:
-            frames = range(max(frames.start, known[0]), max(frames.stop, known[0]))
+            frames = range(max(frames.start, known.end_frame), max(frames.stop, known.end_frame))
         score, *fields = _summarize_listings(maps, channel, frames)
         listings = Listings(*fields)
-        row = channel, start_frame, listings.end_frame
-        database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?)", row)
+        _write_transmission(
+            database, channel, _Transmission(start_frame, listings.end_frame, True, area)
+        )
         item = Violation(record.frame, channel, channel, start_frame, score, [channel], listings)
         if not known:
             added.append((item, area))
         elif listings.listing_count and not is_legacy:
             continuations.append(item)
+    for row in sorted(covered):
+        _note_licensee(database, record.frame, *row)
     if added:
         statement = "INSERT INTO area_violations VALUES (?, ?)"
         database.execute(statement, (record.frame, encode_blob(added)))
@@ -78,19 +98,55 @@ def index_levels(
 
 def get_area_end_frame(database: sqlite3.Connection, channel: int) -> int:
     """Return the frame before which an incident has the channel's latest violation, or 0."""
-    query = "SELECT coalesce(max(end_frame), 0) FROM area_transmissions WHERE channel = ?"
-    return int(database.execute(query, (channel,)).fetchone()[0])
+    known = _read_transmission(database, channel)
+    return known.end_frame if known and known.is_violation else 0
 
 
-def set_area_end_frame(database: sqlite3.Connection, channel: int, end_frame: int) -> None:
-    statement = "UPDATE area_transmissions SET end_frame = ? WHERE channel = ?"
-    database.execute(statement, (end_frame, channel))
+def set_area_end_frame(database: sqlite3.Connection, channel: int, end_frame: int) -> bool:
+    """Return False if the channel's violation has ended."""
+    statement = "UPDATE area_transmissions SET end_frame = ? WHERE channel = ? AND is_violation"
+    return bool(database.execute(statement, (end_frame, channel)).rowcount)
+
+
+def _read_transmission(database: sqlite3.Connection, channel: int) -> _Transmission | None:
+    query = "SELECT * FROM area_transmissions WHERE channel = ?"
+    if not (row := database.execute(query, (channel,)).fetchone()):
+        return None
+    return _Transmission(row[1], row[2], row[3], row[4] and decode_blob(row[4], Area))
+
+
+def _write_transmission(database: sqlite3.Connection, channel: int, item: _Transmission) -> None:
+    row = channel, *item[:3], item.area and encode_blob(item.area)
+    database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?, ?, ?)", row)
+
+
+def _note_licensee(
+    database: sqlite3.Connection,
+    log_frame: int,
+    channel: int,
+    start_frame: int,
+    end_frame: int,
+    area: Area,
+) -> None:
+    """Note a covered position. It ends a violation only if it cannot be the violator's own."""
+    known = _read_transmission(database, channel)
+    if known and known.start_frame > start_frame:
+        return
+    if known and known.is_violation and known.area:
+        if compute_gaps_km(np.array([known.area]), *area[:2])[0] > area.radius_km:
+            statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
+            database.execute(statement, (log_frame, channel))
+        elif known.start_frame == start_frame:
+            return
+    _write_transmission(database, channel, _Transmission(start_frame, end_frame, False, area))
 
 
 def forget_area_violations(database: sqlite3.Connection, channels: list[int]) -> None:
     """Let the transmissions on `channels`, which a licence now covers, alert again."""
     for channel in channels:
-        database.execute("DELETE FROM area_transmissions WHERE channel = ?", (channel,))
+        database.execute(
+            "DELETE FROM area_transmissions WHERE channel = ? AND is_violation", (channel,)
+        )
 
 
 def _list_proven_segments(
@@ -111,7 +167,7 @@ def _list_proven_segments(
         listed = takewhile(record.channels.__contains__, count(channel))
         if licensing.list_unlicensed(listed, record.frame, licensing.get_period(record.frame)):
             continue  # The id can be that of an alert that needs no position.
-        if any(_locate_violator(database, band, sites, report, item, True) for item in segments):
+        if any(_locate_emitter(database, band, sites, report, item, True)[1] for item in segments):
             continue
         start_offset = max(item.start_offset for item in segments)
         simultaneous = {
@@ -139,21 +195,21 @@ def _summarize_listings(
     return max(scores, default=0), measured_frames.start, end_frame, len(scores)
 
 
-def _locate_violator(
+def _locate_emitter(
     database: sqlite3.Connection,
     band: Band,
     sites: list[Site],
     report: LevelReport,
     segment: Segment,
     is_legacy: bool,
-) -> Area | None:
-    """Return where the emitter is, if its channel is licensed only elsewhere."""
+) -> tuple[Area | None, Area | None]:
+    """Return the position on a channel with only area licences, and again if none covers it."""
     channel, frame = segment.channel, report.first_frame + segment.end_offset - 1
     licensing = load_licensing(database, band, frame)
     if not (licensing and licensing.has_only_areas(channel, frame)):
-        return None
+        return None, None
     table, measured = licensing.table, Measured(segment, report.responders)
     if is_legacy and is_heard_near_areas(sites, measured, table.list_areas(channel, frame)):
-        return None
+        return None, None
     area = locate_segment(sites, measured)
-    return area if area and not table.covers_area(channel, frame, area) else None
+    return area, area if area and not table.covers_area(channel, frame, area) else None

@@ -86,8 +86,9 @@ class SlotFollower:
         is_slot = frame - track.slot_start_frame < self._slot_frames
         if not is_slot or self._get_licence_version(frame) != track.licence_version:
             return False
+        if not set_area_end_frame(self._database, channel, record.end_frame):
+            return False
         track.end_frame = record.end_frame
-        set_area_end_frame(self._database, channel, track.end_frame)
         return True
 
     def _get_licence_version(self, frame: int) -> tuple[int, int]:

@@ -10,12 +10,14 @@ from spectrum_watch.gateway.worker import LogReader
 
 def add_distinct_span(reader: LogReader, incident: Incident, part: Span, hold: HoldTimes) -> None:
     """A hopping incident's count is the sum over its hops, so nothing is subtracted from it."""
-    for span in incident.spans if part.live_frame_count and not incident.is_hopping else ():
-        part.live_frame_count -= _count_shared_maps(reader, span, part)
+    for span in incident.spans if not incident.is_hopping else ():
+        part.live_frame_count -= count_shared_maps(reader, span, part)
     insert_span(incident.spans, part, hold)
 
 
-def _count_shared_maps(reader: LogReader, first: Span, second: Span) -> int:
+def count_shared_maps(reader: LogReader, first: Span, second: Span) -> int:
+    if not (first.live_frame_count and second.live_frame_count):
+        return 0
     from_frame = max(first.start_frame, second.start_frame)
     to_frame = min(first.live_end_frame, second.live_end_frame)
     count = sum(
