@@ -71,7 +71,7 @@ def index_levels(
         known = _read_transmission(database, channel)
         known = known if known and known.start_frame == start_frame else None
         if known and not known.is_violation:
-            known, frames = None, range(max(frames.start, known.end_frame), frames.stop)
+            frames, known = range(max(frames.start, known.end_frame), frames.stop), None
         if area and rule_version >= 3:  # A licence that covered it meanwhile ended the violation.
             unchecked = range(known.end_frame if known else frames.start, frames.stop)
             if frame := find_covered_end_frame(database, band, channel, area, unchecked):
