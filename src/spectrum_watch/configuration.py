@@ -16,6 +16,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from spectrum_watch.errors import InputError
 
 MAX_RECEIVER_COUNT = 16_384
+MAX_FRAMES_PER_TICK = 32
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
@@ -152,6 +153,11 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     ]
 
     def __post_init__(self) -> None:
+        if self.timing.tick_period_ms > MAX_FRAMES_PER_TICK * self.band.frame_period_ms:
+            raise InputError(
+                f"tick_period_ms is {self.timing.tick_period_ms:g}, but must be at most "
+                f"{MAX_FRAMES_PER_TICK} times frame_period_ms: maps could not keep pace"
+            )
         owners: dict[tuple[str, int], NodeId] = {}
         for node in self.list_nodes():
             endpoint = self.get_endpoint(node)

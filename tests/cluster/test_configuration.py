@@ -4,10 +4,11 @@ import os
 import stat
 
 import pytest
+from msgspec.structs import replace
 
 from spectrum_watch.cluster import provisioning
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId, Role, Timing
 from spectrum_watch.errors import InputError
 from tests.peers import BAND, RECEIVER, create_tiny_cluster
 
@@ -46,6 +47,11 @@ def test_malformed_configuration_names_the_file_and_cause(cluster, old, new, cau
     path.write_text(path.read_text().replace(old, new, 1))
     with pytest.raises(InputError, match=rf"cluster\.toml: .*{cause}"):
         Cluster.load(cluster.directory)
+
+
+def test_tick_with_more_frames_than_can_be_in_flight_is_refused(cluster):
+    with pytest.raises(InputError, match="tick_period_ms is 400, but must be at most 32 times"):
+        replace(cluster.configuration, timing=Timing.from_tick_period(400))
 
 
 def test_file_saved_on_windows_gives_the_same_configuration(cluster):

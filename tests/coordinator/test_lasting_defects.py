@@ -401,3 +401,26 @@ def test_backlogs_outages_and_elections_leave_no_state_behind():
         )
     assert cluster.observer.status.counters["coordinator_elections"] > 8
     assert max(sizes) < 20
+
+
+def test_maps_keep_pace_with_more_tasks_per_tick_than_a_message_holds(monkeypatch):
+    require_iterations(monkeypatch, 4)
+    cluster = create_cluster(
+        tick_period_ms=300, latency_budget_ms=2000, insufficient_timeout_ms=2000
+    )
+    check_maps(cluster.run_for(15), ((0, 19),))
+    assert get_backlog_s(cluster) < 2
+
+
+@pytest.mark.parametrize("outcome", [Outcome.STORED, Outcome.SKIPPED])
+def test_no_record_is_saved_before_its_frame_ends(cluster, outcome):
+    cluster.change_roster(RosterAction.QUARANTINE, 19)
+    cluster.delays_s[19] = 0.085  # Frames open earlier, but do not await this receiver.
+    cluster.get_outcome = lambda *_: outcome
+    records = cluster.run_for(4)
+    assert len(records) > 100
+    saved_times = cluster.observer.saved_times
+    assert all(
+        saved_times[record.frame] >= FAST_BAND.get_start_time(record.end_frame)
+        for record in records
+    )

@@ -22,6 +22,7 @@ from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
+    MAX_TASK_COUNT,
     ClockProbe,
     ClockReply,
     Membership,
@@ -39,6 +40,8 @@ from spectrum_watch.replication.proposer import Proposer
 
 POLLS_PER_TIMEOUT = 6
 STATUS_PERIOD_S = 0.25
+OVERFLOW_PERIOD_S = 0.02
+"""The tasks that do not fit in a `Tick` follow at this interval, unless the next tick is sooner."""
 
 
 class Coordinator(StateMachine):
@@ -70,6 +73,7 @@ class Coordinator(StateMachine):
         self._epoch: Epoch | None = None
         self._scheduler: Scheduler | None = None
         self._tick_time = self._poll_time = self._status_time = self._idle_tick_time = 0.0
+        self._overflow_time = math.inf
         self._gateways: list[NodeId] = []
         self._aggregator_refusals: dict[NodeId, str | None] = {}
 
@@ -134,7 +138,7 @@ class Coordinator(StateMachine):
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
-        return min(deadline, self._tick_time) if self._scheduler else deadline
+        return min(deadline, self._tick_time, self._overflow_time) if self._scheduler else deadline
 
     def _get_min_time(self, now: float) -> float | None:
         """Return a time that both the holders' clocks and half of the other nodes' have reached."""
@@ -164,7 +168,7 @@ class Coordinator(StateMachine):
         self._levels.reset_state()
         record = self._proposer.last_record
         self._changes = ChangeSchedule(self._configuration, record, self._epoch)
-        self._tick_time = now
+        self._tick_time, self._overflow_time = now, math.inf
         if self._epoch is not None:
             backfill = Backfill(
                 self._proposer.adopted_record,
@@ -188,11 +192,18 @@ class Coordinator(StateMachine):
         is_tick = now >= self._tick_time
         has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
         if is_tick:
+            self._overflow_time = math.inf
             self._send_tick(scheduler, now)
             if read := scheduler.backfill.create_read(self._proposer.followers, now):
                 self.send(*read)
+        elif now >= self._overflow_time:
+            self._overflow_time = math.inf
+            if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
+                tasks = scheduler.create_tasks(self._proposer.saved_end_frame, now)
+                self._send_tasks(scheduler, tasks, cluster_time, now)
         may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
-        if may_append and (records := scheduler.take_records(now)):
+        cluster_time = self._proposer.get_cluster_time(now) if may_append else None
+        if cluster_time is not None and (records := scheduler.take_records(cluster_time, now)):
             self._health.count_late_receivers(records)
             self._proposer.append([self._levels.process_record(item, now) for item in records])
         return now if has_work else math.inf
@@ -216,9 +227,17 @@ class Coordinator(StateMachine):
             end_frame = self._configuration.band.get_frame(phase_time + routing.deadlines.lead_s)
             scheduler.open_frames(cluster_time, end_frame, saved_end_frame, now)
             tasks = scheduler.create_tasks(saved_end_frame, now)
-        if not (tasks or scheduler.has_live_jobs or now >= self._idle_tick_time):
-            return
+        if tasks or scheduler.has_live_jobs or now >= self._idle_tick_time:
+            self._send_tasks(scheduler, tasks, cluster_time, now)
+
+    def _send_tasks(
+        self, scheduler: Scheduler, tasks: list[tuple[Task, bytes]], cluster_time: float, now: float
+    ) -> None:
+        assert self._epoch is not None
+        routing, saved_end_frame = self._routing, self._proposer.saved_end_frame
         self._idle_tick_time = now + STATUS_PERIOD_S
+        if len(tasks) == MAX_TASK_COUNT:
+            self._overflow_time = now + OVERFLOW_PERIOD_S
         unclosed_count = saved_end_frame - scheduler.backfill.get_closed_end_frame(saved_end_frame)
         progress = Progress(round(1000 * cluster_time), saved_end_frame, unclosed_count)
         for aggregator, assigned in routing.assignments.items():

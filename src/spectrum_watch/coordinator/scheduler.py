@@ -136,18 +136,18 @@ class Scheduler:
         self._is_tick_pending = False
         return False
 
-    def take_records(self, now: float) -> list[MapRecord]:
-        """Remove the finished frames at the head, and return their records."""
+    def take_records(self, cluster_time: float, now: float) -> list[MapRecord]:
+        """Remove the frames at the head that are finished and have ended. Return their records."""
         self.solver.statuses.pool_live_results(self._jobs, now)
         get_record = partial(self.solver.statuses.get_final_record, now=now)
         for job in self._recovery_jobs:
             if (record := get_record(job)) and job.roster == self.backfill.get_roster(job.frame):
                 self.backfill.add_result(record)
         self._recovery_jobs = [job for job in self._recovery_jobs if get_record(job) is None]
-        records, jobs = [], self._jobs
-        while jobs and (record := get_record(jobs[0])):
+        records, jobs, end_frame = [], self._jobs, self._band.get_frame(cluster_time)
+        while jobs and jobs[0].end_frame <= end_frame and (record := get_record(jobs[0])):
             self._follows_insufficient = record.status is Status.INSUFFICIENT
-            if self._follows_insufficient and len(jobs) > 1 and self._join_next_job():
+            if self._follows_insufficient and len(jobs) > 1 and self._join_next_job(end_frame):
                 continue
             recovery_count = self._count_active_jobs(self._recovery_jobs)
             if self._follows_insufficient:
@@ -160,10 +160,10 @@ class Scheduler:
             records.append(self._changes.annotate_record(record))
         return records
 
-    def _join_next_job(self) -> bool:
+    def _join_next_job(self, end_frame: int) -> bool:
         """Extend the oldest job's record by the next one's, if they differ only in their frames."""
         first, second = self._jobs[:2]
-        if first.record is None or second.record is None:
+        if first.record is None or second.record is None or second.end_frame > end_frame:
             return False
         joined = replace(second.record, frame=first.frame, frame_count=first.record.frame_count)
         if (
