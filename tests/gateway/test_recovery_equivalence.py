@@ -145,3 +145,20 @@ def test_live_alert_does_not_wait_for_a_replay_that_has_timed_out(tmp_path):
     add_frames(log, 150, offline_count=10)
     add_frames(log, 1, [10], offline_count=10)
     assert len(list_alerts(build_index(log, tmp_path))) == 2
+
+
+def test_recovered_listings_count_while_an_earlier_outage_awaits_recovery(tmp_path):
+    """The live run lasts through both outages, but the first one's maps end its incident."""
+    log = RecoveringLog()
+    add_frames(log, 1, [10])
+    add_frames(log, 30, is_outage=True)
+    add_frames(log, 1, offline_count=10)
+    add_frames(log, 1, recovered=list(log.awaited)[:-1], offline_count=10)
+    add_frames(log, 5, [10], is_outage=True)
+    for frames in list(log.awaited)[1:], list(log.awaited)[:1]:
+        add_frames(log, 1, recovered=frames)
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [(item["alert_count"], item["active_frame_count"]) for item in incidents] == [
+        (1, 1),
+        (1, 5),
+    ]

@@ -29,7 +29,6 @@ from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
 from spectrum_watch.gateway.history.slot_follower import SlotFollower, SlotTrack
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
 
 
@@ -150,9 +149,9 @@ class AlertIndexer:
         for violation in continuations:
             end_frame = incidents.get_listed_end_frame(violation.first_channel)
             if violation.outside_area and violation.outside_area.end_frame > end_frame:
-                self._add_without_alert(violation)
+                incidents.add_without_alert(violation, hops)
         if earliest_frame != record.frame and not self._keys.is_legacy:
-            self._resume_runs(record)
+            incidents.resume_runs(record, live.alerted_channels, hops)
         if channels := live.alerted_channels | self._slots.add_record(record):
             incidents.add_record(record, channels, hops)
         return bool(violations)
@@ -181,24 +180,8 @@ class AlertIndexer:
             repeated = violation.remove_channels(item.unlicensed_channels)
             if rows := [(frame, channel) for channel in repeated.unlicensed_channels]:
                 self._database.executemany("INSERT INTO omitted_alerts VALUES (?, ?)", rows)
-                self._add_without_alert(repeated)
+                self._incidents.add_without_alert(repeated, self._live_hops)
         return remaining
-
-    def _resume_runs(self, record: MapRecord) -> None:
-        """Give an incident to each resumed run whose own has ended, as recovered maps showed."""
-        listed = self._live.alerted_channels.intersection(record.channels)
-        ownerless = self._incidents.list_ownerless(listed, record.frame, self._live_hops)
-        for first, last in convert_to_ranges(sum(1 << channel for channel in ownerless)):
-            channels = list(range(first, last + 1))
-            self._add_without_alert(Violation(record.frame, first, last, record.frame, 0, channels))
-
-    def _add_without_alert(self, violation: Violation) -> None:
-        part = self._incidents.create_span(violation, alert_count=0)
-        key = self._keys.allocate_key(violation.last_channel - violation.first_channel + 1)
-        may_be_hop = not violation.outside_area
-        self._incidents.add_span(
-            key, part, part.start_frame, self._live_hops, may_be_hop=may_be_hop
-        )
 
     def _add_recovered(self, key: Key, record: MapRecord) -> None:
         """Add a recovered map of a legacy record."""

@@ -33,6 +33,7 @@ from spectrum_watch.gateway.history.incident_table import (
 )
 from spectrum_watch.gateway.history.span_insertion import add_distinct_span, count_shared_maps
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status
 
 _HOP_CHANNEL = -1
@@ -236,14 +237,21 @@ class IncidentTracker:
         incident = self._table.find_latest(channel)
         return incident.end_frame if incident else 0
 
-    def list_ownerless(self, channels: Iterable[int], frame: int, hops: HopFilter) -> list[int]:
-        """Return those of `channels` that are neither held nor in an incident in `frame`."""
-        return [
-            channel
-            for channel in sorted(channels)
-            if not hops.find_held(channel, frame)
-            and (not (item := self._find_incident(channel, frame, 0, hops)) or item.may_be_hop)
-        ]
+    def resume_runs(self, record: MapRecord, alerted_channels: set[int], hops: HopFilter) -> None:
+        """Give an incident to each listed run whose own has ended, as recovered maps showed."""
+        frame, bitmap = record.frame, 0
+        for channel in alerted_channels.intersection(record.channels):
+            if not hops.find_held(channel, frame):
+                incident = self._find_incident(channel, frame, 0, hops)
+                bitmap |= (incident is None or incident.may_be_hop) << channel
+        for first, last in convert_to_ranges(bitmap):
+            channels = list(range(first, last + 1))
+            self.add_without_alert(Violation(frame, first, last, frame, 0, channels), hops)
+
+    def add_without_alert(self, violation: Violation, hops: HopFilter) -> None:
+        part = self.create_span(violation, alert_count=0)
+        key = self._keys.allocate_key(violation.last_channel - violation.first_channel + 1)
+        self.add_span(key, part, part.start_frame, hops, may_be_hop=not violation.outside_area)
 
     def _add_part(
         self,

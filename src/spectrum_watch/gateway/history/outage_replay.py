@@ -168,6 +168,8 @@ class OutageReplay:
             for span in item.spans[-1:] if is_final else ():
                 span.hold_end_frame = self._incidents.hold.compute_end_frame(record.end_frame)
         channels = self.get_alerted_channels()
+        if is_new and earliest_frame != record.frame and self._context.keys.rule_version >= 3:
+            self._incidents.resume_runs(record, channels, hops)
         self._incidents.add_record(
             record, channels, hops, listing_count=int(is_new), is_final=is_final
         )
