@@ -1,7 +1,7 @@
 # One holder served forged blocks from its database
 
-**Found** by a model, by reading the code. On real processes, three blocks in a holder's database were
-then replaced by a linked run of other maps, and a gateway returned them.
+**Found** by a model, by reading the code. On real processes, three blocks in two holders' databases were
+then replaced by a linked run of other maps, and both gateways returned 700 of them.
 
 **Cause.** A read checked a block against its own header and the next one. Only the scrub reached the
 place where the run left the genuine chain, up to 34 hours per year of log later. If the run's last header

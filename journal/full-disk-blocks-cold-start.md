@@ -16,9 +16,9 @@ majority, since those holders refuse it. It cannot get every holder either, sinc
 of old disks. So a full disk does not count as one of the two damaged ones. The log that such a holder reports may have
 unwritten records, but they are a leader's proposals, and safe to adopt like any others.
 
-**Evidence.** The simulator passed 20,000 seeds with more full disks, restarts and power losses than usual. That says
+**Evidence.** The simulator passed 10,000 seeds with more full disks, restarts and power losses than usual. That says
 little about the majority of stored promises: 6,000 such seeds also passed without that condition, so it rests on the
-argument above and on its own test.
+argument above and on its own test. On real processes, maps resumed with two full disks after a kill and after a clean stop.
 
 **Cost.** Two fields in the protocol. The `recovery-without-round` mutant needed new seeds.
 

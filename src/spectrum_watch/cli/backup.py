@@ -103,7 +103,7 @@ def _move_holder(cluster: Cluster, holder: int, host: str) -> None:
     document: Any = tomlkit.parse(path.read_text("utf-8-sig"))
     document["holders"][holder]["host"] = host
     write_file(path, document.as_string().encode())
-    print(f"Copy {path} to every server, and restart the coordinators, gateways and other holders.")
+    print(f"Copy {path} to every server, and restart the coordinators and gateways, but no holder.")
 
 
 def _report_undone_changes(cluster: Cluster, log_end: "LogEnd") -> None:
