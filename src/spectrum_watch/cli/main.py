@@ -25,6 +25,9 @@ def main() -> None:
         _run_command(sys.argv[1:])
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
+    except UnicodeEncodeError as error:
+        print(f"error: {error.object!a} is not valid {error.encoding} text", file=sys.stderr)
+        sys.exit(2)
     except (InputError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from spectrum_watch.api import OccupancyMap
+from spectrum_watch.api import OccupancyMap, RecoveredMapPage
 from spectrum_watch.cli.evidence import report_bundle
 from spectrum_watch.cli.options import (
     AuthorityOption,
@@ -22,6 +22,7 @@ from spectrum_watch.cli.options import (
     show_progress,
 )
 from spectrum_watch.cli.reporting import complete_summary, print_summary
+from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
 
@@ -101,10 +102,22 @@ def _verify_cluster(directory: Path, sample_count: int) -> "Summary":
         if end_frame <= frames.start:
             raise InputError(f"no map is saved since the simulation began at frame {frames.start}")
         with show_progress("Reading maps", end_frame - frames.start) as set_completed:
-            for item in subscriber.iterate_maps(frames.start, end_frame):
+            for item in iterate_final_maps(subscriber, range(frames.start, end_frame)):
                 tally.add_map(item.frame, item)
                 set_completed(tally.totals["maps"])
     return complete_summary(tally, len(cluster.configuration.receivers))
+
+
+def iterate_final_maps(subscriber: Subscriber, frames: range) -> Iterator[OccupancyMap]:
+    """Yield the maps of `frames`, with recovered maps in place of `insufficient` ones."""
+    recovered: dict[int, OccupancyMap] = {}
+    next_frame = frames.start
+    for item in subscriber.iterate_maps(frames.start, frames.stop):
+        if item.status == "insufficient" and item.frame >= next_frame:
+            parameters = {"from_frame": item.frame, "to_frame": frames.stop}
+            page = subscriber.get_object("/v1/recovered-maps", RecoveredMapPage, parameters)
+            recovered, next_frame = {each.frame: each for each in page.maps}, page.next_frame
+        yield recovered.get(item.frame, item)
 
 
 def _verify_replay(path: Path, dataset: Path, sample_count: int) -> "Summary":

@@ -96,7 +96,9 @@ async def _report_error(request: Request, error: Exception) -> Response:
     if isinstance(error, UnavailableError):
         return create_retry_response(request, error)
     if isinstance(error, RequestValidationError):
-        causes = (f"{item['loc'][-1]}: {_describe_cause(item)}" for item in error.errors())
+        causes = (
+            f"{_get_parameter_name(item)}: {_describe_cause(item)}" for item in error.errors()
+        )
         return JsonResponse(ErrorBody("; ".join(causes)), 400)
     return JsonResponse(ErrorBody(str(error)), 400)
 
@@ -112,6 +114,11 @@ async def _report_wrong_method(request: Request, error: Exception) -> Response:
     allowed = ", ".join(methods or DASHBOARD_METHODS)
     body = ErrorBody(f"method {request.method} is not allowed; this path takes {allowed}")
     return JsonResponse(body, 405, {"allow": allowed})
+
+
+def _get_parameter_name(error: dict[str, Any]) -> str:
+    """The location of an error in a repeated parameter ends with its index."""
+    return [part for part in error["loc"] if isinstance(part, str)][-1]
 
 
 def _describe_cause(error: dict[str, Any]) -> str:
