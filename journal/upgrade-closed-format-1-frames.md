@@ -8,7 +8,8 @@ discard everything.
 **Fix.** If the log ends with a format 1 `insufficient` record, the coordinator searches backwards for the
 last map before it appends, and lists every later frame. No earlier frame can have a quorum: 60% discarded
 theirs with that map. While 41 to 59% of the receivers are upgraded, 0.1.0 servers still make the others
-discard. No newer node takes part in that, so the guide stops the servers first.
+discard. No newer node takes part in that, so the guide stops the 0.1.0 coordinators first. It used to say only
+"servers before receivers", and another tester (a model) lost 32 and 42 frames by restarting the aggregators first.
 
 **That remainder has no fix in newer code.** On real processes, 16 of 32 receivers were upgraded for 15 s under 0.1.0
 servers, and 253 acknowledged frames got no map. With those 16 merely stopped, so that only 0.1.0 ran, 249 were lost.
