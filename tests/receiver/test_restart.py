@@ -142,3 +142,16 @@ def test_radio_keeps_its_matrix_across_a_restart_without_the_cluster(is_matrix_d
     assert driver.has_frames(5, 7)
     with pytest.raises(ProtocolError, match="cannot change"):
         driver.send_messages(MATRICES[1])
+
+
+def test_radio_whose_frames_are_saved_changes_its_matrix_after_a_restart_without_the_cluster():
+    driver = IngestDriver()
+    driver.send_frames(5)
+    driver.commit()
+    driver.observe_cluster(closed_end_frame=6)
+    driver.ingest.absences.expected = range(6, 200)
+    driver.commit()
+    driver.restart()
+    driver.send_messages(MATRICES[1])
+    driver.send_frames(300)
+    assert driver.commit() == [Acknowledgement([300])]

@@ -369,7 +369,9 @@ class Ingest:
         if self._store.current or absences != self._state_file.absences:
             # The arrival times must be on disk before their measurements.
             wall_offset_s = self.clock.get_wall_offset(now)
-            writes += self._state_file.prepare_writes(self._arrivals.runs, wall_offset_s, absences)
+            writes += self._state_file.prepare_writes(
+                self._arrivals.runs, wall_offset_s, absences, self.saved_end_frame
+            )
         return writes + log_writes
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
@@ -517,7 +519,8 @@ class Ingest:
         if len(values) != expected_size:
             raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
         is_unchanged = self._is_matrix_assumed and self._store.has_matrix(digest)
-        if not is_unchanged and self._count_frames(self.saved_end_frame, FRAME_LIMIT)[1]:
+        saved_end_frame = max(self.saved_end_frame, self._state_file.saved_end_frame)
+        if not is_unchanged and self._count_frames(saved_end_frame, FRAME_LIMIT)[1]:
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
             self._store.select_matrix(values)

@@ -31,6 +31,8 @@ class _State(_Identity):
     wall_offset_s: float | None = None
     """The wall clock minus the monotonic clock of `runs`."""
     absences: StoredAbsences = msgspec.field(default_factory=StoredAbsences)
+    saved_end_frame: int = 0
+    """It causes no write by itself. A silent radio's `absences` change at every commit."""
 
 
 def _compute_checksum(body: bytes) -> bytes:
@@ -64,6 +66,10 @@ class StateFile:
     def absences(self) -> StoredAbsences:
         return self._stored.absences
 
+    @property
+    def saved_end_frame(self) -> int:
+        return self._stored.saved_end_frame
+
     def read_wall_runs(self) -> list[Run]:
         """Return the runs of another boot, with its wall clock in place of its monotonic one."""
         state = self._stored
@@ -84,7 +90,7 @@ class StateFile:
         return [run._replace(offset_s=None) for run in self._stored.runs]
 
     def prepare_writes(
-        self, runs: list[Run], wall_offset_s: float, absences: StoredAbsences
+        self, runs: list[Run], wall_offset_s: float, absences: StoredAbsences, saved_end_frame: int
     ) -> list[Write]:
         boot_id = self._boot_id if runs else ""
         state = replace(self._stored, boot_id=boot_id, runs=tuple(runs), absences=absences)
@@ -94,7 +100,8 @@ class StateFile:
         # A failed write may have reached the disk, and is then the newer copy.
         if state == self._stored == self._writing and self.exists and not self._unreadable:
             return []
-        self._writing = replace(state, sequence=state.sequence + 1)
+        saved_end_frame = max(saved_end_frame, state.saved_end_frame)
+        self._writing = replace(state, sequence=state.sequence + 1, saved_end_frame=saved_end_frame)
         body = msgspec.json.encode(self._writing)
         write = Write(STATE_FILES[state.sequence % 2], 0, _compute_checksum(body) + body + b"\n")
         # Overwriting a part of an unreadable sector would fail.
