@@ -23,7 +23,11 @@ count toward the window, so the throughput on long links stays. A step between t
 Crowding evidence is now pooled in frame order, since a crowded key frame would make earlier, clear frames `saturated`.
 
 With cheap round trips, the planner's first skip now tolerates 1.2σ of error instead of 2.5σ, and it draws a third of the samples.
-It had spent most of a query on steps that the verifier skipped. Iterations are unchanged (2.54, 2.56), with a fifth fewer bytes.
+It had spent most of a query on steps that the verifier skipped. That saves a fifth of the bytes and a tenth of the planning, and
+adds 1 to 5% to the iterations.
+
+With the real coordinator and aggregators in virtual time, 800 receivers and round trips of 0.3 s, a backlog's frames took 3.04
+iterations instead of 3.51 (0.2.0: 3.30), before that planner change. The coordinator's time fell by about 15%, in one noisy run each.
 
 **Tried without gain.** A wider first scan (3.40 with old hints), a price of 1,500 B (2.49 for 5% more bytes), 1,500 B of states
 (2.44 for a third more bytes), and the costly stages from the third iteration (2.57). Nearly every extra iteration is a near-tie inside

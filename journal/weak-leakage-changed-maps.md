@@ -18,7 +18,7 @@ floors assume that it cannot.
 
 With 100 receivers, maps had changed from a leakage between 0.06 and 0.1. Candidate sketches detect about 0.04.
 
-**Cost.** 1 to 8 B per ordered candidate and iteration: 6% more bytes on `co-sited` with 800 receivers, and about 15% with 100.
+**Cost.** 1 to 8 B per ordered candidate and iteration: 10 to 18% more bytes on `co-sited` with 48 or 100 receivers, and about 30 B per iteration with 800.
 5 ms when a matrix is loaded. Matrices with leakage from about 0.04 count as coherent: 5.6 iterations and 5 ms of the coordinator
 instead of 2.8 and 2 ms, with 300 receivers and leakage 0.15. Circulant matrices raise a false alarm, which only costs
 iterations, in up to a fifth of the queries whose 40 candidates are all adjacent.
