@@ -13,4 +13,4 @@ certificate error fails over, and the alert stream sends heartbeats during a que
 
 **Cost.** One reconnection after a stall.
 
-**Tests.** `tests/client/test_subscriber_failover.py`.
+**Tests.** `tests/client/test_subscriber_failover.py`, `test_stream_sends_heartbeats_during_a_slow_query`.

@@ -27,4 +27,4 @@ false reports a day, for 800 receivers with 20 channels each and one test per 25
 With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
 
 **Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to fail for a spur at
-500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.
+200, 250 and 500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.

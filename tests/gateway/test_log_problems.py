@@ -1,6 +1,6 @@
 from spectrum_watch.gateway.follower import HolderView
 from spectrum_watch.gateway.log_problems import list_log_problems
-from spectrum_watch.protocol.reads import HolderStatus
+from spectrum_watch.protocol.reads import EndReport, HolderStatus
 
 UNIX_TIME = 1.8e9
 
@@ -38,6 +38,12 @@ def test_unreachable_majority_is_not_taken_for_an_outage():
     (problem,) = list_problems([create_view()] * 2 + [HolderView()] * 3)
     assert "holder-2, holder-3, holder-4" in problem
     assert "no map" not in problem and "restore" not in problem
+
+
+def test_holder_with_a_leader_rules_out_a_stall():
+    holder = create_view()
+    holder.end_report = EndReport(10, 0, True)
+    assert list_problems([holder] + [HolderView()] * 4) == []
 
 
 def test_delayed_status_is_not_a_clock_offset():

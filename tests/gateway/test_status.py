@@ -2,6 +2,7 @@ import asyncio
 import socket
 import time
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -16,7 +17,7 @@ from spectrum_watch.gateway.problems import (
 )
 from spectrum_watch.gateway.status import build_status, estimate_growth
 from spectrum_watch.protocol.control import CoordinatorStatus
-from spectrum_watch.protocol.reads import HolderStatus, Segment
+from spectrum_watch.protocol.reads import EndReport, HolderStatus, Segment
 from spectrum_watch.protocol.records import MapRecord, Status, compute_genesis_hash, encode_record
 from spectrum_watch.transport import sockets
 from tests.peers import create_tiny_cluster, is_listening
@@ -56,6 +57,13 @@ def test_certificate_expiry_is_reported_in_advance(tmp_path, tls):
         assert all("certify" in text for text in problems)
 
 
+def test_status_reports_the_signing_certificate_without_tls(tmp_path, monkeypatch):
+    gateway = Gateway(create_tiny_cluster(tmp_path), GATEWAY)
+    unix_time = time.time() + 770 * 86_400
+    monkeypatch.setattr(time, "time", lambda: unix_time)
+    assert any("certificate expires" in text for text in build_status(gateway, 0).problems)
+
+
 def test_served_certificate_is_reported_after_its_file_is_renewed(tmp_path, monkeypatch):
     cluster = create_tiny_cluster(tmp_path, tls=True)
     with Listener(cluster, GATEWAY):
@@ -83,6 +91,22 @@ def test_lagging_holder_is_not_shown_as_serving(tmp_path):
     status = build_status(gateway, 0)
     assert status.holders[0].state == "recovering"
     assert any("behind the log" in problem for problem in status.problems)
+
+
+@pytest.mark.parametrize(("query_time", "is_reported"), [(6.9, False), (9.9, True)])
+def test_late_clock_is_reported_only_after_a_recently_answered_query(
+    tmp_path, query_time, is_reported
+):
+    gateway, holder = Gateway(create_tiny_cluster(tmp_path), GATEWAY), NodeId(Role.HOLDER, 0)
+    follower = gateway.log.follower
+    follower.handle_message(holder, EndReport(query_time, 0, True), 10)
+    message = HolderStatus(False, 0, 0, 0, None, {}, unix_time=time.time() - 3)
+    follower.handle_message(holder, message, 10)
+    # A later answer does not bound when this status was created.
+    follower.handle_message(holder, EndReport(10, 0, True), 10)
+    with patch("time.time", return_value=message.unix_time + 3):
+        problems = build_status(gateway, 10).problems
+    assert any("its clock is 3 s behind" in text for text in problems) == is_reported
 
 
 def test_receivers_outside_the_roster_do_not_count_as_connected(tmp_path):

@@ -22,9 +22,8 @@ def create_matrices(world):
 
 
 def count_unsaturated_frames(world, matrices, frame_count):
-    """The first three frames do not count: a small roster pools its evidence over frames."""
     solutions = Fleet(matrices).solve_stream(create_frames(world, matrices, frame_count)[0])
-    return sum(not solution.occupancy.saturated for solution in solutions[3:])
+    return sum(not solution.occupancy.saturated for solution in solutions)
 
 
 def add_leakage(matrices, distance):

@@ -49,7 +49,8 @@ def test_correlated_columns_do_not_make_a_band_overfull(family):
     assert (result.mismatch_count, result.saturated_count) == (0, 0)
 
 
-def test_leakage_too_weak_for_the_sketches_does_not_make_a_band_overfull():
+@pytest.mark.parametrize("has_random_signs", [False, True])
+def test_leakage_too_weak_for_the_sketches_does_not_make_a_band_overfull(has_random_signs):
     """The 20 channels' neighbours stand out until those are fitted."""
     world = World(
         2, 300, "filtered", wide_area_count=0, mast_count=20, mast_width=1, mast_spacing=4,
@@ -57,15 +58,15 @@ def test_leakage_too_weak_for_the_sketches_does_not_make_a_band_overfull():
     )  # fmt: skip
     matrices = np.array([create_matrix(world, receiver) for receiver in range(300)])
     (frame,), (occupied,) = create_frames(world, matrices, 1)
-    # Random column signs change no term, and hide the leakage from the signed correlations.
-    matrices *= np.random.default_rng(0).choice((-1, 1), (300, 1, 1024))
+    if has_random_signs:  # They change no term, and hide the leakage from the signed correlations.
+        matrices *= np.random.default_rng(0).choice((-1, 1), (300, 1, 1024))
     neighbours = tuple((channel + offset) % 1024 for channel in occupied for offset in (-1, 1))
     states = tuple(
         State(2**20 - 1 & ~(1 << index), REPORT_UNORDERED | REPORT_MEMBERS) for index in range(21)
     )
     fleet, query = Fleet(matrices), Query(tuple(occupied), neighbours, states)
     iterations = [Iteration(query, fleet.collect(query, encode_measurements(frame)))] * 2
-    assert not is_coherent(fleet.shape, iterations)
+    assert is_coherent(fleet.shape, iterations) != has_random_signs
     assert not is_overfull(fleet.shape, iterations)
 
 
