@@ -424,3 +424,26 @@ def test_no_record_is_saved_before_its_frame_ends(cluster, outcome):
         saved_times[record.frame] >= FAST_BAND.get_start_time(record.end_frame)
         for record in records
     )
+
+
+def test_frames_behind_a_slowly_solved_one_join_the_backlog_until_it_has_drained(
+    monkeypatch, cluster
+):
+    scheduler = cluster.world.processes[COORDINATOR].machine._scheduler
+    require_iterations(monkeypatch, 4)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.3)
+    cluster.run_for(3)
+    assert sum(job.is_bulk for job in scheduler._jobs) > len(scheduler._jobs) / 2
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.12)
+    check_maps(cluster.run_for(5), ((0, 19),))
+    assert not any(job.is_bulk for job in scheduler._jobs)
+
+
+def test_uneven_polls_demote_no_aggregator_while_all_answers_queue(cluster):
+    aggregator = NodeId(Role.AGGREGATOR, 1)
+    for index in range(30):
+        cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.06 if index % 4 else 0)
+        if index >= 10:
+            cluster.world.stall(aggregator, COORDINATOR, 0.06)
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == []

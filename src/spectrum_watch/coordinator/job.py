@@ -49,6 +49,8 @@ class Job:
     roster: Roster
     end_time: float | None = None
     """The frame's end, from which its latency budget runs. None for backlog and recovery."""
+    latency_origin: float | None = None
+    """The frame's end if it opened in time, even behind frames that leave it no budget."""
     is_recovery: bool = False
     is_bulk: bool = False
     """Its queries are planned only from complete sums, which takes fewer iterations."""
@@ -103,6 +105,11 @@ class Job:
         replies = self.replies
         expected = replies.pending & ~replies.outcomes[Outcome.WAITING]
         return self.is_quorum(replies.contributors | expected)
+
+    def get_solving_time_s(self, now: float) -> float:
+        """Return the duration of the current attempt, or 0 until that has had a quorum."""
+        has_quorum = self.exchanges and self.exchanges[0].quorum_at is not None
+        return now - self.exchanges[0].asked_at if has_quorum else 0.0
 
     def is_quorum(self, receivers: int) -> bool:
         return receivers.bit_count() >= self.roster.quorum

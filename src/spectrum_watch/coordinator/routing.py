@@ -26,6 +26,8 @@ DISTANT_BUDGET_FRACTION = 1 / 2
 """The same for its round trip to the receivers without queueing."""
 OVERLOAD_BUDGET_FRACTION = 1 / 5
 """Peers whose polls wait this long have no capacity for its receivers."""
+OVERLOAD_PACING_PERIOD = 4
+"""From this period on, answers queue at every aggregator, and their delays differ by chance."""
 SILENCE_BUDGET_FRACTION = 0.4
 """The rest of the budget is for asking a silent aggregator's receivers through their backups."""
 MAX_DEMOTED_FRACTION = 1 / 4
@@ -116,8 +118,11 @@ class Routing:
         # Silence proves more, and sooner, while the peers answer.
         silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
         timeout_s = min(self._timeout_s + 2 * usual_s, silence_s) + contention_delay_s
-        is_overloaded = peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
-        free_count = 0 if is_overloaded else math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
+        is_overloaded = (
+            peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
+            or self.pacing.period >= OVERLOAD_PACING_PERIOD
+        )
+        free_count = math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
         free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:
@@ -126,7 +131,8 @@ class Routing:
             excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
             is_cut_off = view.cut_off_count >= RECURRENCE_COUNT
             is_slow = is_cut_off or excess_s > contention_delay_s
-            if is_slow and (free_count > 0 or view.demoted_until is not None):
+            may_demote = free_count > 0 and (is_cut_off or not is_overloaded)
+            if is_slow and (may_demote or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1
                 view.demoted_until = now + DEMOTION_S

@@ -152,8 +152,8 @@ class Scheduler:
             recovery_count = self._count_active_jobs(self._recovery_jobs)
             if self._follows_insufficient:
                 self._recovery_window.increase_size(recovery_count)  # No live map is delayed.
-            elif (end_time := jobs[0].end_time) is not None:
-                self._recovery_window.note_live_frame(now - end_time, recovery_count, now)
+            elif (origin := jobs[0].latency_origin) is not None:
+                self._recovery_window.note_live_frame(now - origin, recovery_count, now)
             elif jobs[0].is_bulk and self._recovery_jobs:
                 self._recovery_window.note_backlog()
             record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
@@ -219,6 +219,10 @@ class Scheduler:
             MAX_JOB_COUNT - len(self._jobs),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
         )
+        # Maps leave in order, so frames behind one that is solved this slowly are late anyway.
+        is_queued = bool(unfinished) and is_bulk_frame(
+            unfinished[0].get_solving_time_s(now), self._budget_s
+        )
         for _ in range(free_slot_count):
             frame = self.next_frame
             if frame >= end_frame:
@@ -227,7 +231,8 @@ class Scheduler:
             age_s = cluster_time - self._band.get_start_time(job.end_frame)
             job.is_bulk = is_bulk_frame(age_s, self._budget_s)
             if not job.is_bulk:
-                job.end_time = now - age_s
+                job.latency_origin, job.is_bulk = now - age_s, is_queued
+                job.end_time = None if is_queued else job.latency_origin
             elif self._follows_insufficient and end_frame - frame > MIN_RANGE_BACKLOG_COUNT:
                 # After an outage of any length, one range query can close the whole backlog.
                 job.end_frame = self._band.get_frame(cluster_time - self._budget_s)
@@ -277,7 +282,7 @@ class Scheduler:
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
             solver.abandon_attempt(job)
-            job.end_time = None
+            job.end_time = job.latency_origin = None
         elif shortfall is Shortfall.SPLIT:
             self._split_range(job)
         elif shortfall is Shortfall.PROVEN:
