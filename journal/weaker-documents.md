@@ -50,4 +50,9 @@ verdicts for 0.4.0, from the documents, the code and the tests. It did not repea
 | Certificates cannot be revoked, a revoked token's stream stayed open, and a local proxy counts as local | The stream is fixed: `test_revoked_token_loses_its_stream`. The others are bounds in `deployment.md` and `http-api.md` |
 | Plain `verify` accepts a forged file, one gateway vouches for some content, and genuine records stayed unsigned | The first two are bounds in `evidence.md`, and `verify` prints the first. Crashes leave no record unsigned (`test_every_record_stays_signed_through_crashes_of_the_leader_and_holders`); the page lists the cases that remain |
 
+**A wrong figure.** An independent tester (a model) saw 4.6 s of unsigned frames after an upgrade from 0.2.0 with kills,
+where `evidence.md` said 2 s. A repeat left 3.4 s, which were exactly 0.2.0's last records: 0.2.0 stores a checkpoint only
+in a later record, and loses it with its leader. Signing them afterwards would also sign an edited database, so the page
+changed. The same upgrade from 0.3.0 left no frame unsigned.
+
 **Test.** None for the text. The tests above show the fixes, and those of known issues are expected failures.

@@ -17,6 +17,7 @@ from spectrum_watch.gateway.history import (
     alerts,
     changes,
     emissions,
+    incidents,
     indexer,
     licences,
     occupancy,
@@ -31,12 +32,16 @@ from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Status, decode_record, extend_hash
 from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.receiver.state_file import StateFile
 from spectrum_watch.recovery.query import Query
 from tests.live_cluster import run_command
 from tests.peers import AGGREGATOR, RECEIVER
 from tests.receiver.driver import create_request
 
 SAMPLES = sorted(Path(__file__).parent.glob("version-*"))
+since_version_4 = pytest.mark.parametrize(
+    "cluster", SAMPLES[4:], ids=lambda path: path.name, indirect=True
+)
 
 
 @pytest.fixture(params=SAMPLES, ids=lambda path: path.name)
@@ -81,6 +86,16 @@ def test_holder_database(cluster, expected):
     check_log(cluster, read_log(cluster), expected)
 
 
+@since_version_4
+def test_records_keep_the_state_of_recovery(cluster, expected):
+    records = list(map(decode_record, read_log(cluster)))
+    dropouts = tuple((frame, frame + 1) for frame in expected["dropout_frames"])
+    assert {item.unrecovered_page for item in records} == {(), dropouts[31:]}
+    # The record that closes the last open frame has no `closed`.
+    assert {bounds for item in records for bounds in item.closed} >= set(dropouts[:31])
+    assert records[-1].retired_quarantined == ((8, 8),)
+
+
 def test_backup(cluster, expected):
     run_command("restore", cluster.directory, cluster.directory / "maps.backup", "--holder", 1)
     check_log(cluster, read_log(cluster, 1), expected)
@@ -106,11 +121,24 @@ def test_incident_bundle_is_authentic(sample):
     assert "Strongest receivers" in output
 
 
+def read_receiver_files(cluster, node):
+    return {path.name: path.read_bytes() for path in cluster.get_data_directory(node).iterdir()}
+
+
+@since_version_4
+def test_receiver_state(cluster, expected):
+    node = NodeId(Role.RECEIVER, 1)
+    owner = f"{node} of cluster {cluster.configuration.cluster_id}"
+    state = StateFile(read_receiver_files(cluster, node), owner, "another boot")
+    runs = state.read_wall_runs()
+    frames = [frame for run in runs for frame in range(run.first_frame, run.end_frame)]
+    assert frames == expected["unconfirmed_frames"]
+    assert state.saved_end_frame >= expected["to_frame"]
+    assert state.absences.live
+
+
 def test_receiver_matrix_and_measurement_log(cluster, expected):
-    files = {
-        path.name: path.read_bytes() for path in cluster.get_data_directory(RECEIVER).iterdir()
-    }
-    receiver = Receiver(cluster.configuration, 0, files, float)
+    receiver = Receiver(cluster.configuration, 0, read_receiver_files(cluster, RECEIVER), float)
     assert receiver.ingest.describe_setup().matrix_digest.hex() == expected["matrix_sha256"]
     frame = expected["to_frame"] - 1
     receiver.handle_message(
@@ -140,6 +168,10 @@ def test_gateway_index_is_rebuilt_from_the_log(cluster, expected, tmp_path):
             position = indexer.load_position(reader, database)
             while position.end_frame < end_frame:
                 position = indexer.index_batch(reader, database, position, end_frame)
+        if incident_id := expected.get("incident_id"):
+            incident = incidents.find_incident(reader, incident_id, end_frame)
+            assert incident.state == "acknowledged"
+            assert [action.note for action in incident.actions] == ["sample"]
         return [
             changes.read_changes(reader, frames.stop),
             licences.read_licences(reader, frames.stop, licences.LicenceQuery()),
@@ -151,5 +183,5 @@ def test_gateway_index_is_rebuilt_from_the_log(cluster, expected, tmp_path):
         ]
 
     answers = run_queries(tmp_path)
-    assert len(json.loads(answers[0])["changes"]) == 2
+    assert len(json.loads(answers[0])["changes"]) == expected.get("change_count", 2)
     assert json.loads(answers[2])["alerts"]
