@@ -17,6 +17,9 @@ writes its state file at every commit. One that just made it into its map can be
 
 **Not covered.** Recovery's frames cannot be stored in advance, and neither can anything on a failing disk. A
 receiver that restarts within a commit period of such an answer, and gets the measurement before it hears of the
-recovered map, acknowledges it.
+recovered map, acknowledges it. The map is right, and excludes the receiver explicitly. Two fixes were considered and
+not built. Storing every open frame of a silent radio as absent would leave its resends unacknowledged after a restart,
+for as long as the outage lasts. Storing each absence before its answer would make recovery wait for a disk write per request.
 
-**Tests.** In `tests/receiver/test_answers.py`, the four `test_measurement_that_missed_...`.
+**Tests.** In `tests/receiver/test_answers.py`, the four `test_measurement_that_missed_...`. Expected to fail:
+`test_measurement_that_missed_a_recovered_map_is_not_acknowledged_after_a_crash`.

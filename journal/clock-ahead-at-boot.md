@@ -17,8 +17,9 @@ offset, and the next boot converts the arrival times through the wall clock, all
 wall clock that was over 60 s behind the radio's is ignored, since it may never have been set.
 
 **Cost.** One more small write per commit while the time is unconfirmed. Correct, unconfirmed measurements become
-`invalid` if the reboot moves the wall clock forward by over 2 s, unless it was over 60 s behind. A backlog's frames
-can be used in the moment before its future frames arrive.
+`invalid` if the reboot sets a correct wall clock over 2 s ahead, since that looks like a clock that was ahead in both
+boots (see also `reboot-invalidated-correct-frames.md`). A backlog's frames can be used in the moment before its future
+frames arrive.
 
 **No fix exists if the reboot also corrects the clock.** Take a machine 4 s ahead that is down for 300 s, and a
 correct one that started 4 s later and is down for 296 s. They label, store and later observe exactly the same, and
@@ -27,4 +28,5 @@ no other node saw either. Excluding both would lose the frames of every outage w
 **Tests.** `test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing`,
 `test_backlog_of_a_radio_that_is_ahead_is_invalid_too`, `test_wall_clock_times_the_frames_of_another_boot`,
 `test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset`. Expected to fail:
-`test_early_frames_are_invalid_if_the_reboot_corrects_the_clock`.
+`test_early_frames_are_invalid_if_the_reboot_corrects_the_clock` and
+`test_correct_frames_stay_valid_if_the_reboot_sets_the_clock_ahead`.

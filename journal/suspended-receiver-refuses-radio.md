@@ -15,7 +15,10 @@ passed for a step of the radio's clock.
 **Cost.** A radio's first `future_frame` takes a round trip to the coordinator, or `link_timeout_ms`
 and a commit period without one. During an outage, a radio that is ahead and shows one of those signs is
 acknowledged and later `invalid`. A radio that drops every frame during a suspension that also stops the wall
-clock, and keeps its link, sends exactly what a stepped clock sends, and is refused.
+clock, and keeps its link, sends exactly what a stepped clock sends, and is refused until the cluster returns. No rule
+can accept it and refuse the stepped clock. Accepting both would tell a radio with a wrong clock nothing during an
+outage, and its early frames would make the correct ones `conflict`.
 
 **Tests.** `test_suspended_receiver_keeps_its_radios_backlog`,
-`test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster`.
+`test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster`. Expected to fail:
+`test_radio_is_accepted_after_a_suspension_that_drops_frames_and_stops_the_wall_clock`.

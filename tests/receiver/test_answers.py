@@ -4,9 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.protocol.fusion import Health, OpenFrames, Outcome
+from spectrum_watch.configuration import Timing
+from spectrum_watch.protocol.framing import encode_message
+from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Health, OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal, Setup, Skip
-from spectrum_watch.receiver.machine import SETUP_DELAY_S, STALLED_WRITE_S
+from spectrum_watch.receiver import commit
+from spectrum_watch.receiver.machine import COMMIT_SLACK_S, SETUP_DELAY_S, STALLED_WRITE_S
+from spectrum_watch.recovery.query import REPORT_UNORDERED, Query, State
 from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix
 from tests.receiver.driver import (
     CLOCK_FRAME,
@@ -89,6 +93,40 @@ def test_queued_requests_get_one_answer_without_the_saved_frames():
     newer = replace(create_request([7], saved_end_frame=6), sequence=2)
     answers = driver.deliver(AGGREGATOR, create_request([5, 6]), newer)
     assert [(item.sequence, list(item.payloads)) for item in answers] == [(2, [6, 7])]
+
+
+def test_answers_to_queued_requests_fit_the_size_limit_of_the_link():
+    driver, frames = Driver(), range(MAX_TASK_COUNT)
+    query = Query((0,), tuple(range(1, 101)), (State(0, REPORT_UNORDERED),) * 150)
+    driver.send_frames(*frames)
+    answers = driver.deliver(AGGREGATOR, create_request([*frames[1:], 900], query=query))
+    sizes = [len(encode_message(answer)) for answer in answers]
+    assert max(sizes) < 512 << 10 < sum(sizes)
+    assert [task_id for answer in answers for task_id in answer.payloads] == [*frames[1:]]
+    assert answers[-1].outcomes == {900: Outcome.DELAYED}
+
+
+def test_resend_that_exceeds_one_commit_is_acknowledged_within_the_period(monkeypatch):
+    monkeypatch.setattr(commit, "MAX_COMMIT_FRAME_COUNT", 100)
+    driver = Driver(timing=Timing())
+    driver.send_frames(*range(350))
+    replies = driver.commit()
+    for _ in range(3):
+        driver.now += COMMIT_SLACK_S
+        driver.machine.advance(driver.now)
+        writes, driver.machine.writes = driver.machine.writes, []
+        driver.machine.finish_commit(writes, None)
+        replies += driver.take_messages(RADIO)
+    assert [frame for reply in replies for frame in reply.frames] == [*range(350)]
+    assert driver.machine.commit_time > driver.now + COMMIT_SLACK_S
+
+
+def test_failing_disk_is_retried_once_per_period_however_long_the_resend(monkeypatch):
+    monkeypatch.setattr(commit, "MAX_COMMIT_FRAME_COUNT", 100)
+    driver = Driver(timing=Timing())
+    driver.send_frames(*range(350))
+    assert driver.commit("full") + driver.commit("full") == []
+    assert driver.machine.commit_time > driver.now + COMMIT_SLACK_S
 
 
 def test_task_that_precedes_its_frames_end_waits_without_an_outcome():
@@ -239,6 +277,18 @@ def test_measurement_that_missed_a_map_is_refused_after_a_restart(has_matrix):
     assert driver.send_frames(frame) + driver.commit() + driver.commit() + driver.commit() == []
     driver.deliver(AGGREGATOR, create_request([], frame + 1, clock_frame=frame + 500))
     assert driver.commit() == [Refusal(frame, "frame_closed")]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/acknowledged-after-map.md")
+def test_measurement_that_missed_a_recovered_map_is_not_acknowledged_after_a_crash():
+    driver = Driver()
+    driver.now += 5
+    driver.deliver(AGGREGATOR, create_request([], 10, unclosed_count=5))
+    driver.commit()
+    (answer,) = driver.deliver(AGGREGATOR, create_request([5], 10, unclosed_count=5))
+    assert answer.outcomes == {5: Outcome.WAITING}
+    driver.restart([RADIO])
+    assert Acknowledgement([5]) not in driver.send_frames(5) + driver.commit()
 
 
 def test_radio_is_read_without_delay_while_no_requests_arrive():

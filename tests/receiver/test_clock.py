@@ -2,9 +2,11 @@
 
 import pytest
 
-from spectrum_watch.protocol.fusion import Outcome
+from spectrum_watch.protocol.fusion import Answer, ClockProbe, ClockReply, Outcome
 from spectrum_watch.protocol.ingest import Skip
-from tests.peers import BAND
+from spectrum_watch.receiver.machine import Receiver
+from tests.peers import AGGREGATOR, BAND
+from tests.receiver.driver import create_request
 from tests.receiver.ingest_driver import IngestDriver
 
 
@@ -178,6 +180,63 @@ def test_early_frames_are_invalid_if_the_reboot_corrects_the_clock():
     assert reboot_before_the_probe(4, [4, 0]) is Outcome.INVALID
 
 
+@pytest.mark.xfail(strict=True, reason="journal/clock-ahead-at-boot.md shows that no fix exists")
+def test_correct_frames_stay_valid_if_the_reboot_sets_the_clock_ahead():
+    assert reboot_before_the_probe(0, [0, 4]) is Outcome.STORED
+
+
+def reboot_with_a_leading_radio(radio_offset_s, downtime_s=300):
+    """The radio's clock leads the wall clock by 10 s, and the next boot's wall clock is right."""
+    driver = IngestDriver()
+    driver.wall_clock_error_s = radio_offset_s - 10
+    frames = store_unconfirmed_frames(driver, 2, radio_offset_s)
+    driver.suspended_s, driver.now, driver.wall_clock_error_s = driver.now + downtime_s, 0.0, 0
+    driver.restart("second")
+    driver.commit()
+    return driver, frames
+
+
+@pytest.mark.parametrize("next_boot_id", [None, "second", "third"])
+@pytest.mark.parametrize("request_delay_s", [None, 0.005])
+@pytest.mark.parametrize(("offset_s", "expected"), [(0, Outcome.STORED), (10, Outcome.INVALID)])
+def test_radios_clock_decides_whether_the_previous_boots_wall_clock_was_behind(
+    offset_s, expected, request_delay_s, next_boot_id
+):
+    driver, frames = reboot_with_a_leading_radio(offset_s)
+    if request_delay_s:
+        driver.complete_probe()
+        driver.commit()
+    if next_boot_id:
+        driver.restart(next_boot_id)
+    frame = BAND.get_frame(driver.get_time() + offset_s)
+    for first_frame in (frame - 2000, frame - 1000):  # A commit falls within the resend.
+        driver.send_frames(*range(first_frame, first_frame + 1000))
+        driver.commit()
+    run_radio(driver, 2, offset_s, request_delay_s)
+    driver.complete_probe()
+    assert driver.ingest.classify_span(*frames) is expected
+    assert not driver.ingest.may_become_valid(*frames)
+
+
+def test_frames_that_are_still_in_the_future_after_the_reboot_stay_invalid():
+    driver, frames = reboot_with_a_leading_radio(10, downtime_s=1)
+    run_radio(driver, 2)
+    driver.complete_probe()
+    assert driver.ingest.classify_span(*frames) is Outcome.INVALID
+
+
+def test_frames_are_not_reported_invalid_before_the_radios_clock_has_decided():
+    driver, (frame, end_frame) = reboot_with_a_leading_radio(0)
+    receiver = Receiver(driver.configuration, 0, driver.files, driver.get_time, "second")
+    clock_frame = BAND.get_frame(driver.get_time())
+    request = create_request([frame], ranges=[(frame + 1, end_frame)], clock_frame=clock_frame)
+    for message in (request, ClockReply(ClockProbe(0, 0.0), request.progress.clock_time_ms)):
+        receiver.handle_message(AGGREGATOR, message, 0.0)
+    receiver.advance(0.0)
+    (answer,) = [message for _, message in receiver.outbox if type(message) is Answer]
+    assert answer.outcomes == {frame: Outcome.DELAYED, frame + 1: Outcome.DELAYED}
+
+
 def test_skip_of_a_clock_that_is_ahead_ends_at_the_first_request():
     driver = IngestDriver()
     driver.wall_clock_error_s = 4
@@ -271,6 +330,16 @@ def test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_clus
     driver.complete_probe()
     assert not driver.counters["refused_future_frame"]
     assert driver.has_frames(*range(*frames))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/suspended-receiver-refuses-radio.md")
+def test_radio_is_accepted_after_a_suspension_that_drops_frames_and_stops_the_wall_clock():
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    driver.complete_probe()
+    run_radio(driver, 2)
+    driver.suspended_s, driver.wall_clock_error_s = 5, -5
+    assert run_radio(driver, 4, request_delay_s=None) == 0
 
 
 def test_frame_that_awaits_the_recheck_is_not_reported_as_skipped():

@@ -9,6 +9,7 @@ import math
 from typing import NamedTuple
 
 from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.records import FrameRanges
 from spectrum_watch.receiver.clock import MAX_DRIFT
 
 RESOLUTION_S = 0.02
@@ -34,12 +35,18 @@ class Run(NamedTuple):
 
 
 class Arrivals:
-    def __init__(self, frame_period_s: float, runs: list[Run], wall_runs: list[Run]) -> None:
+    def __init__(
+        self, frame_period_s: float, runs: list[Run], wall_runs: list[Run], disputed: FrameRanges
+    ) -> None:
         """`wall_runs` are those of `runs` that are from another boot, timed by the wall clock."""
         self.runs = runs
         """Disjoint, in order of arrival. A run is removed once the cluster's clock confirms it."""
         self.early = FrameSet()
         """The frames of the early runs."""
+        self.disputed = FrameSet(disputed)
+        """Frames of another boot in which the radio's clock led the wall clock. Either was wrong,
+        so these are early only until `resolve_disputed_runs` has seen the radio's clock again."""
+        self._radio_offset_s = -math.inf
         self.is_checked = not runs
         """Whether every run has been compared with an upper bound of the cluster's time."""
         self._frame_period_s, self._wall_runs = frame_period_s, wall_runs
@@ -84,6 +91,7 @@ class Arrivals:
         self.is_checked = False
 
     def remove_frames(self, first_frame: int, end_frame: int) -> None:
+        self.disputed.remove_range(first_frame, end_frame)
         if any(run.first_frame < end_frame and first_frame < run.end_frame for run in self.runs):
             self.runs = [
                 part
@@ -104,15 +112,35 @@ class Arrivals:
         for index, run in enumerate(self.runs):
             if run.offset_s is not None or run.is_early:
                 continue
-            bounds = [((run.end_frame - 1) * self._frame_period_s - now, now)]
+            min_offset_s = (run.end_frame - 1) * self._frame_period_s - now
+            bounds = [(min_offset_s, now)]
             for first_frame, end_frame, lead_s, wall_time, _ in self._wall_runs:
                 is_same_run = first_frame <= run.first_frame < end_frame
                 if is_same_run and lead_s is not None and lead_s <= MAX_CLOCK_JUMP_S:
                     offset_s = lead_s + wall_offset_s - REBOOT_ERROR_S
                     bounds.append((offset_s, min(wall_time - wall_offset_s, now)))
+                    if lead_s > REBOOT_ERROR_S and min_offset_s <= wall_offset_s:
+                        self.disputed.add_range(run.first_frame, run.end_frame)
             offset_s, measured_at = max(bounds, key=lambda item: item[0] + MAX_DRIFT * item[1])
             self.runs[index] = run._replace(offset_s=offset_s, measured_at=measured_at)
         self._wall_runs = []
+
+    def resolve_disputed_runs(self, radio_offset_s: float) -> bool:
+        """Limit their offsets by the radio's, once that is steady. Return whether it did.
+
+        `radio_offset_s` is the largest since the last call. It grows during a resend.
+        """
+        if not self.disputed.range_count or radio_offset_s == -math.inf:
+            return False
+        previous_offset_s, self._radio_offset_s = self._radio_offset_s, radio_offset_s
+        if abs(radio_offset_s - previous_offset_s) > MAX_BURST_GAP_S:
+            return False
+        for index, run in enumerate(self.runs):
+            if run.first_frame in self.disputed:
+                offset_s = math.inf if run.offset_s is None else run.offset_s
+                self.runs[index] = run._replace(offset_s=min(offset_s, radio_offset_s))
+        self.disputed = FrameSet()
+        return True
 
     def check_runs(self, max_offset_s: float, is_upper_bound: bool, now: float) -> None:
         """Confirm the runs up to `max_offset_s`. If `is_upper_bound`, the others are early.

@@ -42,6 +42,10 @@ class GroupCommit:
         self._previous_link_frames: set[int] = set()
         """Unwritten frames that the radio's current link has not sent. They get no answer."""
 
+    @property
+    def is_batch_full(self) -> bool:
+        return any(len(item.writing) >= MAX_COMMIT_FRAME_COUNT for item in self._committing)
+
     def start_link(self) -> None:
         generations = self._store.generations
         self._previous_link_frames = {frame for item in generations for frame in item.unwritten}

@@ -92,7 +92,9 @@ class Ingest:
         owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
         self._state_file = state = StateFile(files, owner, boot_id)
         self._store = MeasurementStore(band, files, owner, state.exists)
-        self._arrivals = Arrivals(self._frame_period_s, state.read_runs(), state.read_wall_runs())
+        self._arrivals = Arrivals(
+            self._frame_period_s, state.read_runs(), state.read_wall_runs(), state.disputed
+        )
         self.absences = Absences(state.absences)
         self._commit = GroupCommit(
             configuration, self._store, self.absences, reply, self._refuse_frame, counters
@@ -145,6 +147,11 @@ class Ingest:
     def is_clock_checked(self) -> bool:
         """Whether it is known which measurements came before their frames. Tasks wait for this."""
         return self._arrivals.is_checked
+
+    @property
+    def has_commit_backlog(self) -> bool:
+        """Whether a working disk could take more measurements than the last commit had room for."""
+        return self._commit.is_batch_full and self._disk_error is None
 
     @property
     def is_radio_ahead(self) -> bool:
@@ -326,6 +333,10 @@ class Ingest:
         """Return whether the frame may be in a log that cannot be read, or lacks its matrix."""
         return frame < self._restart_frame and self._store.has_unindexed_log
 
+    def may_become_valid(self, start: int, end: int) -> bool:
+        """Return whether the radio's clock has yet to show if any of these frames was early."""
+        return bool(self._arrivals.disputed.intersect_range(start, end).range_count)
+
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
         if self._closed.intersect_range(start, end).count_frames() == end - start:
@@ -370,7 +381,7 @@ class Ingest:
             # The arrival times must be on disk before their measurements.
             wall_offset_s = self.clock.get_wall_offset(now)
             writes += self._state_file.prepare_writes(
-                self._arrivals.runs, wall_offset_s, absences, self.saved_end_frame
+                self._arrivals, wall_offset_s, absences, self.saved_end_frame
             )
         return writes + log_writes
 
@@ -474,8 +485,10 @@ class Ingest:
 
     def _update_clock(self, now: float) -> None:
         self.clock.update_estimates(self._radio_offset_s + self._frame_period_s, now)
-        self._radio_offset_s = -math.inf
         self._arrivals.bound_unknown_offsets(self.clock.get_wall_offset(now), now)
+        if self._arrivals.resolve_disputed_runs(self._radio_offset_s):
+            self._check_arrivals(now)
+        self._radio_offset_s = -math.inf
         started_at = self.clock.recheck_started_at
         if started_at is not None and now - started_at > self._link_timeout_s:
             self.clock.cancel_recheck(is_bound_valid=self._has_radio_stepped(now))

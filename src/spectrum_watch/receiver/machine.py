@@ -4,7 +4,7 @@ Aggregators get only `Answer` (score terms and proposals) and `Health` (a finger
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -56,11 +56,28 @@ EXPECTED_COMMIT_COUNT = 2
 READ_AHEAD_COUNT = 128
 """Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
 
+MAX_BATCH_BYTES = 256 << 10
+"""Of the payloads in one `Answer`. The rest of the link's size limit is for ids and outcomes."""
+
 _ROUNDING_S = 1e-6
 _GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 _OpenTask = tuple[NodeId, int, Task]
 """The aggregator that asked, the first frame, and the task."""
+
+
+def _create_answers(
+    sequence: int, payloads: dict[int, bytes], outcomes: dict[int, Outcome]
+) -> Iterator[Answer]:
+    """Keep the order of `payloads`. An aggregator reads a message's outcomes after its payloads."""
+    batch: dict[int, bytes] = {}
+    size = 0
+    for task_id, payload in payloads.items():
+        if batch and size + len(payload) > MAX_BATCH_BYTES:
+            yield Answer(sequence, batch)
+            batch, size = {}, 0
+        batch[task_id], size = payload, size + len(payload)
+    yield Answer(sequence, batch, outcomes or None)
 
 
 class Receiver(StateMachine):
@@ -269,8 +286,8 @@ class Receiver(StateMachine):
                 )
         self._answer_tasks(tasks, now, were_held=False)
         for aggregator, (payloads, outcomes) in self._answers.items():
-            answer = Answer(self._sequences[aggregator], payloads, outcomes or None)
-            self.outbox.append((aggregator, answer))
+            for answer in _create_answers(self._sequences[aggregator], payloads, outcomes):
+                self.outbox.append((aggregator, answer))
             self._lacks_measurements = not PROVISIONAL_OUTCOMES.issuperset(outcomes.values())
         self._answers.clear()
         if self._requester and self.ingest.clock.start_probe(now - self.slew_s):
@@ -294,6 +311,8 @@ class Receiver(StateMachine):
             self.ingest.absences.expected = self._predict_absences(now)
             self.writes = self.ingest.start_commit(now - self.slew_s)
             self.is_committing = bool(self.writes)
+            if self.ingest.has_commit_backlog:
+                self.commit_time = now
         elif self.is_committing and now >= self._maintained_at + self._commit_period_s:
             self._is_write_stalled = now >= self.commit_time + STALLED_WRITE_S
             self.ingest.inspect_radio(now - self.slew_s)
@@ -368,7 +387,10 @@ class Receiver(StateMachine):
                 self._tasks.append(item)
                 continue
             outcome = ingest.classify_span(frame, frame + task.frame_count)
-            if outcome is Outcome.WAITING:
+            if outcome is Outcome.INVALID:
+                if ingest.may_become_valid(frame, frame + task.frame_count):
+                    outcome = Outcome.DELAYED
+            elif outcome is Outcome.WAITING:
                 outcome = self._classify_wait(frame, now)
                 if task.is_live:
                     self._held.append(item)

@@ -11,8 +11,9 @@ import zlib
 import msgspec
 from msgspec.structs import replace
 
+from spectrum_watch.protocol.records import FrameRanges
 from spectrum_watch.receiver.absences import StoredAbsences
-from spectrum_watch.receiver.arrivals import Run
+from spectrum_watch.receiver.arrivals import Arrivals, Run
 from spectrum_watch.receiver.storage import FORMAT_VERSION, Files, Write, check_identity
 
 STATE_FILES = ("state-0", "state-1")
@@ -30,6 +31,7 @@ class _State(_Identity):
     runs: tuple[Run, ...] = ()
     wall_offset_s: float | None = None
     """The wall clock minus the monotonic clock of `runs`."""
+    disputed: FrameRanges = ()
     absences: StoredAbsences = msgspec.field(default_factory=StoredAbsences)
     saved_end_frame: int = 0
     """It causes no write by itself. A silent radio's `absences` change at every commit."""
@@ -67,6 +69,10 @@ class StateFile:
         return self._stored.absences
 
     @property
+    def disputed(self) -> FrameRanges:
+        return self._stored.disputed
+
+    @property
     def saved_end_frame(self) -> int:
         return self._stored.saved_end_frame
 
@@ -90,10 +96,20 @@ class StateFile:
         return [run._replace(offset_s=None) for run in self._stored.runs]
 
     def prepare_writes(
-        self, runs: list[Run], wall_offset_s: float, absences: StoredAbsences, saved_end_frame: int
+        self,
+        arrivals: Arrivals,
+        wall_offset_s: float,
+        absences: StoredAbsences,
+        saved_end_frame: int,
     ) -> list[Write]:
-        boot_id = self._boot_id if runs else ""
-        state = replace(self._stored, boot_id=boot_id, runs=tuple(runs), absences=absences)
+        runs = tuple(arrivals.runs)
+        state = replace(
+            self._stored,
+            boot_id=self._boot_id if runs else "",
+            runs=runs,
+            disputed=arrivals.disputed.list_ranges(),
+            absences=absences,
+        )
         stored_s = math.inf if state.wall_offset_s is None else state.wall_offset_s
         if runs and abs(wall_offset_s - stored_s) > WALL_OFFSET_RESOLUTION_S:
             state = replace(state, wall_offset_s=wall_offset_s)
