@@ -44,7 +44,7 @@ compares the maps' hashes through the last record that holds one, and any other 
 
 ## Changes to `chaos` by this page's first author
 
-An independent tester (a model) judged these. Their repairs have had no independent check.
+An independent tester (a model) judged these. A third model found their repairs (6f100d7) sound.
 
 | Change | Verdict and repair |
 |---|---|
@@ -53,3 +53,35 @@ An independent tester (a model) judged these. Their repairs have had no independ
 | Recovery ignored "expires on" | **Weaker:** an expired certificate has the same line. The date must be after today |
 | Recovery ignored "unlike most of its region" | **Weaker,** and removed. The report behind it was true: `faulty` gives receiver-11 a spur on channel N // 3, which is 170 of 512. `test_radio_fault_is_expected_only_if_the_scenario_has_it` shows that the diagnostics name only faulty radios |
 | In `faulty`, any receiver could report invalid or repeated data | **Weaker** in the same way, found during the repair. Only the injected fault passes, at its own receiver |
+
+## Changes after 12e7d0a, up to 873ba69
+
+Checked by a model that wrote none of them. Nobody else has checked its own repairs.
+
+| Change | Verdict |
+|---|---|
+| 3f9d162: a leakage test got random column signs | **Weaker:** the original matrices were no longer tested. Both are now, and neither band is over-full |
+| 084cca8: with 200 ms frames, 6 of 8 spurs suffice | **Weaker** than naming each within 25 s, which fails at 200 and 250 ms. Both are now expected failures. The journal's impossibility argument covers neither |
+| Crowded coherent bands: the first three frames did not count | No longer necessary, so removed |
+| d88a68e: simulated radios get the servers' priority | Sound. No limit changed, and the offered load can only rise. Runs as root before and after it are not comparable |
+| f1caef4: `chaos` ignores "not connected" | Sound. The line is new, and each receiver's state is judged as before |
+| Destroyed receiver: the test also quarantines | Sound. The bug was that no command closed its frames. Retirement alone still does not, and the test asserts that |
+| Merged range: the test supplies `closed` | Sound. `test_backfill.py` fails if a coordinator omits it |
+| Long incident lists: 1,500 incidents replace a patched limit | Sound. It fails without the fix, as does the cursor's bound |
+| Retired receivers, region filters, a licence's wide range beside its centre | Sound. They asserted the bugs, and now assert the opposite |
+| Mutant `recovery-without-round`, new seeds | Sound: seeds that must fail |
+| `Health` is compared without `unix_time` | Sound. The time does not depend on measured values |
+| `Fleet.solve_stream` uses the lookahead | Sound. The coordinator does too, and channels are compared as before |
+| Other removed expected-failure marks; drivers, fixtures and format samples | No assertion is weaker |
+
+## Can the regression tests fail?
+
+The same model undid fixes in 43 ways, mostly in `up`'s monitors, `status`, the gateway and the clients. The related
+tests caught 38. The other five now fail these tests:
+
+| Undone line | New test |
+|---|---|
+| The gateway's bound on when a holder read its clock (two ways) | `test_late_clock_is_reported_only_after_a_recently_answered_query` |
+| `status` reports certificates without TLS | `test_status_reports_the_signing_certificate_without_tls` |
+| A holder with a leader rules out a stall | `test_holder_with_a_leader_rules_out_a_stall` |
+| Heartbeats during a slow alert query | `test_stream_sends_heartbeats_during_a_slow_query` |
