@@ -33,8 +33,12 @@ fill a sub-band's eight rows.
 sub-bands nearly every frame takes one more iteration, of about 2 KB per answer (calculated).
 
 **Limits.** The reference's status still assumes independent scores. The noise test takes a receiver's noise to be
-white. With two entries per column, 32 receivers cannot tell 150 equal channels from noise, and 4 of 200 frames of 30
-channels were `saturated`.
+white. The audit now also [measures exact terms](idle-votes-saturated-sparse-matrices.md).
+
+**Open.** With two entries per column and 32 receivers, 150 equal channels are often `ok`. Their dispersion is 2.0 ± 0.9
+standard errors, which equals the allowance, and an empty band's is −0.5 ± 0.9. Exact terms did not help: no channel stands out.
+The allowance cannot fall, since a dozen channels just under the threshold add up to 1. The expected failure is
+`test_150_equal_channels_are_saturated_with_two_entries_per_column_and_32_receivers`.
 
 **Tests.** `tests/recovery/test_audit.py`; `test_empty_band_with_sub_band_matrices_is_not_saturated` and
 `test_band_of_150_channels_is_saturated_with_two_entries_per_column` in `tests/recovery/test_coherent_matrices.py`.

@@ -63,13 +63,33 @@ def test_band_of_100_channels_is_saturated(family):
     assert count_unsaturated_frames(world, create_matrices(world), 8) == 0
 
 
-def test_band_of_150_channels_is_saturated_with_two_entries_per_column():
-    world = World(3, wide_area_count=150, wide_area_db=(10, 60))
+def create_two_entry_matrices(world):
     matrices = create_matrices(world)
     mask = np.broadcast_to(np.arange(64)[:, None] < 2, matrices.shape)
     matrices *= np.random.default_rng(0).permuted(mask, axis=1)
     matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
-    assert count_unsaturated_frames(world, matrices, 40) == 0
+    return matrices
+
+
+def test_band_of_150_channels_is_saturated_with_two_entries_per_column():
+    world = World(3, wide_area_count=150, wide_area_db=(10, 60))
+    assert count_unsaturated_frames(world, create_two_entry_matrices(world), 40) == 0
+
+
+def test_band_of_30_channels_is_ok_with_two_entries_per_column():
+    """In these frames, the votes of idle channels imply terms that would explain the residual."""
+    world = World(3, wide_area_count=30, wide_area_db=(20, 30), hop_period=3)
+    matrices = create_two_entry_matrices(world)
+    fleet, frames = Fleet(matrices), create_frames(world, matrices, 91)[0][[52, 87, 90]]
+    assert not any(fleet.solve(frame).occupancy.saturated for frame in frames)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/sub-band-matrices-are-saturated.md"
+)
+def test_150_equal_channels_are_saturated_with_two_entries_per_column_and_32_receivers():
+    world = World(3, 32, wide_area_count=150, wide_area_db=(20, 20), hop_period=3)
+    assert count_unsaturated_frames(world, create_two_entry_matrices(world), 20) == 0
 
 
 def test_empty_band_with_sub_band_matrices_is_not_saturated():

@@ -7,7 +7,8 @@ measured instead: receivers are independent, so it is the sum of their own weigh
 A structure that the matrices share, such as sub-bands, also moves idle scores together. So before
 such a frame counts as crowded, an *audit* repeats the test with scans that allow for any structure
 (`kernels/audit.py`). Studentized terms show emitters within a sub-band. The difference from a scan
-of noise shows a sub-band with excess power. An audit is an iteration that changes only the status.
+of noise shows a sub-band with excess power. The audit also measures the best-voted channels' terms,
+which their votes overstate. An audit is an iteration that changes only the status.
 """
 
 import math
@@ -30,10 +31,11 @@ from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.kernels.algebra import Floats
 from spectrum_watch.recovery.kernels.results import describe_others
 from spectrum_watch.recovery.kernels.spread import CLIP_SIGMA
-from spectrum_watch.recovery.kernels.votes import SCAN_TYPE
+from spectrum_watch.recovery.kernels.votes import SCAN_TYPE, Votes
 from spectrum_watch.recovery.query import (
     MAX_SKETCH_COUNT,
     REPORT_SCAN,
+    REPORT_UNORDERED,
     SCAN_OF_NOISE,
     SCAN_STUDENTIZED,
     SCAN_WITHOUT_STEPS,
@@ -45,7 +47,11 @@ from spectrum_watch.recovery.statistics import Shape
 
 _PROBE_COUNT = 8
 _AUDIT_FRACTION = 1 / 4
-_AUDIT_SCANS = SCAN_STUDENTIZED, SCAN_WITHOUT_STEPS, SCAN_WITHOUT_STEPS | SCAN_OF_NOISE
+_AUDIT_SCANS = (
+    SCAN_STUDENTIZED, SCAN_WITHOUT_STEPS | REPORT_UNORDERED, SCAN_WITHOUT_STEPS | SCAN_OF_NOISE
+)  # fmt: skip
+_MEASURED_PER_PROJECTION = 2
+"""The audit measures this many unlisted channels per projection."""
 _LOWERED_PER_FITTED_COUNT = 2
 
 
@@ -72,7 +78,7 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
         return assess_crowding(shape, count, measure_spread(deviations), share, VOTE_SENSITIVITY)
 
     def assess_scan(
-        iteration: Iteration, index: int, max_variance: float, imbalance: float = 0.0
+        iteration: Iteration, index: int, terms: Floats, max_variance: float, imbalance: float = 0.0
     ) -> Crowding:
         # Votes show the variance of the terms, except for the heavy tail of sparse matrices.
         sparsity = max(item.decode_evidence(shape).sparsity for item in searches)
@@ -84,28 +90,43 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
         # Wider idle terms hide emitters, so finding none says less.
         return result._replace(evidence=max(result.evidence, result.evidence / min_variance))
 
-    crowding = assess_scan(scanned, index, compute_max_variance_ratio(shape, size))
+    max_variance = compute_max_variance_ratio(shape, size)
+    crowding = assess_scan(scanned, index, terms, max_variance)
     if not crowding.is_saturated and crowding.evidence <= 0:
         return crowding
-    query = _create_audit_query(shape, channels)
-    audit = next((item for item in iterations if item.query == query), None)
-    if audit is None:
-        return query
-    if not audit.decode_evidence(shape).has_common_structure:
+    if (audit := _find_audit(iterations, channels)) is None:
+        return _create_audit_query(shape, channels, votes)
+    audit_evidence = audit.decode_evidence(shape)
+    terms = audit_evidence.table.terms[1, len(audit.query.ordered_candidates) :]
+    if not audit_evidence.has_common_structure:
         # A studentized term of a sparse column shows little of an emitter.
-        return assess_scan(audit, 1, compute_max_variance_ratio(shape, size))
-    return assess_scan(audit, 0, math.inf, measure_imbalance(shape, size, _subtract_noise(audit)))
+        return assess_scan(audit, 1, terms, max_variance)
+    imbalance = measure_imbalance(shape, size, _subtract_noise(audit))
+    return assess_scan(audit, 0, terms, math.inf, imbalance)
 
 
-def _create_audit_query(shape: Shape, channels: list[int]) -> Query:
-    """Fit `channels`. Other candidates only add sketches, which an empty band would lack."""
-    probes = range(0, shape.channel_count, -(-shape.channel_count // _PROBE_COUNT))
-    candidates = list(dict.fromkeys([*channels, *probes]))[: shape.projection_count - 1]
+def _find_audit(iterations: Sequence[Iteration], channels: list[int]) -> Iteration | None:
+    audits = (item for item in iterations if item.query.is_audit)
+    return next((a for a in audits if _list_fitted_channels(a.query)[0] == set(channels)), None)
+
+
+def _create_audit_query(shape: Shape, channels: list[int], votes: Votes) -> Query:
+    """Fit `channels`, and measure the others with the highest `votes`.
+
+    The other ordered candidates only add sketches, which an empty band would lack.
+    """
+    ranking = np.argsort(votes, kind="stable")[::-1]
+    count = min(_MEASURED_PER_PROJECTION * shape.projection_count, shape.channel_count // 4)
+    measured = ranking[~np.isin(ranking, channels)][:count].tolist()
+    others = np.delete(np.arange(shape.channel_count), [*channels, *measured])
+    probes = others[:: len(others) // _PROBE_COUNT + 1].tolist()
+    candidates = [*channels, *probes][: shape.projection_count - 1]
     states = tuple(State((1 << len(channels)) - 1, REPORT_SCAN | flags) for flags in _AUDIT_SCANS)
     width = find_width(shape.projection_count, _AUDIT_FRACTION)
     return Query(
-        tuple(candidates), (), states, width.threshold_code, width.rice_bits, MAX_SKETCH_COUNT
-    )
+        tuple(candidates), tuple(measured), states, width.threshold_code, width.rice_bits,
+        MAX_SKETCH_COUNT,
+    )  # fmt: skip
 
 
 def _measure_votes(iteration: Iteration, index: int) -> tuple[Floats, float]:
