@@ -18,7 +18,8 @@ waits too. Over 25 onsets of 20 `crowded` frames, each after 30 of `mixed` (seed
 | `mixed` frames that wait | 28% | 7.6% | 0.5% | 0 | 0 |
 
 The cost is that wait: usually a few frames, and at most 12 or 0.5 s. With 32 receivers, 532 instead of 377 of 750
-`co-sited` frames were `saturated`; most of their channels are unlisted there. The tests are in
+`co-sited` frames were `saturated`; most of their channels are unlisted there. A review on other frames found 208 before and 291 now, where the
+reference has 378. In the 83 that changed, the maps list 7 of 30 channels, and the others hold 52% of the residual power at the median. The tests are in
 `tests/coordinator/test_status_decider.py`, and `test_crowded_band_is_saturated_from_its_first_frame`.
 
 **Open: a crowded burst of a few frames, and crowding with about 20 contributors.** The measurements do not hold the

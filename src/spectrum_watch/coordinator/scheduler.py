@@ -139,6 +139,7 @@ class Scheduler:
     def take_records(self, cluster_time: float, now: float) -> list[MapRecord]:
         """Remove the frames at the head that are finished and have ended. Return their records."""
         self.solver.statuses.pool_live_results(self._jobs, now)
+        self.solver.statuses.pool_recovery_results(self._recovery_jobs, now)
         get_record = partial(self.solver.statuses.get_final_record, now=now)
         for job in self._recovery_jobs:
             if (record := get_record(job)) and job.roster == self.backfill.get_roster(job.frame):

@@ -183,9 +183,9 @@ class Solver:
         if may_end() and (count != exchange.evaluated_count or job.result is None):
             self._evaluate_answers(job, awaited, is_early=False)
         if job.result and may_end():
-            self._finish_job(job, job.result, now)
+            self._finish_job(job, job.result)
 
-    def _finish_job(self, job: Job, result: Occupancy, now: float) -> None:
+    def _finish_job(self, job: Job, result: Occupancy) -> None:
         """Set `job.record`, unless the healthy receivers that it lacks must be awaited."""
         budget, healthy = self._mismatch_budget, self._get_healthy_receivers()
         first, contributors = job.exchanges[0].replies, job.replies.contributors
@@ -200,7 +200,7 @@ class Solver:
         budget.note_map(contributors, probability)
         self.wait_budget.note_map(contributors)
         job.record = job.create_map(result, contributors, self._routing.connected)
-        self.statuses.add_result(job, result, now)
+        job.unpooled_result = result
         self.abandon_attempt(job)
 
     def _get_healthy_receivers(self) -> int:

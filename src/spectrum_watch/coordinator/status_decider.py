@@ -1,4 +1,12 @@
-"""Sets each solved frame's status, and delays a frame whose status later ones decide. No I/O."""
+"""Sets each solved frame's status, and delays a frame whose status later ones decide. No I/O.
+
+Crowding evidence is pooled in frame order, although frames finish in any order. The live frames and
+each range in recovery are separate *runs*, so a status depends only on nearby frames.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -8,43 +16,85 @@ from spectrum_watch.recovery.lookahead import MAX_UNDECIDED_COUNT, CrowdingLooka
 from spectrum_watch.recovery.occupancy import Occupancy
 
 MAX_DELAY_S = 0.5
+MAX_GAP_FRAME_COUNT = MAX_UNDECIDED_COUNT
+"""A run continues across this many frames without a map."""
+MAX_RUN_COUNT = 32
+
+
+@dataclass(slots=True, eq=False)
+class _Run:
+    end_frame: int
+    lookahead: CrowdingLookahead[Job] = field(default_factory=CrowdingLookahead)
 
 
 class StatusDecider:
     def __init__(self, frame_period_s: float, last_record: MapRecord | None) -> None:
-        self._lookaheads = CrowdingLookahead[Job](), CrowdingLookahead[Job]()
-        """For the live frames, and for those in recovery."""
+        self._live_run = _Run(last_record.end_frame if last_record else 0)
         if last_record and last_record.status is Status.SATURATED:
-            for lookahead in self._lookaheads:
-                lookahead.monitor.resume_saturation()
+            self._live_run.lookahead.monitor.resume_saturation()
+        self._runs: deque[_Run] = deque(maxlen=MAX_RUN_COUNT)
+        """Those that recovery may continue, the most recently used first."""
         self._timeout_s = 0.0
         if frame_period_s < MAX_DELAY_S:
             self._timeout_s = min(MAX_UNDECIDED_COUNT * frame_period_s, MAX_DELAY_S)
 
-    def add_result(self, job: Job, result: Occupancy, now: float) -> None:
-        """Take the `result` of `job`. Only a frame in recovery is pooled at once."""
-        if job.is_recovery:
-            self._pool_result(job, result, now)
-        else:
-            job.unpooled_result = result
-
     def pool_live_results(self, jobs: list[Job], now: float) -> None:
-        """Pool the finished `jobs` at the head. A backlog finishes far from its frames' order."""
+        """Pool the finished `jobs` at the head."""
         for job in jobs:
             if job.record is None:
+                self._await_job(self._live_run, job, now)
                 break
-            if result := job.unpooled_result:
-                job.unpooled_result = None
-                self._pool_result(job, result, now)
+            if job.unpooled_result:
+                if job.frame - self._live_run.end_frame > MAX_GAP_FRAME_COUNT:
+                    self._runs.appendleft(self._live_run)
+                    self._live_run = self._create_run(job.frame)
+                self._pool_result(self._live_run, job, job.unpooled_result, now)
 
-    def _pool_result(self, job: Job, result: Occupancy, now: float) -> None:
+    def pool_recovery_results(self, jobs: list[Job], now: float) -> None:
+        """Pool the finished `jobs` that follow no unfinished frame."""
+        blocked_frame = -1
+        for job in sorted(jobs, key=attrgetter("frame")):
+            if job.frame <= blocked_frame:
+                blocked_frame = job.end_frame + MAX_GAP_FRAME_COUNT
+            elif job.unpooled_result:
+                if run := self._find_run(job.frame):
+                    self._runs.remove(run)
+                self._runs.appendleft(run or self._create_run(job.frame))
+                self._pool_result(self._runs[0], job, job.unpooled_result, now)
+            elif job.record is None and not job.is_range:
+                blocked_frame = job.end_frame + MAX_GAP_FRAME_COUNT
+                if run := self._find_run(job.frame):
+                    self._await_job(run, job, now)
+
+    def _find_run(self, frame: int) -> _Run | None:
+        runs = [run for run in self._runs if 0 <= frame - run.end_frame <= MAX_GAP_FRAME_COUNT]
+        return max(runs, key=attrgetter("end_frame"), default=None)
+
+    def _create_run(self, frame: int) -> _Run:
+        """A short run has too little evidence of its own, so it starts from the latest levels."""
+        run, latest_runs = _Run(frame), [self._live_run, *self._runs][:2]
+        level = max(item.lookahead.monitor.level for item in latest_runs)
+        run.lookahead.monitor.resume_after_gap(level)
+        return run
+
+    def _await_job(self, run: _Run, job: Job, now: float) -> None:
+        """Suspend the timeouts of `run` while `job`, the next frame of a backlog, is unsolved."""
+        if job.is_bulk and job.frame == run.end_frame:
+            for item in run.lookahead.undecided:
+                item.status_deadline = now + self._timeout_s
+
+    def _pool_result(self, run: _Run, job: Job, result: Occupancy, now: float) -> None:
         """Update the records of `job`, whose `result` this is, and of the undecided jobs."""
-        job.status_deadline = now + self._timeout_s
-        for item in self._lookaheads[job.is_recovery].add_frame(job, result):
+        job.unpooled_result, job.status_deadline = None, now + self._timeout_s
+        run.end_frame, undecided = job.end_frame, run.lookahead.undecided
+        candidates = [*undecided, job]
+        for item in run.lookahead.add_frame(job, result):
             assert item.record is not None
             item.record = replace(item.record, status=Status.SATURATED)
+        for item in candidates:
+            if item not in undecided:
+                item.status_deadline = now
 
     def get_final_record(self, job: Job, now: float) -> MapRecord | None:
         """Return `job`'s record, unless it has none or may still become `saturated`."""
-        undecided = self._lookaheads[job.is_recovery].undecided
-        return None if now < job.status_deadline and job in undecided else job.record
+        return None if job.unpooled_result or now < job.status_deadline else job.record

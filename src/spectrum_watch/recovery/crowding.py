@@ -209,8 +209,8 @@ class CrowdingMonitor:
         self._level = 0.0
 
     @property
-    def has_evidence(self) -> bool:
-        return self._level > 0
+    def level(self) -> float:
+        return self._level
 
     def expect_onset(self) -> None:
         """Start the sum above 0, so that one weak frame does not hide a likely change."""
@@ -219,6 +219,10 @@ class CrowdingMonitor:
     def resume_saturation(self) -> None:
         """Continue after a `saturated` map whose accumulated evidence another coordinator had."""
         self._level = _MAX_LEVEL
+
+    def resume_after_gap(self, level: float) -> None:
+        """Start from the `level` of distant frames. It raises no alarm without new evidence."""
+        self._level = min(level, _ALARM_LEVEL)
 
     def classify_frame(self, occupancy: _Frame) -> _Frame:
         """Add a solved frame's evidence, and return the frame with its final status."""

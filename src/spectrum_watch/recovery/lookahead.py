@@ -1,7 +1,7 @@
 """Decides a frame's status with the frames after it.
 
 In a small roster the pooled evidence of `crowding.py` needs several frames to reach its alarm. The
-band has then been crowded since that evidence last left 0, so those frames are `saturated` too.
+band has then been crowded since that evidence's last minimum, so those frames are `saturated` too.
 """
 
 import math
@@ -13,6 +13,8 @@ from spectrum_watch.recovery.occupancy import Occupancy
 
 MAX_UNDECIDED_COUNT = 12
 _MIN_LEVEL_STEP_DB = 3.0
+_MAX_CLEAR_LEVEL = 6.0
+"""A crowded band's evidence can fall below the alarm level for a frame or two, but not this far."""
 
 Key = TypeVar("Key")
 
@@ -23,15 +25,20 @@ class CrowdingLookahead(Generic[Key]):
         self.undecided: deque[Key] = deque(maxlen=MAX_UNDECIDED_COUNT)
         """The latest frames, which are `ok` unless a later call returns them."""
         self._level_db = -math.inf
+        self._min_level = math.inf
+        """The monitor's lowest level since the last `saturated` frame."""
 
     def add_frame(self, key: Key, occupancy: Occupancy) -> list[Key]:
         """Add a solved frame. Return the frames that are now known to be `saturated`."""
+        self._min_level = min(self._min_level, self.monitor.level, _MAX_CLEAR_LEVEL)
         if occupancy.residual_level_db >= self._level_db + _MIN_LEVEL_STEP_DB:
             self.monitor.expect_onset()
         self._level_db = occupancy.residual_level_db
         is_saturated = self.monitor.classify_frame(occupancy).saturated
         saturated = [*self.undecided, key] if is_saturated else []
-        if is_saturated or not self.monitor.has_evidence:
+        if is_saturated:
+            self._min_level = math.inf
+        if self.monitor.level <= self._min_level:
             self.undecided.clear()
         else:
             self.undecided.append(key)
