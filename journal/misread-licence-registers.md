@@ -38,4 +38,6 @@ Later testers (models) found five more. Each is now refused, and is a case of th
 | `low` and `high` beside an assigned frequency licensed the whole band | Only `range` was compared with it | Every layout is read and compared |
 | A frequency within 1% of a band's centre licensed the band | That passed for rounding | Rounding is at most 5 kHz |
 
-An end column with a name in another language is still only reported as ignored.
+Common German, French, Spanish, Italian, Portuguese and Dutch names of an end column are compared too. One with any other
+name is only reported as ignored: its dates can equally be issue or inspection dates, and refusing those would refuse valid
+registers. One case of `test_past_end_date_in_another_language_is_refused` is expected to fail.

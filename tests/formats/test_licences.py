@@ -223,6 +223,11 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,f MHz,State\nA,1,Pending approval\n", "'State'"),
         ("id,f MHz,Licence active\nA,1,No\n", "'Licence active'"),
         ("id,min MHz,max MHz,assigned MHz,bw kHz\nA,406,470,433.5,12.5\n", "lies within"),
+        ("id,low MHz,high MHz,assigned frequency\nA,406,470,433.5\n", "lies within"),
+        ("id,low MHz,high MHz,f MHz\nA,406,470,433.5 433.7\n", "not a frequency"),
+        ("id,low MHz,high MHz,frequency\nA,,,433.5\n", "is empty"),
+        ("id,f MHz,Licensed to\nA,1,December 2020\n", "'Licensed to'"),
+        ("id,f MHz,Station end date\nA,1,2020\n", "'Station end date'"),
         ("id,low MHz,high MHz,range MHz\nA,406,470,433.5-433.6\n", "lies within"),
         ("id,range MHz,frequency MHz\nA,87.5-108,97.9\n", "lies within"),
         ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
@@ -277,6 +282,51 @@ def test_holder_that_starts_with_a_number_sign_is_no_comment():
 def test_frequency_outside_the_edges_of_its_row_is_licensed_too():
     licences = parse_licences(b"id,low MHz,high MHz,f MHz,bandwidth MHz\nA,406,407,463.5,1\n")
     assert [item.low_hz for item in licences] == [406e6, 463e6]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("Licensed to", "Radio 2000 Ltd"),
+        ("To site", "41234"),
+        ("From site", "61234"),
+        ("Far end address", "2000 Main Street"),
+        ("Expiry clause", "Wireless Telegraphy Act 2006"),
+        ("Service commenced", "01-Mar-98"),
+        ("Licence state", "Unexpired"),
+        ("Current standing", "Not suspended"),
+        ("Carrier,Bandwidth (MHz)", "Firm,4.5"),
+        ("Range", "5 km"),
+        ("Range", "30"),
+        ("Range (MHz)", "135-140"),
+        ("Range (MHz)", "100-470"),
+        ("Frequency", "VHF"),
+        ("Frequency (MHz)", "various"),
+        ("Frequencies", "2"),
+        ("Centre frequency", "137.35"),
+        ("Centre frequency (MHz)", "137.4"),
+        ("Frequency (MHz),Bandwidth", "137.35,4.5"),
+        ("Frequency (MHz),Emission", "137.35,7M00G7W"),
+    ],
+)
+def test_consistent_column_does_not_change_the_edges(name, text):
+    data = f"id,low MHz,high MHz,valid until,{name}\nA,135.1,139.6,2098-12-31,{text}\n".encode()
+    assert [(item.low_hz, item.high_hz) for item in parse_licences(data)] == [(135.1e6, 139.6e6)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("Gültig bis", "Ablaufdatum", "Date de fin", "Fecha de vencimiento", "Scadenza"),
+        pytest.param(
+            "Päättymispäivä",
+            marks=pytest.mark.xfail(strict=True, reason="an unknown name may be an issue date"),
+        ),
+    ],
+)
+def test_past_end_date_in_another_language_is_refused(name):
+    with pytest.raises(InputError, match="may limit the licence"):
+        parse_licences(f"id,f MHz,{name}\nA,1,2020-12-31\n".encode())
 
 
 def test_centre_of_a_range_causes_no_warning():

@@ -111,23 +111,31 @@ def parse_dates(cells: Sequence[Cell]) -> list[tuple[datetime, datetime]]:
     )
 
 
-def list_possible_dates(text: str) -> list[tuple[datetime, datetime]]:
+def list_possible_dates(
+    text: str, min_short_year: int, reads_numbers: bool
+) -> list[tuple[datetime, datetime]]:
     """Return the interval of each reading of `text` in UTC, or none if it is no date.
 
-    Unlike `parse_dates`, it also reads two-digit years, a spreadsheet's day numbers, and any text
-    with a year, which stands for that whole year.
+    Unlike `parse_dates`, it reads a two-digit year, in the century from `min_short_year`. If it
+    `reads_numbers`, it also reads a spreadsheet's day number, and a year in any text.
     """
-    if match := _DAY_NUMBER.fullmatch(text):
+    if reads_numbers and (match := _DAY_NUMBER.fullmatch(text)):
         start = _SPREADSHEET_EPOCH + timedelta(days=int(match[1]))
         return [(start, start + timedelta(days=1))]
-    expanded = _SHORT_YEAR.sub(r"\g<1>20\2", text)
+    expanded = _SHORT_YEAR.sub(
+        lambda item: f"{item[1]}{min_short_year + (int(item[2]) - min_short_year) % 100}", text
+    )
     try:
         return list(_read_date(Cell(0, "", expanded, "utc"), False).values())
     except InputError:
         return [
             (datetime(year, 1, 1, tzinfo=UTC), datetime(year + 1, 1, 1, tzinfo=UTC))
-            for year in map(int, _YEAR.findall(expanded))
+            for year in map(int, _YEAR.findall(expanded) if reads_numbers else ())
         ]
+
+
+def has_non_date_word(text: str) -> bool:
+    return any(word not in _MONTHS for word in re.findall(r"[^\W\d]{4,}", text.lower()))
 
 
 def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:

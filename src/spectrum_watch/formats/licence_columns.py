@@ -77,6 +77,8 @@ class Columns(NamedTuple):
     ranges: list[dict[str, Column]]
     """The frequency fields of each range that a row can hold."""
     ignored_names: list[str]
+    edge_indexes: dict[int, int]
+    """For each of `ranges` that is given beside `low` and `high`, the index of those."""
 
 
 class ColumnMeaning(NamedTuple):
@@ -107,11 +109,14 @@ def map_columns(line: int, header: list[str]) -> Columns:
     groups = _group_columns(line, header)
     common = groups[""]
     _drop_band_columns(groups)
-    ranges = []
+    ranges: list[dict[str, Column]] = []
+    edge_indexes = {}
     for group in groups.values():
         for field in group.keys() & common.keys():  # A pair's unit may be named only once.
             group[field] = group[field]._replace(unit=group[field].unit or common[field].unit)
-        for layout in _select_layouts(group):
+        for offset, layout in enumerate(layouts := _select_layouts(group)):
+            if offset and "low" in layouts[0]:
+                edge_indexes[len(ranges)] = len(ranges) - offset
             names = (*layout, *WIDTH_FIELDS) if "centre" in layout else layout
             ranges.append({name: item for name, item in (common | group).items() if name in names})
     if not ranges or "id" not in common:
@@ -131,7 +136,7 @@ def map_columns(line: int, header: list[str]) -> Columns:
                     f"line {line}: column {name!r} is not recognized, but may end a licence; "
                     f"rename it to {expected}, or delete it"
                 )
-    return Columns(fields, ranges, ignored)
+    return Columns(fields, ranges, ignored, edge_indexes)
 
 
 def _has_assigned_frequency(group: dict[str, Column]) -> bool:

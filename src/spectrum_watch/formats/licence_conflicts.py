@@ -6,7 +6,7 @@ from datetime import datetime
 from functools import lru_cache
 from typing import NamedTuple
 
-from spectrum_watch.formats.cells import FREQUENCY_HZ, list_possible_dates
+from spectrum_watch.formats.cells import FREQUENCY_HZ, has_non_date_word, list_possible_dates
 from spectrum_watch.formats.licence_columns import MAX_COLUMN_COUNT
 
 _ENDED = "expired lapsed canceled cancelled revoked terminated surrendered withdrawn suspended"
@@ -19,14 +19,20 @@ _NAME_PATTERNS = {
     "bandwidth unit": r"(width|bw) units?$",
     "end": r"\b(end(s|ed|ing)?\b(?! use)|until|expir|lapse|cease|cancel|revo[ck]|terminat"
     r"|surrender|suspen|withdraw|exp\b|stop|finish|till?\b|thru|through\b|(last|final) day)"
-    r"|(^|(date|effective|valid|validity|period|term|force|licen[cs]ed?) )to\b",
+    r"|(^|(date|effective|valid|validity|period|term|force|licen[cs]ed?) )to\b"
+    r"|ablauf|\b(ende|enddatum|bis|befristet|fin|jusqu|hasta)\b|[eé]ch[eé]ance|vencim|caduci"
+    r"|scadenza|validade|einddatum|verval|geldig tot",
     "start": r"\b(start|begin|commenc|first day)|(^|(date|period|force) )from\b",
     "active": r"^(licen[cs]e )?(is )?(active|valid|current|in force)$",
     "status": r"^(licen[cs]e |current )?(state|status|standing)$",
 }
-_FREQUENCY_NAME = re.compile("hz|freq|band|channel", re.IGNORECASE)
-_NUMBER = re.compile(r"\d{4,5}([.,]\d+)?")
-_list_dates = lru_cache(maxsize=65_536)(list_possible_dates)
+# The number in a column such as "band end MHz" or "to site" is no year.
+_NON_DATE_NAME = re.compile(
+    r"(?!.*(date|day|year)).*(hz|freq|band|channel|site|station|point|address|height|easting"
+    r"|northing|clause|condition|code|\b(id|no|number)\b)"
+)
+_MIN_SHORT_YEARS = {"start": 1969, "end": 2000}
+"""A start in `98` is 1998, but an end in `99` is the usual "never"."""
 
 
 class RowReading(NamedTuple):
@@ -42,8 +48,22 @@ class RowReading(NamedTuple):
 @lru_cache(maxsize=MAX_COLUMN_COUNT)
 def infer_meaning(column_name: str) -> str | None:
     """Return the key of `_NAME_PATTERNS` that the words of an ignored column's name suggest."""
-    words = re.sub(r"[\W_]+|(?<=[a-z])(?=[A-Z])", " ", column_name).lower().strip()
+    words = _separate_words(column_name)
     return next((key for key, pattern in _NAME_PATTERNS.items() if re.search(pattern, words)), None)
+
+
+def _separate_words(column_name: str) -> str:
+    return re.sub(r"[\W_]+|(?<=[a-z])(?=[A-Z])", " ", column_name).lower().strip()
+
+
+@lru_cache(maxsize=65_536)
+def _list_dates(column_name: str, text: str) -> list[tuple[datetime, datetime]]:
+    if (meaning := infer_meaning(column_name)) not in _MIN_SHORT_YEARS:
+        return []
+    words = _separate_words(column_name)
+    is_holder = words.endswith("ed to") and has_non_date_word(text)
+    reads_numbers = not (is_holder or _NON_DATE_NAME.match(words))
+    return list_possible_dates(text, _MIN_SHORT_YEARS[meaning], reads_numbers)
 
 
 def describe_conflict(column_name: str, text: str, reading: RowReading) -> str | None:
@@ -52,13 +72,11 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
         units = reading.frequency_units if meaning == "unit" else reading.bandwidth_units
         is_consistent = not units or word in units or None in units
         return None if is_consistent else "differs from the header's unit; correct one of them"
-    # The number in a column such as "band end MHz" is no year.
-    is_frequency = _FREQUENCY_NAME.search(column_name) and _NUMBER.fullmatch(text)
-    dates = _list_dates(text) if meaning in ("end", "start") and not is_frequency else []
+    dates = _list_dates(column_name, text)
     statuses = ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES
     if (
         word in statuses
-        or (meaning == "status" and any(status in word for status in statuses))
+        or (meaning == "status" and re.search(rf"(?<!not )(?<!un)({'|'.join(statuses)})", word))
         or (meaning == "active" and word in ("no", "n", "false", "0"))
         or (meaning == "end" and word in ("yes", "y", "true"))
     ):

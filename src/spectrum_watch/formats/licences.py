@@ -27,11 +27,12 @@ MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
 UNKNOWN_BANDWIDTH_HZ = 1
 """Makes a licence without a bandwidth cover only the channel that holds its frequency."""
 
-_MAX_ROUNDING_ERROR_HZ = 5000
+_MIN_ROUNDING_ERROR_HZ = 5000
 _IN_FORCE = re.compile(
     r"|a|active|valid|granted|issued|licen[cs]ed|approved|renewed|current|live|in force"
 )
 _RANGE_SEPARATOR = re.compile(r" ?(?:(?<![eE])[-\u2013\u2014]|\.\.|to) ?")
+_BARE_NUMBER = re.compile(r"\d[\d.,]*")
 
 Edges = tuple[float, float]
 Area = tuple[float | None, float | None, float | None]
@@ -162,6 +163,7 @@ def _read_areas(table: RegisterTable, expects_commas: bool) -> Iterator[Area]:
 
 def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterable[Edges]]:
     """Yield each row's distinct frequency ranges, of which there is at least one."""
+    assumed_units = _normalize_beside_edges(table)
     groups = [_split_range_column(table, group) for group in table.columns.ranges]
     columns = {
         item: None for group in groups for field, item in group.items() if field != "designator"
@@ -174,6 +176,10 @@ def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterabl
     ]
     pairs = [pair for pair in permutations(range(len(groups)), 2) if "low" in groups[pair[0]]]
     for index, ranges in enumerate(map(list, zip(*readers, strict=True))):
+        for other_index, edge_index in table.columns.edge_indexes.items():
+            is_assumed = (other_index, index) in assumed_units
+            if _is_redundant(ranges[edge_index], ranges[other_index], is_assumed):
+                ranges[other_index] = None
         if not any(ranges):
             column = groups[0].get("low") or groups[0]["centre"]
             raise table.create_error(column, index, "is empty; fill it in, or delete the row")
@@ -193,11 +199,46 @@ def _read_ranges(table: RegisterTable, expects_commas: bool) -> Iterator[Iterabl
         yield dict.fromkeys(filter(None, ranges))
 
 
+def _normalize_beside_edges(table: RegisterTable) -> set[tuple[int, int]]:
+    """Beside `low` and `high`, a `carrier` can be an operator, and a `range` a distance.
+
+    Clear such cells, and give bare numbers the edges' unit. Return their range and row indexes.
+    """
+    groups, edge_indexes, assumed = table.columns.ranges, table.columns.edge_indexes, set()
+    required = [group for number, group in enumerate(groups) if number not in edge_indexes]
+    for number, edge_index in edge_indexes.items():
+        unit = groups[edge_index]["low"].unit
+        for field, column in groups[number].items():
+            if field == "designator" or any(column in group.values() for group in required):
+                continue
+            bare_count = {"centre": 1, "range": 2}.get(field)
+            for index, text in enumerate(texts := table.texts[column]):
+                if re.search(r"\d", text) and "hz" in f"{text} {column.unit}".lower():
+                    continue
+                parts = _RANGE_SEPARATOR.split(text)
+                if len(parts) == bare_count and all(map(_BARE_NUMBER.fullmatch, parts)):
+                    texts[index] = f"{text} {unit}" if unit else text
+                    assumed.add((number, index))
+                else:
+                    texts[index] = ""
+    return assumed
+
+
+def _is_redundant(edges: Edges | None, other: Edges | None, has_assumed_unit: bool) -> bool:
+    """Return whether `other` only repeats `edges` or names their band. A guess licenses nothing."""
+    if edges and other and edges[0] <= sum(other) / 2 <= edges[1]:
+        return _is_same_assignment(edges, other)
+    return has_assumed_unit or bool(edges and other and other[0] <= sum(edges) / 2 <= other[1])
+
+
 def _is_same_assignment(outer: Edges, inner: Edges) -> bool:
     """Return whether `inner` fills most of `outer`, or is its centre without a bandwidth."""
     outer_hz, inner_hz = outer[1] - outer[0], inner[1] - inner[0]
     if round(inner_hz) == UNKNOWN_BANDWIDTH_HZ:
-        return abs(sum(outer) / 2 - inner[0]) <= min(outer_hz / 100, _MAX_ROUNDING_ERROR_HZ)
+        last_digit_hz = max(10**power for power in range(6) if round(inner[0]) % 10**power == 0)
+        rounding_hz = max(last_digit_hz / 2, _MIN_ROUNDING_ERROR_HZ)
+        error_hz = abs(sum(outer) / 2 - inner[0])
+        return error_hz <= min(outer_hz / 50, rounding_hz)
     return inner_hz > outer_hz / 2
 
 
