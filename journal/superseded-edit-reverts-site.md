@@ -13,8 +13,8 @@ entry loses to another gateway's later edit. A copy or an unrelated edit also ad
 never restores a site that was replaced since that gateway's previous list. Lists of release 0.3.0 keep their effect.
 
 **Cost.** Attachments of version 3, and one index rebuild. A deliberate return to a replaced site must be made in a
-running gateway's file, or in that of the gateway that replaced it. Edits of one entry that are closer than the
-gateways' clock offset can be misordered.
+running gateway's file, or in that of the gateway that replaced it. [site-edits-were-misordered.md](site-edits-were-misordered.md)
+has later corrections.
 
 **Tests.** `tests/gateway/test_site_edits.py`, and `test_list_with_a_superseded_edit_reverts_nothing` in
 `tests/gateway/test_licence_areas.py`.

@@ -140,7 +140,7 @@ class MockPeer(StateMachine):
         super().__init__()
         self.log, self.role = log, role
         self.peers, self.sent_counts, self.changes = set(), {}, []
-        self.status_time = 0
+        self.status_time = self.clock_offset_s = 0
         self.is_frozen = self.is_recovering = self.saves_sites = False
         self.has_leader = True
 
@@ -184,6 +184,7 @@ class MockPeer(StateMachine):
                 10**9,
                 None,
                 {"commits": 7, "completed_scrubs": 1},
+                unix_time=time.time() + self.clock_offset_s,
             )
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"receiver_refusals": 2}

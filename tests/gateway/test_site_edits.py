@@ -1,6 +1,8 @@
 """Conflicting edits of one receiver's site in two gateways' `cluster.toml`."""
 
+import asyncio
 import os
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -17,6 +19,7 @@ from spectrum_watch.gateway.history.changes import (
 )
 from spectrum_watch.gateway.history.database import compress, open_snapshot
 from spectrum_watch.gateway.history.sites import read_site_history
+from spectrum_watch.gateway.site_publisher import SitePublisher
 from tests.gateway.mock_cluster import (
     BAND,
     FIRST_FRAME,
@@ -47,6 +50,11 @@ def apply_edits(directory, edits, version=3):
         pytest.param([(0, "c", 2, False), (1, "b", 1, True)], "c", id="older_edit_at_start"),
         pytest.param([(0, "c", 2, False), (1, "b", 1, False)], "c", id="older_edit_in_partition"),
         pytest.param([(0, "b", 1, False), (1, "c", 2, True)], "c", id="newer_edit_at_start"),
+        pytest.param(
+            [(0, "c", 3, False), (1, "b", 1, False), (1, "d", 2, False)],
+            "c",
+            id="two_older_edits_in_partition",
+        ),
         pytest.param([(0, "b", 1, True), (1, "c", 2, True)], "c", id="both_stopped"),
         pytest.param(
             [(0, "b", 1, False), (0, "c", 2, False), (1, "b", 3, True)], "c", id="outdated_copy"
@@ -89,11 +97,32 @@ def test_bundle_has_the_sites_of_its_last_frame_and_verifies_against_the_service
                 report_bundle(path, None, subscriber, as_json=False)
 
 
-def test_list_at_start_has_the_modification_time_of_its_file(tmp_path):
+@pytest.mark.parametrize("offset_s", [0, 600])
+def test_list_at_start_has_the_modification_time_by_the_holders_clocks(tmp_path, offset_s):
     with MockCluster(tmp_path) as mock:
         mock.coordinator.saves_sites = True
+        for holder in mock.holders:
+            holder.clock_offset_s = offset_s
         os.utime(tmp_path / "cluster.toml", (1000, 1000))
         mock.start_gateways(0)
         wait_until(lambda: mock.log.records)
         item = decode_attachment(*mock.log.records[0].attachments).site_list
-        assert (item.edit_frame, item.is_from_start) == (BAND.get_frame(1000), True)
+        assert item.is_from_start
+        assert BAND.get_start_time(item.edit_frame) == pytest.approx(1000 + offset_s, abs=2.1)
+
+
+@pytest.mark.parametrize(("modified_at", "expected"), [(110, 110), (50, 100), (500, 200)])
+def test_edit_during_a_pause_has_its_modification_time(monkeypatch, modified_at, expected):
+    """The publisher checks the file at 100 s and at 200 s."""
+    configuration, log = create_configuration(), AsyncMock()
+    log.configuration, log.wait_for_clock_offset.return_value = configuration, 0
+    publisher = SitePublisher(0, log, lambda: configuration, lambda: modified_at)
+    for now in 100, 200:
+        clock = Mock(**{"time.return_value": now, "monotonic.return_value": now})
+        monkeypatch.setattr("spectrum_watch.gateway.site_publisher.time", clock)
+        asyncio.run(publisher.publish_sites())
+        configuration = msgspec.structs.replace(
+            configuration, receivers=configuration.receivers[1:]
+        )
+    item = decode_attachment(*log.save_change.call_args.args).site_list
+    assert (item.edit_frame, item.is_from_start) == (BAND.get_frame(expected), False)

@@ -39,7 +39,9 @@ class Gateway:
         self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
-        self.site_publisher = SitePublisher(node.number, self.log, self.load_configuration)
+        self.site_publisher = SitePublisher(
+            node.number, self.log, self.load_configuration, lambda: self._modified_at_ns / 1e9
+        )
         self.token_watcher = TokenWatcher(cluster)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
@@ -49,7 +51,7 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
-        self._site_task = self.site_publisher.start(self._modified_at_ns / 1e9)
+        self._site_task = self.site_publisher.start()
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),

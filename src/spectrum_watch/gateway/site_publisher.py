@@ -1,14 +1,16 @@
 """Saves the receivers' sites in the map log, at the gateway's start and when they change."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.sites import describe_sites
+from spectrum_watch.formats.sites import Site, describe_sites
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.changes import SiteList, encode_attachment
 from spectrum_watch.gateway.log import MapLog
@@ -17,45 +19,63 @@ from spectrum_watch.gateway.tasks import start_detached
 POLL_INTERVAL_S = 0.5
 
 
+class _Edit(NamedTuple):
+    sites: list[Site]
+    edited_at: float
+    """By the monotonic clock."""
+    is_from_start: bool
+
+
 class SitePublisher:
-    """Queues every version of the list, so that an edit keeps its time while it cannot be saved."""
+    """Queues every version of the list, so that an edit keeps its time while it cannot be saved.
+
+    `get_modified_at` returns the Unix modification time of the file that was loaded last.
+    """
 
     def __init__(
-        self, gateway_number: int, log: MapLog, load_configuration: Callable[[], Configuration]
+        self,
+        gateway_number: int,
+        log: MapLog,
+        load_configuration: Callable[[], Configuration],
+        get_modified_at: Callable[[], float],
     ) -> None:
         self._gateway_number, self._log = gateway_number, log
-        self._load_configuration = load_configuration
+        self._load_configuration, self._get_modified_at = load_configuration, get_modified_at
         self._receivers: tuple[ReceiverSite, ...] = ()
-        self._unsaved: deque[bytes] = deque()
+        self._checked_at = -math.inf
+        self._unsaved: deque[_Edit] = deque()
         self._save_lock = asyncio.Lock()
 
-    def start(self, modified_at: float) -> asyncio.Future[tuple[None, None]]:
-        """`modified_at` is the Unix time at which `cluster.toml` last changed."""
-        self._queue_list(modified_at)
+    def start(self) -> asyncio.Future[tuple[None, None]]:
+        self._queue_list()
         return start_detached(asyncio.gather(self._watch_forever(), self._publish_forever()))
 
     async def publish_sites(self) -> None:
         """Return once the log has the file's present list."""
-        self._queue_list(time.time())
+        self._queue_list()
         async with self._save_lock:
             while self._unsaved:
-                await self._log.save_change(self._unsaved[0])
+                sites, edited_at, is_from_start = self._unsaved[0]
+                unix_time = edited_at + await self._log.wait_for_clock_offset()
+                frame = self._log.configuration.band.get_frame(unix_time)
+                site_list = SiteList(self._gateway_number, sites, frame, is_from_start)
+                await self._log.save_change(encode_attachment(site_list=site_list))
                 self._unsaved.popleft()
 
-    def _queue_list(self, edited_at: float) -> None:
-        if (receivers := self._load_configuration().receivers) != self._receivers:
-            sites, frame = (
-                describe_sites(receivers),
-                self._log.configuration.band.get_frame(edited_at),
-            )
-            site_list = SiteList(self._gateway_number, sites, frame, not self._receivers)
-            self._unsaved.append(encode_attachment(site_list=site_list))
+    def _queue_list(self) -> None:
+        """A copy can keep an old modification time, but the edit follows the previous check."""
+        checked_at, receivers = time.monotonic(), self._load_configuration().receivers
+        if receivers != self._receivers:
+            age_s = max(time.time() - self._get_modified_at(), 0)
+            edited_at = max(time.monotonic() - age_s, self._checked_at)
+            self._unsaved.append(_Edit(describe_sites(receivers), edited_at, not self._receivers))
             self._receivers = receivers
+        self._checked_at = checked_at
 
     async def _watch_forever(self) -> None:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            self._queue_list(time.time())
+            self._queue_list()
 
     async def _publish_forever(self) -> None:
         while True:

@@ -35,7 +35,7 @@ class SiteList(msgspec.Struct, array_like=True):
     gateway_number: int
     sites: list[Site]
     edit_frame: int = FRAME_LIMIT
-    """The frame in which the file last changed, by the gateway's clock."""
+    """The frame in which the file last changed, by the holders' clocks."""
     is_from_start: bool = True
     """Whether the gateway found it at its start, so that any entry can be older than that."""
 

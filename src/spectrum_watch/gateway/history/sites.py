@@ -35,6 +35,7 @@ class SiteChange(NamedTuple):
     entries: dict[int, Site]
     """The changed and added entries, by receiver id."""
     edit_frame: int
+    gateway_number: int = -1
 
 
 class SiteHistory(msgspec.Struct, array_like=True):
@@ -48,7 +49,7 @@ class SiteHistory(msgspec.Struct, array_like=True):
 
     def list_sites(self, frame: int) -> list[Site]:
         sites = dict(enumerate(self.initial_sites))
-        for change_frame, entries, _ in self.changes:
+        for change_frame, entries, *_ in self.changes:
             if change_frame <= frame:
                 sites |= entries
         return list(sites.values())
@@ -66,7 +67,7 @@ def read_regions(database: sqlite3.Connection) -> Regions:
 def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
     history = decode_blob(data, SiteHistory)
     regions = Regions([site.region for site in history.initial_sites])
-    for frame, entries, _ in history.changes:
+    for frame, entries, *_ in history.changes:
         regions.assign_receivers(frame, {number: site.region for number, site in entries.items()})
     return history, regions
 
@@ -116,7 +117,7 @@ def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> N
             message = "frame %d: ignored gateway-%d's superseded sites of receivers %s"
             logger.warning(message, frame, item.gateway_number, sorted(numbers))
         if entries:
-            change = SiteChange(frame, entries, min(item.edit_frame, frame))
+            change = SiteChange(frame, entries, min(item.edit_frame, frame), item.gateway_number)
             history = SiteHistory(history.initial_sites, [*history.changes, change])
             _write_history(database, history)
         data = encode_blob(item.sites + previous[len(item.sites) :])
@@ -127,14 +128,17 @@ def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> N
 def _find_superseded(
     history: SiteHistory, change_count: int, item: SiteList, entries: dict[int, Site]
 ) -> set[int]:
-    """Return the ids in `entries` whose edit precedes a change after the first `change_count`.
+    """Return the ids in `entries` whose edit precedes another gateway's change.
 
-    A file's modification time also advances with a copy or an unrelated edit. So at a gateway's
-    start, a site that one of those changes replaced is superseded whatever that time.
+    A list from a gateway's start follows its previous list, and so the first `change_count`.
+    Its file's modification time also advances with a copy or an unrelated edit, so a site that a
+    later change replaced is superseded whatever that time.
     """
     sites, numbers = dict(enumerate(history.initial_sites)), set()
     for index, change in enumerate(history.changes):
-        for number in change.entries.keys() & entries.keys() if index >= change_count else ():
+        is_other = change.gateway_number != item.gateway_number
+        can_be_later = index >= change_count if item.is_from_start else is_other
+        for number in change.entries.keys() & entries.keys() if can_be_later else ():
             was_replaced = item.is_from_start and sites.get(number) == entries[number]
             if was_replaced or change.edit_frame > item.edit_frame:
                 numbers.add(number)
