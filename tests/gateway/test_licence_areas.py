@@ -167,6 +167,34 @@ def test_violation_on_a_licensees_transmission_ends_when_the_licensee_is_located
     assert all(item["origin"]["position"]["latitude"] > 1.5 for item in incidents)
 
 
+@pytest.mark.parametrize(
+    ("licensee", "violator"),
+    [
+        pytest.param(LICENSED_SITE, (0.9, 0.9), id="discs_overlap"),
+        pytest.param(
+            (0, 0),
+            (0.3, 0.3),
+            id="violator_in_licensees_disc",
+            marks=pytest.mark.xfail(strict=True, reason="both positions can be the violator's"),
+        ),
+    ],
+)
+def test_violation_near_the_licensee_ends_when_the_licensee_is_located(
+    tmp_path, licensee, violator
+):
+    log = create_log(replace(LOCAL, latitude=licensee[0], longitude=licensee[1]))
+    for site in [licensee, violator, *[licensee] * 12]:
+        add_window(log, range(101), [(FIRST_FRAME + 1 - log.end_frame, 99)], site)
+    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
+
+
+def test_covered_position_of_the_violator_itself_raises_no_second_alert(tmp_path):
+    log = create_log(LOCAL)
+    for site in [(0.9, 0.9), (0.83, 0.83)] * 3:
+        add_window(log, range(101), [(FIRST_FRAME + 1 - log.end_frame, 99)], site)
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
 def test_hops_outside_their_areas_form_one_incident_without_a_call(tmp_path):
     log = create_log(replace(LOCAL, low_hz=100e6, high_hz=164e6))
     segments = [

@@ -124,6 +124,12 @@ def test_call_that_is_idle_when_an_outage_starts_gets_an_incident(tmp_path, outa
     assert (incident["start_frame"], incident["end_frame"]) == (FIRST_FRAME + 41, FIRST_FRAME + 80)
 
 
+@pytest.mark.xfail(strict=True, reason="the live pass takes a lone first slot for a hop")
+def test_first_slot_before_an_outage_is_not_counted_as_a_hop(tmp_path):
+    incidents = list_call_incidents(tmp_path, 2, 42)
+    assert [item["hop_channel_count"] for item in incidents] == [0]
+
+
 def test_hop_is_not_left_behind_by_an_incident_that_ended_in_an_outage(tmp_path):
     log = RecoveringLog()
     for index in range(90):

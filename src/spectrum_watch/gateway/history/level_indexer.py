@@ -128,12 +128,16 @@ def _note_licensee(
     end_frame: int,
     area: Area,
 ) -> None:
-    """Note a covered position. It ends a violation only if it cannot be the violator's own."""
+    """Note a covered position. It ends a violation if neither disc holds the other's centre.
+
+    Two positions of one emitter share its shadowing, so they are much closer than that.
+    """
     known = _read_transmission(database, channel)
     if known and known.start_frame > start_frame:
         return
     if known and known.is_violation and known.area:
-        if compute_gaps_km(np.array([known.area]), *area[:2])[0] > area.radius_km:
+        gap_km = compute_gaps_km(np.array([known.area]), *area[:2])[0]
+        if gap_km > max(area.radius_km - known.area.radius_km, 0):
             statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
             database.execute(statement, (log_frame, channel))
         elif known.start_frame == start_frame:
