@@ -2,22 +2,26 @@
 
 Recorded by the developers, and confirmed by an independent tester (all models). Open.
 `tests/test_full_size_latency.py` states the promises; it needs the whole machine, and has not been run as a test.
-[Performance](../docs/performance.md) has the figures.
+[Performance](../docs/performance.md) has the current figures.
 
-The fixes of 0.3.0 added about 8% to the receivers' CPU on `mixed` and 20% on `co-sited`, on a machine that had little to
-spare. Once answers queue, the planner narrows its queries, a quarter or more of the frames take a third iteration, and
-the backlog grows. The host's steal differed between runs, so none of these single 20 s runs on `field` links isolates a cause:
+The exact verifier of 0.3.0 added about 8% to the receivers' CPU on `mixed` and 20% on `co-sited`, on a machine that had
+little to spare. It stays, because the old verifier saved wrong maps. The receivers, the simulated radios and the link emulator
+together saturate that machine, so a little steal by its host turns 0.2 s into seconds.
 
-| Experiment | Steal, cores | p50, p99 in ms |
-|---|---|---|
-| Unchanged | 3.9 | 510, 1,504 |
-| Deadlines never extended | 3.4 | 435, 942 |
-| The window of 192 frames only for an old backlog | 5.8 | 1,759, 3,878, and 9 frames without an iteration |
-| No aggregator ever demoted | 1.8 | 182, 621 |
+| 0.3.0: links; traffic | Steal, cores | p50, ms | p99, ms |
+|---|---|---|---|
+| `field`; `mixed` | 1; 3.5; 3.9; 6.8; 8.1 | 248; 751; 510; 2,710; 2,822 | 849; 1,536; 1,504; 5,439; 5,169 |
+| The same, on another machine | 0.2; 1.4; 2.5 | 221; 1,553; 4,399 | 542; 6,658; 5,938 |
+| Loopback; `mixed` | 1; 5 | 64; 1,202 | 177; 4,208 |
+| Loopback; `co-sited` | 0.1; 1.5; 2; 3; 4 | 218; 3,702; 3,278; 6,436; 5,462 | 2,069; 5,118; 5,243; 8,717; 7,621 |
+| Loopback; `overlapping` | 0 | 63 | 250 |
 
-In the third run, two of eight healthy aggregators were demoted most of the time, which loads the others. That is the
-first thing to test, with equal steal; see [overload](overload-deposes-leaders.md). One overloaded loopback run used
-only 77% of the measurements, probably through `insufficient` frames. That was not traced.
+Four mechanisms made an overload worse, and are fixed: [false demotions](pause-demotes-aggregator.md),
+[old hints](backlog-aged-its-hints.md), [early planning](overload-kept-planning-early.md) and
+[starved simulated radios](simulated-radios-starved.md). The worst runs of 0.4.0 are better than those of 0.3.0, but none was as good
+as its best on `field` links, and 0.2.0 is faster than both. The runs are too few and too noisy to say why.
 
-`co-sited` on loopback is a regression: the exact verifier saturates the coordinator's core, and the backlog grew in
-both runs, while 0.2.0 kept pace in its one. The fix stays, because the old verifier saved wrong maps.
+Never extending deadlines gave 435 and 942 ms in one run of 0.3.0, at the price of the match over the whole roster.
+
+One `chaos --fault slow-nodes` run at 800 failed to become healthy, and listed receivers as `offline`. Another process was
+filling the machine's memory, and every node stalled for over a link timeout. It has not been repeated.

@@ -17,13 +17,17 @@ and up to 0.14 without.
 **Evidence.** With all nodes of a small cluster and 12 to 24 busy loops on one core, 1 of 3 overloads caused an election
 before, and 0 of 3 afterwards. That is too few to prove much. The runs with 100 receivers were not repeated.
 
-**Still open.** `chaos --fault slow-nodes,overload --receivers 32` on four cores bypassed both aggregators in
-`overload` before the change, with 822 `insufficient` frames. One run afterwards, which began with `coordinator`, had no
-`insufficient` frame but still bypassed one aggregator. That was not traced, so no deterministic test shows it.
-Forbidding every demotion under contention would keep a slow aggregator in use on a busy host.
+**Demotions.** A [single pause](pause-demotes-aggregator.md) demotes no aggregator now, and uneven polls demote none while
+answers queue at all of them. With 32 receivers and two aggregators, six `overload` runs had no election and no
+`insufficient` frame.
+
+**Still open.** Two of those six still bypassed an aggregator. In the traced one, its polls took 94 ms against the other's 27,
+before the receivers' queues showed the overload. That depends on the kernel's scheduling, so only the full-size expected
+failure shows it. Forbidding every demotion under contention would keep a slow aggregator in use on a busy host.
 
 **Cost.** On a host with a slowdown of S > 2, a frozen leader or aggregator is given up 75 ms × (S − 2) later, at
 most 2.25 s. A closed connection is still noticed at once.
 
 **Tests.** `tests/replication/test_slow_leader.py`: `test_election_timeout_grows_with_general_overload` and
-`test_uneven_delays_demote_no_aggregator_under_general_overload`.
+`test_uneven_delays_demote_no_aggregator_under_general_overload`. `tests/coordinator/test_lasting_defects.py`:
+`test_uneven_polls_demote_no_aggregator_while_all_answers_queue`.

@@ -4,19 +4,29 @@
 under 0.05 times real time, and a backlog drained at under real time.
 
 **Cause.** The recovery window shrank for any late live frame. Live frames that take a second also filled
-their window of 96, and recovery opens only behind them.
+their window, which congestion halved to 96, and recovery opens only behind them.
 
-**Fix.** The window measures the live latency at its minimum size, and shrinks only for what recovery
+**Fix.** The recovery window measures the live latency at its minimum size, and shrinks only for what recovery
 adds. Learning that latency only when the window happened to reach its minimum failed: it settled at 26.
-Live frames get a window of 192, and a stall of the whole fleet marks no receiver as lagging.
+Live frames always get a window of 192, and those past their fourth iteration do not count toward it. A stall
+of the whole fleet marks no receiver as lagging.
 
-**Cost.** Recovery may add a quarter to a live latency that is already over budget.
+**Cost.** Recovery may add a quarter to a live latency that is already over budget. An overload has up to 512
+frames in flight.
 
-**Still open.** The original case still fails: recovery at 0.02 and the backlog at 0.55 to 0.9 times real time,
-against 0.02 and 0.81 for 0.2.0. The machine was heavily shared, and the receivers managed only about
-the live load of 300 iterations a second. With 100 ms of every 300, the backlog drained at 1.25 and recovery
-stayed under 0.2. Even with spare CPU, frames that take 2 s fill the window. A window of 384 drained no faster;
-a receiver caches only 512 old measurements.
+**Still open.** The original case still fails. These runs shared the machine with other work:
 
-**Test.** In `tests/coordinator/test_lasting_defects.py`:
-`test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, and the expected failure after it.
+| Cores for 40 receivers and the servers | Backlog drain, times real time | Recovery |
+|---|---|---|
+| 3 | 0.39 | 0 |
+| 7 | 0.92 | 0.14 |
+| 19 | 1.15; 1.36 | 0.16; 0.34 |
+
+Up to seven cores the rate is proportional to the cores, so the throttled receivers lack the CPU for the live load.
+With 19, each iteration still takes one or two throttling periods, and the coordinator uses up to its whole core. Both
+finish then, but miss the promised twice real time. A window of 384 drained no faster. Standing queues cannot size the
+window, because throttling gives every iteration the same delay as a queue would.
+
+**Tests.** In `tests/coordinator/test_lasting_defects.py`:
+`test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, the test after it, and the
+expected failure `test_throttled_fleet_recovers_at_twice_real_time`.

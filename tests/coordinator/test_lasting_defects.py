@@ -371,6 +371,15 @@ def test_recovery_advances_while_a_throttled_fleet_solves_hard_frames(monkeypatc
     assert get_backlog_s(cluster) < 3
 
 
+@pytest.mark.xfail(strict=True, reason="journal/recovery-starved.md")
+def test_throttled_fleet_recovers_at_twice_real_time(monkeypatch, cluster):
+    run_outage(cluster, 10)
+    require_iterations(monkeypatch, 3)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    run_throttled(cluster, 1.5 + 10 / 2)
+    assert cluster.observer.records[-1].count_unrecovered_frames() == 0
+
+
 def test_recovery_keeps_pace_while_every_radio_is_too_late_for_live_maps(monkeypatch, cluster):
     require_iterations(monkeypatch, 2)
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.3)
