@@ -169,6 +169,30 @@ def test_node_that_crashes_during_startup_is_restarted(cluster, fault, message):
     assert not list((cluster.directory / "run").iterdir())
 
 
+SUPERVISE_ON_READ_ONLY_DISK = """
+import errno, pathlib, sys, time
+from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Cluster, NodeId, Role
+
+def fail_change(*_, **__):
+    raise OSError(errno.EROFS, "read-only")
+
+cluster = Cluster.load(pathlib.Path(sys.argv[1]))
+started = cluster.directory / "started"
+pathlib.Path.unlink = pathlib.Path.touch = pathlib.Path.write_text = fail_change
+with Supervisor(cluster, [NodeId(Role.HOLDER, 0)], lambda _: started.mkdir(exist_ok=True)):
+    while not started.exists():
+        time.sleep(0.05)
+"""
+
+
+def test_nodes_start_although_the_run_files_cannot_be_removed(cluster):
+    command = [sys.executable, "-c", SUPERVISE_ON_READ_ONLY_DISK, cluster.directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+    assert "holder-0.pid, which is outdated" in result.stderr
+
+
 STOP_DURING_FORK = """
 import os, signal, time
 from spectrum_watch.cluster.processes import fork_child

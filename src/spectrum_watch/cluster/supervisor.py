@@ -115,7 +115,10 @@ class Supervisor:
 
     def _remove_run_files(self) -> None:
         for path in (self._url_path, *map(self._cluster.get_pid_path, self._nodes)):
-            path.unlink(missing_ok=True)
+            try:
+                path.unlink(missing_ok=True)
+            except OSError as error:  # A cold start also needs the holder on a read-only disk.
+                logger.error("cannot remove %s, which is outdated: %s", path, error)
 
     def _monitor(self, nodes: Sequence[NodeId]) -> None:
         os.close(self._lock)
