@@ -170,6 +170,23 @@ def test_distant_leader_with_idle_time_yields_on_equally_contended_hosts():
     assert cluster.get_leader() in standbys
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="contention outweighs any round trip, even if the contended coordinator keeps up",
+)
+def test_distant_leader_yields_to_a_busier_standby_that_keeps_up():
+    cluster = LogCluster()
+    leader, standbys = cluster.get_leader(), cluster.list_standbys()
+    for process in standbys:  # As leader, it would be runnable for 88% of the time.
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 3.5)
+    for round_trip_s in 0, 0.05, 0.1, 0.2, 0.3:  # A larger step would expire the lease.
+        set_round_trip(leader, round_trip_s)
+        cluster.world.run_for(2)
+    cluster.world.run_for(15)
+    assert cluster.get_leader() in standbys
+
+
 def test_runnable_time_is_read_twice_per_heartbeat():
     read_times = []
     monitor, deadline = StallMonitor(lambda now: read_times.append(now) or now), 0
