@@ -24,7 +24,7 @@ later log epoch or commit index could replace the last saved records. What a maj
 one log epoch now counts as saved.
 
 **Cost.** Reading a stored block takes one more round trip between holders, and waits for a majority
-while it is connected. A holder without any peer serves old maps only once its scrub has ended.
+for [up to 1 s](slow-peers-delayed-block-reads.md). A holder without any peer serves old maps only once its scrub has ended.
 
 **Remaining.** An edit of a running holder's blocks goes unnoticed if it has finished its scrub and reaches no
 other holder. Records appended to one disk are still [adopted at a cold start](edited-backup-signed.md),

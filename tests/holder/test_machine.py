@@ -263,6 +263,52 @@ def test_continuous_writes_starve_neither_reads_nor_compaction(tmp_path):
     assert driver.store.load()[0].start == log.positions[512]
 
 
+def test_no_hop_of_a_block_read_waits_for_a_due_fsync(tmp_path):
+    log = LogWindow(GENESIS, map(encode_record, generate_records(610)))
+    driver = Driver(tmp_path)
+    driver.synchronize(log.records[:600])
+    driver.exchange(GATEWAY, Subscribe())
+    driver.exchange(LEADER, Commit(log.positions[599]))
+    driver.exchange(LEADER)
+    holder, end = driver.holder, log.positions[512]
+    hops = [
+        (GATEWAY, Read(1, GENESIS.frame), (PEER, ChainQuery(end))),
+        (PEER, ChainQuery(end), (PEER, ChainReply(end, True))),
+        (PEER, ChainReply(end, True), (GATEWAY, Segment(1, GENESIS.hash, log.records[:512]))),
+    ]
+    for index, (peer, request, expected) in enumerate(hops, 600):
+        driver.now += 0.1
+        position, released = log.positions[index], []
+        for message in Commit(position), Append(EPOCH, position, [log.records[index]]):
+            holder.handle_message(LEADER, message, driver.now)
+        holder.handle_message(peer, request, driver.now)
+        while holder.advance(driver.now) and holder.log.is_dirty:
+            released += holder.outbox
+            holder.outbox.clear()
+        holder.outbox.clear()
+        assert expected in released
+
+
+@pytest.mark.parametrize("is_match", [None, False])
+def test_peer_that_is_blocked_on_its_disk_counts_as_one_that_cannot_tell(tmp_path, is_match):
+    records = create_history(tmp_path, 600)
+    driver = Driver(tmp_path)
+    driver.synchronize()
+    driver.exchange(LEADER)
+    holder, other_peer = driver.holder, NodeId(Role.HOLDER, 2)
+    assert holder.counters["completed_scrubs"]
+    holder.handle_connect(other_peer, driver.now)
+    holder.handle_message(GATEWAY, Read(1, GENESIS.frame), driver.now)
+    holder.advance(driver.now)
+    position = next(item.position for _, item in holder.outbox if type(item) is ChainQuery)
+    holder.handle_message(other_peer, ChainReply(position, is_match), driver.now)
+    holder.advance(driver.now + 0.9)
+    assert not any(type(item) is Segment for _, item in holder.outbox)
+    holder.advance(driver.now + 1.1)
+    (segment,) = [item for _, item in holder.outbox if type(item) is Segment]
+    assert segment.records == (records[:512] if is_match is None else [])
+
+
 def test_log_end_is_confirmed_only_under_a_leader_and_without_lag(tmp_path):
     driver, query = Driver(tmp_path), EndQuery(1.0)
     assert not driver.exchange(GATEWAY, query)

@@ -5,6 +5,7 @@ later block would show that. Its end position identifies all of its records, so 
 compare only that.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -16,12 +17,17 @@ from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.replication import ChainQuery, ChainReply, Position
 from spectrum_watch.replication.quorum import compute_majority
 
+REPLY_TIMEOUT_S = 1.0
+"""A peer that is blocked on its disk keeps its link open. This is half of a gateway's timeout."""
+
 
 class HeldSegment(NamedTuple):
     reader: NodeId
     segment: Segment
     needs_match: bool
     """If False, the segment is also sent when no peer can tell."""
+    deadline: float
+    """From then on, a peer that has not replied counts as one that cannot tell."""
 
 
 @dataclass(slots=True)
@@ -33,7 +39,7 @@ class _Check:
 
 
 class BlockChecks:
-    """A check ends when a majority agrees, or when every connected peer has replied."""
+    """A check ends when a majority agrees, every connected peer has replied, or at a deadline."""
 
     def __init__(self, holder_count: int, send: Callable[[NodeId, Message], None]) -> None:
         self.disputed: Position | None = None
@@ -45,6 +51,16 @@ class BlockChecks:
     @property
     def segment_count(self) -> int:
         return sum(len(check.segments) for check in self._checks.values())
+
+    def get_deadline(self) -> float:
+        deadlines = (held.deadline for check in self._checks.values() for held in check.segments)
+        return min(deadlines, default=math.inf)
+
+    def expire_checks(self, now: float) -> None:
+        for position, check in list(self._checks.items()):
+            if any(now >= held.deadline for held in check.segments):
+                check.awaited.clear()
+                self._evaluate_check(position, check)
 
     def check_position(
         self, position: Position, peers: list[NodeId], held: HeldSegment | None = None
@@ -88,7 +104,7 @@ class BlockChecks:
             self.disputed = position
         elif has_majority and self.disputed == position:
             self.disputed = None
-        for reader, segment, needs_match in check.segments:
+        for reader, segment, needs_match, _ in check.segments:
             is_unconfirmed = needs_match and not (has_majority or check.match_count)
             is_declined = is_disputed or is_unconfirmed
             self._send(reader, Segment(segment.request_id, b"", []) if is_declined else segment)

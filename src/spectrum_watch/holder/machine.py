@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.block_checks import BlockChecks, HeldSegment
+from spectrum_watch.holder.block_checks import REPLY_TIMEOUT_S, BlockChecks, HeldSegment
 from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT
 from spectrum_watch.holder.checked_reader import CheckedReader
 from spectrum_watch.holder.fetcher import Fetcher
@@ -65,8 +65,17 @@ MAX_QUEUED_READ_COUNT = 256
 MAX_BACKGROUND_DELAY_S = 0.02
 """With a slow fsync a write is always due, and must not starve reads, compaction and scrubbing."""
 OVERDUE_STEP_COUNT = 4
+MAX_DEFERRAL_COUNT = 2
+"""A write waits one step for newly saved records to leave, and one for the results of reads."""
 
 logger = logging.getLogger(__name__)
+
+
+def _is_part_of_read(message: Message) -> bool:
+    """Return whether a gateway's `Read` waits for `message`."""
+    if type(message) is Segment:
+        return message.request_id != 0
+    return type(message) in (ChainQuery, ChainReply)
 
 
 class Holder(StateMachine):
@@ -97,7 +106,7 @@ class Holder(StateMachine):
         self._lease = Lease(configuration.timing.election_timeout_ms / 1000)
         self._wrong_holder_counts: dict[NodeId, int] = {}
         self._status_time = self._retry_time = self._background_deadline = -math.inf
-        self._has_deferred_write = False
+        self._deferral_count = 0
         self._write_duration_s = 0.0
         self.has_quarantined_database = False
         """The driver also sets it if an earlier process did so."""
@@ -226,18 +235,16 @@ class Holder(StateMachine):
             self._send_status()
             if self._checks.disputed:
                 self._check_position(self._checks.disputed)
+        self._checks.expire_checks(now)
         has_published = self._publish()
         try:
             if self.log.is_dirty and now >= self._retry_time:
-                self._has_deferred_write = has_published and not self._has_deferred_write
-                if not self._has_deferred_write:
-                    self._do_overdue_steps(now)
-                    self._write(now)
+                self._write_or_defer(has_published, now)
             elif not (has_published or self._replies):
                 self._do_background_step(now)
         except CorruptStoreError as error:
             self._replace_store(error)
-        deadline = now if self._reads else self._status_time
+        deadline = now if self._reads else min(self._status_time, self._checks.get_deadline())
         if self.log.is_dirty:
             return min(deadline, max(now, self._retry_time))
         self.outbox += self._replies
@@ -245,6 +252,18 @@ class Holder(StateMachine):
         if request := self._fetcher.create_request(self._connected, now):
             self.send(*request)
         return min(deadline, self._fetcher.get_deadline())
+
+    def _write_or_defer(self, has_published: bool, now: float) -> None:
+        """Let readers' messages leave first, or each hop of a read would wait for two fsyncs."""
+        is_deferred = has_published and not self._deferral_count
+        if not is_deferred:
+            self._do_overdue_steps(now)
+            is_deferred = any(_is_part_of_read(message) for _, message in self.outbox)
+        if is_deferred and self._deferral_count < MAX_DEFERRAL_COUNT:
+            self._deferral_count += 1
+        else:
+            self._deferral_count = 0
+            self._write(now)
 
     def _write(self, now: float) -> None:
         seal, from_frame = b"", self.acceptor.computed_from_frame
@@ -275,7 +294,7 @@ class Holder(StateMachine):
         if self._write_error is None and self.log.compact(self._retained_count):
             return
         if self._reads:
-            self._answer_read(*self._reads[0])
+            self._answer_read(*self._reads[0], now)
             self._reads.popleft()
         elif not self.recovering:
             self._reader.scrub_due_block(now)
@@ -363,7 +382,7 @@ class Holder(StateMachine):
         else:
             self.send(peer, refusal)
 
-    def _answer_read(self, peer: NodeId, request: Read | ChainQuery) -> None:
+    def _answer_read(self, peer: NodeId, request: Read | ChainQuery, now: float) -> None:
         reader, is_holder = self._reader, peer.role is Role.HOLDER
         # After a cold start every holder is recovering, and those that are behind must catch up.
         is_allowed = self._is_chain_confirmed if is_holder else not self.recovering
@@ -379,7 +398,8 @@ class Holder(StateMachine):
             return
         end_hash = reduce(extend_hash, records, previous_hash)
         end = Position(decode_record(records[-1]).end_frame, end_hash)
-        self._check_position(end, HeldSegment(peer, segment, not reader.is_scrubbed))
+        held = HeldSegment(peer, segment, not reader.is_scrubbed, now + REPLY_TIMEOUT_S)
+        self._check_position(end, held)
 
     def _check_position(self, position: Position, held: HeldSegment | None = None) -> None:
         peers = [peer for peer in self._peers if peer in self._connected]
