@@ -8,7 +8,7 @@ frames. A coordinator that follows a `saturated` map now starts with a full sum
 
 **Fixed: the first crowded frames of a small roster.** One frame does not hold the evidence, but the following ones do.
 A frame whose pooled sum is above 0 now waits for them, and is `saturated` if the sum reaches its alarm before it returns
-to 0 (`recovery/lookahead.py`). A rise of 3 dB in the residual level starts the sum at 3, so that a weak first frame
+to 0 (`recovery/lookahead.py`; [later](clear-frames-between-pulses-were-saturated.md), to its last minimum). A rise of 3 dB in the residual level starts the sum at 3, so that a weak first frame
 waits too. Over 25 onsets of 20 `crowded` frames, each after 30 of `mixed` (seed 1):
 
 | Contributors | 20 | 32 | 48 | 64 | 100 |
@@ -28,8 +28,15 @@ evidence. With 32 receivers the best possible test of one frame flags 38%, and w
 Frames of 0.5 s or more do not wait. The expected failure is
 `test_three_crowded_frames_alone_are_saturated_in_a_small_roster` in `tests/recovery/test_crowding.py`.
 
+**Open: very many scattered channels of equal power.** Each raises its score by less as their count grows, and in the limit
+they equal noise in every channel, which must be `ok`. Only the residual level shows them. A tester (a model) saw 350 of 350
+`ok` maps with 200 of 32,768 channels, 32 receivers and sparse matrices. The expected failure is
+`test_600_equal_channels_are_saturated_in_a_small_roster`.
+
 **Open: an over-full map lists other occupied channels than SOMP.** The exact search does end there, and was tried
 with 800 receivers. `crowded` took 15.5 iterations, 1,400 µs per receiver and 27 ms of the coordinator per frame,
 instead of 3, 104 and 2; `over-full` took 7.5, 406 and 16. Maps would fall behind without bound for as long as the band
-stays full, so the early ending was kept. The expected failure is `test_overfull_band_equals_the_reference` in
+stays full, so the early ending was kept. A second attempt tried the exact search with three planner budgets: today's, the cheap
+stage in every iteration, and few samples with 6,000 B of states. All matched 24 of 24 frames, but `over-full` with 200 and 400
+receivers still took 8 to 10 iterations, 17 to 23 KB and 15 to 18 ms of the coordinator, against 3, 2 KB and 3 ms. The expected failure is `test_overfull_band_equals_the_reference` in
 `tests/recovery/test_fusion.py`.

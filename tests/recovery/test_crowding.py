@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from benchmarks.fusion import Fleet
+from benchmarks.worlds import World, compare_world
 from spectrum_watch.recovery.crowding import (
     MAX_UNEXPLAINED_SHARE,
     CrowdingMonitor,
@@ -99,3 +100,9 @@ def test_crowded_band_is_saturated_from_its_first_frame(fleet, name):
 @pytest.mark.xfail(strict=True, reason="journal/crowded-band-is-ok.md")
 def test_three_crowded_frames_alone_are_saturated_in_a_small_roster(fleet):
     assert all(list_saturated_flags(fleet, generate_frames("crowded", 3)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/crowded-band-is-ok.md")
+def test_600_equal_channels_are_saturated_in_a_small_roster():
+    world = World(0, 32, wide_area_count=600, wide_area_db=(20, 20))
+    assert compare_world(world, 20).saturated_count == 20
