@@ -6,6 +6,7 @@ The accuracy and contributor checkers compare the recovered maps' contents.
 from collections import defaultdict
 from functools import partial
 
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.ingest import Acknowledgement
 from spectrum_watch.protocol.records import Exclusion, Status
 from tests.simulator.checkers.contributors import list_contributors
@@ -22,7 +23,8 @@ class RecoveryChecker:
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(int)
         self._unrecovered = {}
-        """Each `insufficient` frame without a recovered map, and its roster."""
+        """Each `insufficient` frame without a recovered map, and its roster. That changes only if
+        a member is quarantined after its retirement."""
         cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         saved_maps.record_observers.append(self._check_record)
 
@@ -48,6 +50,11 @@ class RecoveryChecker:
             self._acknowledged[frame] |= 1 << receiver.number
 
     def _check_record(self, record):
+        if excluded := convert_to_bitmap(record.retired_quarantined):
+            self._unrecovered = {
+                frame: (members, quarantined | (excluded & members))
+                for frame, (members, quarantined) in self._unrecovered.items()
+            }
         for item in record.recovered:
             if (roster := self._unrecovered.pop(item.frame, None)) is None:
                 raise ViolationError(f"promise 7: frame {item.frame} got a second map")
