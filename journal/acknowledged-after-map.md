@@ -15,9 +15,10 @@ again. The state file has these frames, and a silent radio's next two commit per
 acknowledgement may contradict the map, and a refusal may lose a recoverable frame. A receiver with a silent radio
 writes its state file at every commit. One that just made it into its map can be refused too.
 
-**Not covered.** Recovery's frames cannot be stored in advance, and neither can anything on a failing disk. A
+**Not covered.** Recovery's frames cannot be stored in advance. Neither can anything on a failing disk, or when the absence
+comes without a commit period's notice: after a pause of the receiver, or with frames or commit periods of about 2 s. A
 receiver that restarts within a commit period of such an answer, and gets the measurement before it hears of the
-recovered map, acknowledges it. The map is right, and excludes the receiver explicitly. Two fixes were considered and
+map, acknowledges it. The map is right, and excludes the receiver explicitly. Two fixes were considered and
 not built. Storing every open frame of a silent radio as absent would leave its resends unacknowledged after a restart,
 for as long as the outage lasts. Storing each absence before its answer would make recovery wait for a disk write per request.
 

@@ -279,6 +279,23 @@ def test_measurement_that_missed_a_map_is_refused_after_a_restart(has_matrix):
     assert driver.commit() == [Refusal(frame, "frame_closed")]
 
 
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_measurement_that_missed_a_saved_map_is_not_acknowledged_after_a_restart(restart_count):
+    driver = Driver()
+    driver.now += 5
+    driver.deliver(AGGREGATOR, create_request([2, 5, 6]))
+    driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)), create_request([], 7, unclosed_count=2))
+    driver.commit()
+    driver.commit()
+    for _ in range(restart_count):
+        driver.restart([RADIO])
+        driver.commit()
+    replies = driver.send_frames(2, 6, 2000) + driver.commit()
+    assert [item for item in replies if type(item) is not Setup] == [Acknowledgement([2000])]
+    driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)))
+    assert driver.commit() == [Refusal(2, "frame_closed"), Refusal(6, "frame_closed")]
+
+
 @pytest.mark.xfail(strict=True, reason="journal/acknowledged-after-map.md")
 def test_measurement_that_missed_a_recovered_map_is_not_acknowledged_after_a_crash():
     driver = Driver()

@@ -21,6 +21,8 @@ class StoredAbsences(NamedTuple):
 class Absences:
     def __init__(self, stored: StoredAbsences) -> None:
         self._live, self._recovery = FrameSet(stored.live), FrameSet(stored.recovery)
+        self._closed_end_frame = 0
+        """The end of the absences that have closed."""
         self.expected = range(0)
         """The live frames that may be reported before the next commit, which must cover them."""
 
@@ -42,10 +44,21 @@ class Absences:
         """A recovered map of these frames may still be on its way to the log."""
         self._live.remove_range(frame, end_frame)
 
-    def list_stored(self) -> StoredAbsences:
+    def remove_closed_frames(self, closed: FrameSet) -> None:
+        for bounds in closed.intersect_range(0, self.end_frame).list_ranges():
+            for frames in (self._live, self._recovery):
+                end_frame = frames.intersect_range(*bounds).end_frame
+                self._closed_end_frame = max(self._closed_end_frame, end_frame)
+            self.remove_frames(*bounds)
+
+    def list_stored(self, closed: FrameSet) -> StoredAbsences:
+        """Include the closed absences, because a new process does not know what is `closed`."""
+        recovery = closed.intersect_range(0, self._closed_end_frame)
+        for bounds in self._recovery.list_ranges():
+            recovery.add_range(*bounds)
         live = FrameSet(self._live.list_ranges())
         live.add_range(self.expected.start, self.expected.stop)
-        return StoredAbsences(_list_bounded_ranges(live), _list_bounded_ranges(self._recovery))
+        return StoredAbsences(_list_bounded_ranges(live), _list_bounded_ranges(recovery))
 
 
 def _list_bounded_ranges(frames: FrameSet) -> FrameRanges:

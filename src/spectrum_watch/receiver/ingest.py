@@ -374,9 +374,8 @@ class Ingest:
         if self._store.current:
             writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
         log_writes = self._commit.prepare_writes(self._closed, self._arrivals.early)
-        for bounds in self._closed.intersect_range(0, self.absences.end_frame).list_ranges():
-            self.absences.remove_frames(*bounds)
-        absences = self.absences.list_stored()
+        self.absences.remove_closed_frames(self._closed)
+        absences = self.absences.list_stored(self._closed)
         if self._store.current or absences != self._state_file.absences:
             # The arrival times must be on disk before their measurements.
             wall_offset_s = self.clock.get_wall_offset(now)
