@@ -85,3 +85,12 @@ tests caught 38. The other five now fail these tests:
 | `status` reports certificates without TLS | `test_status_reports_the_signing_certificate_without_tls` |
 | A holder with a leader rules out a stall | `test_holder_with_a_leader_rules_out_a_stall` |
 | Heartbeats during a slow alert query | `test_stream_sends_heartbeats_during_a_slow_query` |
+
+## Two later changes
+
+Read, but not mutated, by a model that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| 668a358: the recovery checker follows `retired_quarantined` | Sound: the old rule contradicted the documented command. The checker trusts the record's field, as it does the roster, so only `test_frames_that_need_a_destroyed_receiver_can_be_closed` shows that retirement alone closes nothing. It does not model that `roster add` ends the quarantine, which could fail a correct run |
+| 5b97675: a start list's `edit_frame` is within 2.1 s, not exact | Sound. The time is now converted by a clock sample that may be 2 s old. The cases differ by 600 s, and a test with mock clocks asserts exact frames for later edits |
