@@ -6,7 +6,7 @@ a delay in the holders' `fsync`. No release has the bug. Six reads of one stored
 | Holders | 0.3.0 | With the comparison | Fixed |
 |---|---|---|---|
 | Five with a 400 ms `fsync` | 0.4–1.2 s | 0.7–1.8 s | 0.5–0.9 s |
-| Three with a 1.5 s `fsync` | Under 0.1 s | Up to 1.7 s | Up to 1.0 s |
+| Three with a 1.5 s `fsync` | Under 0.1 s | Up to 1.7 s; in a second run, two got status 503 | Up to 1.0 s |
 | Two down, and one blocked in `fsync` | Under 0.1 s | Status 503 | Up to 1.0 s |
 
 **Cause.** A holder waited for its connected peers without a limit, and one that is blocked on its disk keeps its links
