@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from spectrum_watch.cluster.nodes import NICENESS
 from spectrum_watch.configuration import Band
 from spectrum_watch.simulation import radios
 from tests.live_cluster import LiveCluster
@@ -36,4 +37,5 @@ def test_radios_precede_their_receivers(tmp_path):
         pid = live.radios.pid
         children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
         assert children
-        assert all(os.getpriority(os.PRIO_PROCESS, int(child)) < os.nice(0) for child in children)
+        limit = os.nice(0) + min(NICENESS.values())
+        assert all(os.getpriority(os.PRIO_PROCESS, int(child)) <= limit for child in children)

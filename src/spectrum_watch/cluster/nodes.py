@@ -16,7 +16,7 @@ from spectrum_watch.logs import configure_logging
 
 NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GATEWAY: -8}
 """Every frame waits for each of these several times, so they precede a machine's other work."""
-SIMULATED_RADIO_NICENESS = -8
+SIMULATED_RADIO_NICENESS = -15
 """One process replaces many front ends, which keep real time however busy their receivers are."""
 
 
