@@ -1,4 +1,4 @@
-# General overload deposed leaders and demoted aggregators (partly open)
+# General overload deposed leaders and demoted aggregators
 
 **Found by** the `overload` schedule of `chaos`, in [3 of 5 runs](slow-leader.md#general-overload) with 100 receivers.
 
@@ -21,13 +21,19 @@ before, and 0 of 3 afterwards. That is too few to prove much. The runs with 100 
 answers queue at all of them. With 32 receivers and two aggregators, six `overload` runs had no election and no
 `insufficient` frame.
 
-**Still open.** Two of those six still bypassed an aggregator. In the traced one, its polls took 94 ms against the other's 27,
-before the receivers' queues showed the overload. That depends on the kernel's scheduling, so only the full-size expected
-failure shows it. Forbidding every demotion under contention would keep a slow aggregator in use on a busy host.
+Two of those six still bypassed an aggregator, as did one run at 800 receivers. There were two causes:
+
+- The margin followed the coordinator's slowdown. With its higher priority that was about 4, while the aggregators' was 16 to 22.
+  Now each aggregator reports its own, and the median multiplies the limit. So a slow aggregator is still demoted if
+  its peers have spare CPU.
+- The rule for [cut-off aggregators](aggregator-cut-off-from-receivers.md) ignored the overload, in which one aggregator's receivers can
+  stall before the others'. It now has the same condition as the other rules. A real cut during an overload takes a link timeout.
 
 **Cost.** On a host with a slowdown of S > 2, a frozen leader or aggregator is given up 75 ms × (S − 2) later, at
 most 2.25 s. A closed connection is still noticed at once.
 
 **Tests.** `tests/replication/test_slow_leader.py`: `test_election_timeout_grows_with_general_overload` and
 `test_uneven_delays_demote_no_aggregator_under_general_overload`. `tests/coordinator/test_lasting_defects.py`:
-`test_uneven_polls_demote_no_aggregator_while_all_answers_queue`.
+`test_uneven_polls_demote_no_aggregator_while_all_answers_queue`,
+`test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu` and
+`test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none`.

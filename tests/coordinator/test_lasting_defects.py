@@ -328,6 +328,29 @@ def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_tim
     assert cluster.observer.status.slow_aggregators == [1]
 
 
+def test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none(cluster):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
+    for index in range(30):
+        cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.06 if index % 4 else 0)
+        aggregator.link_delay_s = math.inf if 15 <= index < 22 else 0
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == []
+
+
+@pytest.mark.parametrize(("slowdowns", "expected"), [((24, 24), []), ((1, 24), [1]), ((1, 1), [1])])
+def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(slowdowns, expected):
+    cluster = ScriptedCluster()
+    for number, slowdown in enumerate(slowdowns):
+        aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, number)].machine
+        aggregator._read_runnable_time = lambda now: now
+        aggregator._read_cpu_time = lambda slowdown=slowdown: cluster.world.now / slowdown
+    cluster.run_for(0.5)
+    for _ in range(20):
+        cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == expected
+
+
 def test_stalled_receivers_of_every_aggregator_demote_none(cluster):
     cluster.delays_s = dict.fromkeys(range(14), math.inf)
     cluster.run_for(2)

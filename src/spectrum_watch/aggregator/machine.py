@@ -38,6 +38,7 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import NO_EPOCH
 from spectrum_watch.recovery.query import decode_query
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.replication.contention import ContentionMonitor
 
 REPORT_PHASE = 0.75
 """Overdue answers are reported once per tick, this far into it: just in time for the next."""
@@ -69,9 +70,15 @@ def _decode_ids(bitmap: bytes) -> set[int]:
 
 class Aggregator(StateMachine):
     def __init__(
-        self, configuration: Configuration, read_wall_clock: Callable[[], float] | None = None
+        self,
+        configuration: Configuration,
+        read_wall_clock: Callable[[], float] | None = None,
+        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
+        read_cpu_time: Callable[[], float] = lambda: 0.0,
     ) -> None:
         super().__init__()
+        self._read_runnable_time, self._read_cpu_time = read_runnable_time, read_cpu_time
+        self._contention = ContentionMonitor()
         self._clocks = ClockMedian(read_wall_clock)
         self._band = band = configuration.band
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
@@ -128,6 +135,9 @@ class Aggregator(StateMachine):
         elif type(message) is Tick:
             self._accept_tick(peer, message, now)
         elif type(message) is Poll:
+            if peer == self._coordinator:
+                times_s = self._read_runnable_time(now), self._read_cpu_time()
+                self._contention.add_sample(*times_s, now, is_leader=False)
             self._report_membership(peer, message.sent_at, now)
             self._update_pacing()
         elif type(message) is OpenFrames:
@@ -302,5 +312,6 @@ class Aggregator(StateMachine):
             min(self.peer_refusals.values(), default=None),
             self._get_path_delay_s() if is_leader else 0.0,
             self._clocks.compute_reading(now),
+            self._contention.timeout_factor,
         )
         self.send(coordinator, membership)

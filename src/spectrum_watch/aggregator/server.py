@@ -2,9 +2,11 @@
 
 import select
 import time
+from contextlib import closing
 
 from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.replication.runnable_time import RunnableClock
 from spectrum_watch.transport.server import Server
 
 STEP_INTERVAL_PER_PEER_S = 1e-5
@@ -14,8 +16,9 @@ MAX_STEP_INTERVAL_S = 0.002
 class _AggregatorServer(Server):
     """Wakes only for a coordinator soon after a step, since a wake-up costs more than an answer."""
 
-    def __init__(self, cluster: Cluster, node: NodeId) -> None:
-        super().__init__(cluster, node, Aggregator(cluster.configuration, time.time), listen=True)
+    def __init__(self, cluster: Cluster, node: NodeId, clock: RunnableClock) -> None:
+        machine = Aggregator(cluster.configuration, time.time, clock.read_time, time.thread_time)
+        super().__init__(cluster, node, machine, listen=True)
         self._coordinators = cluster.configuration.list_nodes(Role.COORDINATOR)
         self._next_step_time = 0.0
 
@@ -36,4 +39,5 @@ class _AggregatorServer(Server):
 
 
 def run_aggregator(cluster: Cluster, node: NodeId) -> None:
-    _AggregatorServer(cluster, node).run()
+    with closing(RunnableClock()) as clock:
+        _AggregatorServer(cluster, node, clock).run()

@@ -65,6 +65,7 @@ class _AggregatorView:
     path_delay_s: float = 0.0
     """The round trip through it to its median receiver, without queueing."""
     receiver_queueing_s: float | None = None
+    timeout_factor: float = 1.0
     demoted_until: float | None = None
 
 
@@ -104,15 +105,17 @@ class Routing:
     def start_poll(self, contention_delay_s: float, now: float) -> list[NodeId]:
         """Judge the aggregators by their earlier polls, and return those to poll again.
 
-        Under CPU contention, equal peers' delays differ by chance, by up to `contention_delay_s`.
+        Under CPU contention, equal peers' delays differ by chance: by up to `contention_delay_s` on
+        this coordinator's host, and by up to their `timeout_factor` on the aggregators' hosts.
         """
+        factor = median_low([v.timeout_factor for v in self._views.values()] or [1])
         usual_s = SLOW_FACTOR * median_low([v.queueing_s for v in self._views.values()] or [0])
         # When an overload begins, the first late answer arrives while the peers' are outstanding.
         delays_s = [max(v.queueing_s, now - v.unanswered_since) for v in self._views.values()]
         delay_s = median_low(delays_s or [0])
         recurrent_delay_s = median_low([v.recurrent_delay_s for v in self._views.values()] or [0])
         peer_delay_s = max(delay_s, recurrent_delay_s)
-        limit_s = SLOW_FACTOR * peer_delay_s + SLOW_BUDGET_FRACTION * self._budget_s
+        limit_s = factor * (SLOW_FACTOR * peer_delay_s + SLOW_BUDGET_FRACTION * self._budget_s)
         path_delay_s = median_low([v.path_delay_s for v in self._views.values()] or [0])
         path_limit_s = SLOW_FACTOR * path_delay_s + DISTANT_BUDGET_FRACTION * self._budget_s
         # Silence proves more, and sooner, while the peers answer.
@@ -129,9 +132,8 @@ class Routing:
                 view.is_responsive = False
                 self._lose_routes(node, view.members)
             excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
-            is_cut_off = view.cut_off_count >= RECURRENCE_COUNT
-            is_slow = is_cut_off or excess_s > contention_delay_s
-            may_demote = free_count > 0 and (is_cut_off or not is_overloaded)
+            is_slow = view.cut_off_count >= RECURRENCE_COUNT or excess_s > contention_delay_s
+            may_demote = free_count > 0 and not is_overloaded
             if is_slow and (may_demote or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1
@@ -158,6 +160,7 @@ class Routing:
         view = self._views[aggregator]
         view.stalled = decode_bitmap(membership.stalled)
         view.receiver_queueing_s = membership.queueing_s
+        view.timeout_factor = membership.timeout_factor
         self._is_stale |= aggregator not in self.assignments
         if membership.poll_sent_at is not None and 0 <= membership.poll_sent_at <= now:
             round_trip_s = now - membership.poll_sent_at

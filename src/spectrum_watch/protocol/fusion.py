@@ -166,6 +166,8 @@ class Membership(Message, frozen=True, tag=26):
     """The median of the receiver links' shortest recent round trips."""
     clock: ClockReading | None = None
     """Of the aggregator and its receivers."""
+    timeout_factor: Annotated[float, Meta(ge=1, le=100)] = 1.0
+    """By how much CPU contention on the aggregator's host lengthens its delays."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):
