@@ -3,6 +3,7 @@
 import pytest
 
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.replication import contention
 from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
 from spectrum_watch.simulation.links import LinkClass
 from tests.coordinator.scripted_fleet import ScriptedCluster
@@ -17,19 +18,26 @@ def set_round_trip(process, round_trip_s, role=Role.HOLDER):
             end.site = end.other.site = process.node
 
 
-def set_slowdown(world, proposer, get_slowdown):
-    """Give `proposer` the clocks of a process that needs 25% of a CPU as leader, otherwise 4%."""
-    runnable_s = cpu_s = 0
+def set_slowdown(world, proposer, get_slowdown, inherited_s=0):
+    """Give `proposer` the clocks of a process that needs 25% of a CPU as leader, otherwise 4%.
+
+    Each term begins with `inherited_s` of backlog, which changes with the CPU that is available.
+    """
+    runnable_s = cpu_s = backlog_s = 0
     read_at = world.now
 
     def read_runnable_time(now):
-        nonlocal runnable_s, cpu_s, read_at
-        added_s = (now - read_at) * min((0.25 if proposer.epoch else 0.04) * get_slowdown(), 1)
+        nonlocal runnable_s, cpu_s, backlog_s, read_at
+        demand = (0.25 if proposer.epoch else 0.04) * get_slowdown()
+        added_s = (now - read_at) * min(demand, 1)
+        backlog_s = max(backlog_s + (now - read_at) * (1 - 1 / demand), 0)
+        backlog_s = backlog_s if proposer.epoch else inherited_s
         runnable_s, cpu_s, read_at = runnable_s + added_s, cpu_s + added_s / get_slowdown(), now
         return runnable_s
 
     proposer._stalls._read_runnable_time = read_runnable_time
     proposer._read_cpu_time = lambda: cpu_s
+    proposer._get_unsaved_age_s = lambda _: backlog_s
 
 
 @pytest.mark.parametrize(("pause_s", "run_s"), [(0.5, 0.02), (0.5, 0.5), (0.8, 1.2)])
@@ -170,11 +178,6 @@ def test_distant_leader_with_idle_time_yields_on_equally_contended_hosts():
     assert cluster.get_leader() in standbys
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="contention outweighs any round trip, even if the contended coordinator keeps up",
-)
 def test_distant_leader_yields_to_a_busier_standby_that_keeps_up():
     cluster = LogCluster()
     leader, standbys = cluster.get_leader(), cluster.list_standbys()
@@ -185,6 +188,53 @@ def test_distant_leader_yields_to_a_busier_standby_that_keeps_up():
         cluster.world.run_for(2)
     cluster.world.run_for(15)
     assert cluster.get_leader() in standbys
+
+
+def count_terms(cluster, duration_s):
+    epochs = set()
+    for _ in range(10 * duration_s):
+        epochs.update(process.machine.proposer.epoch for process in cluster.list_leaders())
+        cluster.world.run_for(0.1)
+    return len(epochs)
+
+
+def test_contended_leader_that_drains_an_inherited_backlog_keeps_leading():
+    cluster = LogCluster()
+    leader, standbys = cluster.get_leader(), cluster.list_standbys()
+    for process in standbys:
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 3.3, inherited_s=4)
+    set_round_trip(leader, 0.06)
+    assert count_terms(cluster, 20) == 2
+    assert cluster.get_leader() in standbys
+
+
+@pytest.mark.parametrize("leader_slowdown", [1, 2])
+def test_standby_that_fell_behind_leads_again_only_after_its_contention(
+    monkeypatch, leader_slowdown
+):
+    monkeypatch.setattr(contention, "LEADER_PEAK_DECAY_S", 3)
+    cluster, slowdown = LogCluster(), 5.5
+    leader, standbys = cluster.get_leader(), cluster.list_standbys()
+    set_slowdown(cluster.world, leader.machine.proposer, lambda: leader_slowdown)
+    for process in standbys:
+        set_slowdown(cluster.world, process.machine.proposer, lambda: slowdown)
+    set_round_trip(leader, 0.08)
+    assert count_terms(cluster, 20) <= 5
+    assert count_terms(cluster, 8) == 1
+    assert cluster.get_leader() is leader
+    slowdown = 1
+    cluster.world.run_for(6)
+    assert cluster.get_leader() in standbys
+
+
+def test_backlog_is_the_age_of_the_first_unsaved_frame():
+    cluster = ScriptedCluster()
+    backlog = cluster.world.processes[COORDINATOR].machine._proposer._backlog
+    cluster.run_for(7)
+    assert backlog.sustained_s < 0.1
+    cluster.delays_s = dict.fromkeys(cluster.healths, 0.3)
+    cluster.run_for(10)
+    assert 0.3 < backlog.sustained_s < 1.5
 
 
 def test_runnable_time_is_read_twice_per_heartbeat():

@@ -49,6 +49,8 @@ class Probe(Message, frozen=True, tag=30):
     """The sender's `RoundTripMonitor.peak_s`."""
     slowdown: Slowdown = 1.0
     """The sender's `ContentionMonitor.peak_slowdown`."""
+    backlog_s: Seconds = 0.0
+    """The sender's `BacklogMonitor.peak_s`."""
 
 
 class PreVote(Message, frozen=True, tag=31):
@@ -88,6 +90,8 @@ class Prepare(Message, frozen=True, tag=32):
     """The sender's `ContentionMonitor.sustained_slowdown`."""
     is_saturated: bool = False
     """The sender's `ContentionMonitor.is_saturated`."""
+    backlog_s: Seconds = 0.0
+    """The sender's `BacklogMonitor.sustained_s`."""
 
 
 class Promise(Message, frozen=True, tag=33):

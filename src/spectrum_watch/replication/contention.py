@@ -23,7 +23,6 @@ def is_much_more_contended(slowdown: float, other_slowdown: float) -> bool:
 
 
 def is_more_contended(slowdown: float, other_slowdown: float) -> bool:
-    """The ratio is below `MIN_SLOWDOWN_RATIO`, so that a leader that yielded stays a standby."""
     return slowdown > TOLERATED_SLOWDOWN * other_slowdown
 
 

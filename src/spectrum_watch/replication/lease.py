@@ -5,22 +5,26 @@ import math
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.replication import NO_EPOCH, Prepare, Probe
 from spectrum_watch.replication.contention import is_more_contended, is_much_more_contended
-from spectrum_watch.replication.round_trips import is_much_longer
+from spectrum_watch.replication.round_trips import ROUND_TRIPS_PER_MAP, is_much_longer
 from spectrum_watch.replication.stalls import is_much_slower
 
 
 def _should_yield(leader: Prepare, standby: Probe) -> bool:
     """The criteria have a fixed order, so that no two coordinators each yield to the other.
 
-    Contention precedes the round trip: distance adds a fixed latency, but a lack of CPU a backlog.
+    Between a near, contended coordinator and a distant one, the former's measured backlog decides.
     """
     if leader.yields or is_much_slower(leader.stall_fraction, standby.stall_fraction):
         return True
     if is_much_slower(standby.stall_fraction, leader.stall_fraction):
         return False
-    if leader.is_saturated and is_much_more_contended(leader.slowdown, standby.slowdown):
-        return True
-    if is_more_contended(standby.slowdown, leader.slowdown):
+    if leader.is_saturated and is_more_contended(leader.slowdown, standby.slowdown):
+        if is_much_longer(standby.round_trip_s, leader.round_trip_s):
+            return leader.backlog_s > ROUND_TRIPS_PER_MAP * standby.round_trip_s
+        if is_much_more_contended(leader.slowdown, standby.slowdown):
+            return True
+    # Half of the limit above, so that a leader that yielded stays a standby.
+    if standby.backlog_s > ROUND_TRIPS_PER_MAP * leader.round_trip_s / 2:
         return False
     return is_much_longer(leader.round_trip_s, standby.round_trip_s)
 

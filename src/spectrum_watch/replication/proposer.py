@@ -36,6 +36,7 @@ from spectrum_watch.protocol.replication import (
     Synchronize,
 )
 from spectrum_watch.replication.adoption import list_saved_positions, select_log
+from spectrum_watch.replication.backlog import BacklogMonitor
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.contention import ContentionMonitor
@@ -110,6 +111,8 @@ class Proposer(StateMachine):
         self._stalls = StallMonitor(read_runnable_time)
         self._read_cpu_time = read_cpu_time
         self._contention = ContentionMonitor()
+        self._backlog = BacklogMonitor()
+        self._band = configuration.band
         self.round_trips = RoundTripMonitor(self._majority)
         """The coordinator adds the aggregators' samples."""
         self._deadline = math.inf
@@ -259,6 +262,8 @@ class Proposer(StateMachine):
         self.round_trips.update_estimates(lateness_s, now, is_leader=is_leader)
         cpu_s = self._read_cpu_time()
         self._contention.add_sample(stalls.runnable_s, cpu_s, now, is_leader=is_leader)
+        age_s = self._get_unsaved_age_s(now) if is_leader else None
+        self._backlog.add_sample(age_s, self._contention.peak_slowdown, now)
         if self._log is not None:
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
@@ -275,6 +280,7 @@ class Proposer(StateMachine):
                 round_trip_s=self.round_trips.sustained_s,
                 slowdown=self._contention.sustained_slowdown,
                 is_saturated=self._contention.is_saturated,
+                backlog_s=self._backlog.sustained_s,
             )
             self._broadcast(prepare)
         preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
@@ -286,8 +292,14 @@ class Proposer(StateMachine):
             min_lease_s=self._get_min_lease_s(),
             round_trip_s=self.round_trips.peak_s,
             slowdown=self._contention.peak_slowdown,
+            backlog_s=self._backlog.peak_s,
         )
         self._broadcast(probe)
+
+    def _get_unsaved_age_s(self, now: float) -> float:
+        """Return how long ago the first unsaved frame ended."""
+        cluster_time = self.get_cluster_time(now) or 0.0
+        return max(cluster_time - self._band.get_start_time(self.saved_end_frame + 1), 0.0)
 
     def _get_unchecked_positions(self, term: Term) -> dict[int, Position]:
         followers = term.followers
@@ -314,7 +326,7 @@ class Proposer(StateMachine):
         if self._log is not None:
             logger.warning(
                 "%s resigns epoch %s: %s "
-                "(stall fraction %.2f, round trip %.2f s, slowdown %.1f, "
+                "(stall fraction %.2f, round trip %.2f s, slowdown %.1f, backlog %.2f s, "
                 "lease %.2f s, eligible %s)",
                 self._node,
                 term.epoch,
@@ -322,6 +334,7 @@ class Proposer(StateMachine):
                 self._stalls.fraction,
                 self.round_trips.sustained_s,
                 self._contention.sustained_slowdown,
+                self._backlog.sustained_s,
                 self._get_lease_s(),
                 self.eligible,
             )

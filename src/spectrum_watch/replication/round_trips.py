@@ -12,8 +12,9 @@ from spectrum_watch.replication.stalls import LEADER_PEAK_DECAY_S
 
 WINDOW_S = 1.0
 MIN_ROUND_TRIP_RATIO = 2
+ROUND_TRIPS_PER_MAP = 5
 MIN_DIFFERENCE_S = 0.03
-"""A map takes about five round trips, so this much uses most of the latency budget."""
+"""`ROUND_TRIPS_PER_MAP` times this much uses most of the latency budget."""
 
 
 def is_much_longer(round_trip_s: float, other_round_trip_s: float) -> bool:
