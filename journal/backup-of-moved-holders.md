@@ -12,7 +12,9 @@ counts only if this machine has the holder's address, and no process listens the
 directory. A log whose hashes differ from the gateway's or from a local majority's is skipped.
 
 **No fix exists** for a machine whose `cluster.toml` still lists the holders there, while nothing answers at
-any address in it: that is exactly a stopped cluster.
+any address in it: that is exactly a stopped cluster. Refusing every stopped cluster would break the procedure after a
+disaster. The command prints the time at which its copy ends. `test_majority_that_moved_is_not_trusted_with_the_previous_configuration`
+is expected to fail.
 
 **Tests**, in `tests/holder/test_backup.py`: `test_databases_of_moved_holders_are_no_majority`,
 `test_majority_that_moved_to_one_other_machine_is_not_trusted`,

@@ -11,4 +11,8 @@ is now a property of the log: `Promise` reports it, and every `Synchronize` sets
 start such records are still adopted, because they look like records that two other disks have lost,
 but they stay unsigned.
 
-**Test.** `test_records_appended_to_one_disk_are_never_signed`.
+Ignoring the extra records of a log without a valid seal was rejected. A holder also has none while it catches up and
+after its key is renewed, so together with one old disk that would lose saved maps.
+
+**Tests.** `test_records_appended_to_one_disk_are_never_signed`, and
+`test_record_appended_to_one_disk_is_not_adopted_at_a_cold_start`, which is expected to fail.

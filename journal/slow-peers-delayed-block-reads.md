@@ -15,8 +15,8 @@ open. Also, a query, its reply and the segment each left only after the sender's
 **Fix.** Those messages leave before the write, as newly saved records do. A peer that has not replied within 1 s counts
 like a disconnected one.
 
-**Cost.** While no majority replies, each block takes up to 1 s. A holder that has finished its scrub then misses a
-later edit of its blocks, as it does without peers.
+**Cost.** While no majority replies, each block takes up to 1 s. The holder then
+[relies on its scrub](isolated-holder-served-edited-blocks.md), as it does without peers.
 
 **Tests.** `test_no_hop_of_a_block_read_waits_for_a_due_fsync` and
 `test_peer_that_is_blocked_on_its_disk_counts_as_one_that_cannot_tell`.

@@ -1,7 +1,8 @@
 import os
+import shutil
 import socket
 import sqlite3
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 
 import msgspec
 import pytest
@@ -109,10 +110,76 @@ def test_lagging_holder_is_copied_only_on_request(directory, capsys):
     create_history(directory / "data/holder-2", 1700)
     back_up_log(directory, directory / "whole")
     assert "1,700 saved frames" in capsys.readouterr().out
-    with pytest.raises(InputError, match="another holder's log on this machine is longer"):
-        back_up_log(directory, directory / "short", 0)
+    back_up_log(directory, directory / "continued", 0)
+    output = capsys.readouterr().out
+    assert "using holder-2" in output
+    assert "1,700 saved frames" in output
     back_up_log(directory, directory / "short", 0, allow_incomplete=True)
     assert "1,600 saved frames" in capsys.readouterr().out
+
+
+def test_longer_log_on_another_chain_does_not_replace_the_named_holder(directory, capsys):
+    write_history(CONFIGURATION, directory / "data/holder-2", generate_records(1700, seed=1))
+    back_up_log(directory, directory / "maps.backup", 0)
+    assert "1,600 saved frames" in capsys.readouterr().out
+
+
+def block_shared_memory(path):
+    """Make SQLite unable to open its shared-memory file, as a full or read-only disk does."""
+    (link := path.with_name(f"{path.name}-shm")).unlink(missing_ok=True)
+    link.symlink_to("missing/file")
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_holder_on_a_read_only_disk_is_copied(directory, monkeypatch, capsys, has_log):
+    """With `has_log`, the holder was killed, and its last records are in the write-ahead log."""
+    source, path = directory / "data/holder-0", directory / "data/holder-1" / DATABASE_NAME
+    with open_store(source) as store:
+        log = HolderLog(store)
+        log.append(map(encode_record, generate_records(5, GENESIS.frame + 1600)))
+        log.window.commit(log.window.end)
+        log.flush()
+        if not has_log:
+            store.close()
+        shutil.copytree(source, path.parent)
+    shutil.rmtree(source)
+    block_shared_memory(path)
+    monkeypatch.setattr(os, "access", lambda *_: False)
+    back_up_log(directory, directory / "maps.backup", 1)
+    assert "1,605 saved frames" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("size", [0, 32])
+def test_backup_on_a_full_disk_deletes_no_write_ahead_log(directory, size):
+    """The holder may open that file at any time."""
+    block_shared_memory(path := directory / "data/holder-0" / DATABASE_NAME)
+    (log_path := path.with_name(f"{path.name}-wal")).write_bytes(bytes(size))
+    with pytest.raises(InputError) if size else nullcontext():
+        back_up_log(directory, directory / "maps.backup", 0)
+    assert log_path.exists()
+
+
+def test_configuration_with_fewer_holders_shows_no_majority(directory):
+    create_history(directory / "data/holder-1", 1600)
+    with open_store(directory / "data/holder-0") as store:
+        log = HolderLog(store)
+        log.holder_count = 5
+        log.flush()
+    with pytest.raises(InputError, match="lists 3 holders, but a map log here was created with 5"):
+        back_up_log(directory, directory / "maps.backup")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="this machine's files and network are those of a stopped cluster",
+)
+def test_majority_that_moved_is_not_trusted_with_the_previous_configuration(directory, tmp_path):
+    create_history(directory / "data/holder-1", 1600)
+    for number in range(3):
+        create_history(tmp_path / f"new server/data/holder-{number}", 1700)
+    with pytest.raises(InputError):
+        back_up_log(directory, directory / "maps.backup")
 
 
 def test_damaged_holder_is_skipped(directory, capsys):

@@ -12,6 +12,7 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.holder.blocks import encode_block
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, StoreError
 from spectrum_watch.protocol.log_window import LogWindow
@@ -307,6 +308,31 @@ def test_peer_that_is_blocked_on_its_disk_counts_as_one_that_cannot_tell(tmp_pat
     holder.advance(driver.now + 1.1)
     (segment,) = [item for _, item in holder.outbox if type(item) is Segment]
     assert segment.records == (records[:512] if is_match is None else [])
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_holder_without_peers_verifies_its_blocks_again_after_an_edit(tmp_path, is_forged):
+    records = create_history(tmp_path, 1600)
+    driver, read = Driver(tmp_path), Read(1, GENESIS.frame)
+    driver.synchronize()
+    driver.holder.handle_disconnect(PEER, driver.now)
+    for _ in range(4):
+        driver.exchange(LEADER)
+    expected = [Segment(1, GENESIS.hash, records[:512])]
+    assert driver.exchange(GATEWAY, read) == expected
+    written = list(map(encode_record, generate_records(1024, seed=9))) if is_forged else records
+    positions = LogWindow(GENESIS, written).positions
+    blocks = [
+        encode_block(positions[index], positions[index + 512], written[index : index + 512])
+        for index in (0, 512)
+    ]
+    with closing(SqliteStore(tmp_path / DATABASE_NAME, GENESIS)) as editor:
+        editor.write(editor.load()[0], blocks, [])
+    assert driver.exchange(GATEWAY, read) == [Segment(1, b"", [])]
+    for _ in range(4):
+        driver.exchange(LEADER)
+    assert driver.holder.counters["corrupt_databases"] == is_forged
+    assert (driver.exchange(GATEWAY, read) == expected) != is_forged
 
 
 def test_log_end_is_confirmed_only_under_a_leader_and_without_lag(tmp_path):

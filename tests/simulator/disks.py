@@ -57,6 +57,9 @@ class MemoryStore:
         self._check_integrity()
         return self.image.blocks[max(key for key in self.image.blocks if key <= frame)]
 
+    def count_external_writes(self):
+        return 0
+
     def quarantine_database(self):
         self.image, self.is_corrupt = self.empty_image, False
 

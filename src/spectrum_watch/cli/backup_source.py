@@ -31,7 +31,7 @@ _READ_ERRORS = InputError, StoreError, CorruptStoreError, DamagedBlockError
 
 
 def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool) -> list[int]:
-    """Return `holder`, or the usable holders on this machine with the best first.
+    """Return `holder` if its log is whole, or else the usable local holders with the best first.
 
     A majority's logs or a gateway show where the saved log ends. Without either, a log is known
     to be whole only once it reaches the current frame.
@@ -53,6 +53,11 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
             ) from None
     if allow_incomplete:
         return _rank_holders(logs) if holder is None else [holder]
+    if counts := {log.holder_count for log in logs.values()} - {None, len(numbers)}:
+        raise InputError(
+            f"cluster.toml lists {len(numbers)} holders, but a map log here was created with "
+            f"{counts.pop()}; use the cluster's current file, or give --allow-incomplete"
+        )
     saved_end = fetch_saved_end(cluster)
     current = [number for number in logs if not _has_moved(cluster, number)]
     logs = _drop_diverged_logs(cluster, logs, holder, saved_end)
@@ -73,6 +78,9 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
     if sources := _wait_for_logs(cluster, candidates, positions, end_frame):
         return sources
     end_time = configuration.band.format_time(logs[candidates[0]].window.end.frame)
+    if sources := _list_complete_logs(cluster, ranking, positions, end_frame):
+        print(f"The log of holder-{candidates[0]} ends at {end_time}; using holder-{sources[0]}.")
+        return sources
     raise InputError(
         f"the log of holder-{candidates[0]} ends at {end_time}, and {cause}; name the holder with "
         "the longest log in --holder on its machine, or give --allow-incomplete"
@@ -190,14 +198,20 @@ def _wait_for_logs(
     period_s = cluster.configuration.band.frame_period_ms / 1000
     deadline = time.monotonic() + CATCH_UP_TIMEOUT_S + period_s
     while True:
-        sources = [
-            number
-            for number in holders
-            if (log := _read_log(cluster, number))
-            and all(map(log.window.includes, positions))
-            and log.window.end.frame >= end_frame
-            and not _contradicts(cluster, number, positions[-1])
-        ]
+        sources = _list_complete_logs(cluster, holders, positions, end_frame)
         if sources or time.monotonic() >= deadline:
             return sources
         time.sleep(POLL_INTERVAL_S)
+
+
+def _list_complete_logs(
+    cluster: Cluster, holders: list[int], positions: list[Position], end_frame: int
+) -> list[int]:
+    return [
+        number
+        for number in holders
+        if (log := _read_log(cluster, number))
+        and all(map(log.window.includes, positions))
+        and log.window.end.frame >= end_frame
+        and not _contradicts(cluster, number, positions[-1])
+    ]

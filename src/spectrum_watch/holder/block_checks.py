@@ -25,7 +25,7 @@ class HeldSegment(NamedTuple):
     reader: NodeId
     segment: Segment
     needs_match: bool
-    """If False, the segment is also sent when no peer can tell."""
+    """If False, the segment is also sent without a majority, unless a peer contradicts it."""
     deadline: float
     """From then on, a peer that has not replied counts as one that cannot tell."""
 
@@ -105,6 +105,5 @@ class BlockChecks:
         elif has_majority and self.disputed == position:
             self.disputed = None
         for reader, segment, needs_match, _ in check.segments:
-            is_unconfirmed = needs_match and not (has_majority or check.match_count)
-            is_declined = is_disputed or is_unconfirmed
+            is_declined = is_disputed or (needs_match and not has_majority)
             self._send(reader, Segment(segment.request_id, b"", []) if is_declined else segment)

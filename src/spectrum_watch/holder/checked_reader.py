@@ -27,7 +27,11 @@ class CheckedReader:
         self, log: HolderLog, fetcher: Fetcher, first_frame: int, counters: Counter[str]
     ) -> None:
         self.is_scrubbed = False
-        """A pass has shown that every block leads to the records in memory."""
+        """A pass has shown that every block leads to the records in memory.
+
+        `read_saved` resets it after reading a block that another program may have edited since.
+        """
+        self._external_write_count = 0
         self._log = log
         self._fetcher = fetcher
         self._first_frame = first_frame
@@ -44,7 +48,10 @@ class CheckedReader:
     def read_saved(self, frame: int) -> tuple[bytes, list[bytes]]:
         if frame >= self._first_frame:
             with self._handle_errors():
-                return self._log.read_saved(frame)
+                result = self._log.read_saved(frame)
+                if self._log.is_in_block(frame):
+                    self._check_external_writes()
+                return result
         return b"", []
 
     def match_position(self, position: Position) -> bool | None:
@@ -66,11 +73,22 @@ class CheckedReader:
             return
         if self._scrub_frame == self._first_frame:
             self._scrub_error = None
-        if records := self.read_saved(self._scrub_frame)[1]:
+        records = self.read_saved(self._scrub_frame)[1]
+        if self._scrub_time == -math.inf:
+            return  # The pass has restarted.
+        if records:
             self._scrub_frame = decode_record(records[-1]).end_frame
         elif self._read_error:  # The block's end is unknown.
             self._scrub_error = self._read_error
             self._scrub_frame += BLOCK_RECORD_COUNT
+
+    def _check_external_writes(self) -> None:
+        count = self._log.count_external_writes()
+        if count != self._external_write_count:
+            logger.warning("another program wrote to the database; verifying every block again")
+            self.is_scrubbed = False
+            self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
+        self._external_write_count = count
 
     @contextmanager
     def _handle_errors(self) -> Iterator[None]:

@@ -92,6 +92,9 @@ class HolderLog:
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False
 
+    def count_external_writes(self) -> int:
+        return self._store.count_external_writes()
+
     def is_in_block(self, frame: int) -> bool:
         return frame < self._stored_start_frame
 

@@ -97,6 +97,9 @@ class Store(Protocol):
     def read_block(self, frame: int) -> Block:
         """Return the block with `frame`, which precedes the stored `start`."""
 
+    def count_external_writes(self) -> int:
+        """Return a number that increases once another connection has written to the database."""
+
     def quarantine_database(self) -> None:
         """Move the database out of use, so that `load` starts an empty one."""
 
@@ -113,13 +116,16 @@ class SqliteStore:
         self, path: Path, genesis: Position, checkpoint_pages: int = 256, *, read_only: bool = False
     ) -> None:
         self._read_only = read_only
-        self._path = path
+        self._path, self._log_path = path, path.with_name(f"{path.name}-wal")
         self._genesis = genesis
         self._checkpoint_pages = checkpoint_pages
         self._needs_upgrade = True
         self._connection: sqlite3.Connection | None = None
         self._is_fallback = False
         """Whether `_connection` is from `_connect_without_writing`."""
+        self._data_version: int | None = None
+        """SQLite's counter of other connections' commits. An error can also change it."""
+        self._external_write_count = 0
         self._scan_descriptors: dict[Path, int] = {}
         """They stay open, because closing one would release SQLite's POSIX locks on its file."""
         self._unreadable_chunk: tuple[int, int] | None = None
@@ -128,7 +134,7 @@ class SqliteStore:
         """Release every descriptor. The next operation opens the database again."""
         if self._connection is not None:
             self._connection.close()
-            self._connection = None
+            self._connection = self._data_version = None
         for descriptor in self._scan_descriptors.values():
             os.close(descriptor)
         self._scan_descriptors, self._unreadable_chunk = {}, None
@@ -148,6 +154,16 @@ class SqliteStore:
         with self._translate_errors():
             return int(self._open_connection().execute("SELECT count(*) FROM blocks").fetchone()[0])
 
+    def count_external_writes(self) -> int:
+        self._run_operation(self._update_data_version)
+        return self._external_write_count
+
+    def _update_data_version(self) -> None:
+        with self._translate_errors():
+            (version,) = self._open_connection().execute("PRAGMA data_version").fetchone()
+        self._external_write_count += self._data_version not in (None, version)
+        self._data_version = version
+
     def import_database(self, source: Path) -> None:
         """Fill this new database with one snapshot of the rows of `source`, and close it.
 
@@ -155,28 +171,31 @@ class SqliteStore:
         the row keys, so they are derived from the rows.
         """
         self.load()
-        with self._translate_errors(), self._open_connection() as connection:
-            execute = connection.execute
+        with (
+            self._translate_errors(),
+            closing(SqliteStore(source, self._genesis, read_only=True)) as source_store,
+            self._open_connection() as connection,
+        ):
+            execute, read = connection.execute, source_store._open_connection().execute
             execute("PRAGMA journal_mode = MEMORY")
-            execute("ATTACH ? AS source", (f"{source.resolve().as_uri()}?mode=ro",))
             execute("BEGIN")
-            tables = {name for (name,) in execute("SELECT name FROM source.sqlite_master")}
-            (version,) = execute("PRAGMA source.user_version").fetchone()
-            _check_version(source, version)
-            execute(f"PRAGMA main.user_version = {version}")
+            read("BEGIN")
+            tables = {name for (name,) in read("SELECT name FROM sqlite_master")}
+            execute(f"PRAGMA user_version = {read('PRAGMA user_version').fetchone()[0]}")
             if "seal" in tables:
                 execute(_SEAL_SCHEMA)
             for table in ("state", *tables & {"seal"}):
-                execute(f"REPLACE INTO main.{table} SELECT 0, value FROM source.{table}")
-            for header, data in execute("SELECT header, data FROM source.blocks"):
+                rows = read(f"SELECT CAST(value AS BLOB) FROM {table}")
+                connection.executemany(f"REPLACE INTO {table} VALUES (0, ?)", rows)
+            for header, data in read("SELECT header, data FROM blocks"):
                 row = _decode_block_header(header)[0].frame, header, data
-                execute("INSERT INTO main.blocks VALUES (?, ?, ?)", row)
-            for (record,) in execute("SELECT record FROM source.records"):
+                execute("INSERT INTO blocks VALUES (?, ?, ?)", row)
+            for (record,) in read("SELECT record FROM records"):
                 try:
                     frame = decode_record(record).frame
                 except (ProtocolError, TypeError) as error:
                     raise CorruptStoreError(str(error)) from None
-                execute("INSERT INTO main.records VALUES (?, ?)", (frame, record))
+                execute("INSERT INTO records VALUES (?, ?)", (frame, record))
         self.close()
 
     def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
@@ -205,15 +224,15 @@ class SqliteStore:
         self._unreadable_chunk = None
 
     def _list_files(self) -> list[Path]:
-        paths = self._path, self._path.with_name(f"{self._path.name}-wal")
-        return [path for path in paths if path.exists()]
+        return [path for path in (self._path, self._log_path) if path.exists()]
 
     def _open_connection(self) -> sqlite3.Connection:
         if self._connection is None:
             try:
                 self._connection, self._is_fallback = self._connect_normally(), False
             except sqlite3.OperationalError as error:
-                if self._read_only or error.sqlite_errorcode & 0xFF not in _WRITE_FAILURE_CODES:
+                is_write_failure = error.sqlite_errorcode & 0xFF in _WRITE_FAILURE_CODES
+                if not is_write_failure or (self._read_only and self._has_writable_log()):
                     raise
                 self._connection, self._is_fallback = self._connect_without_writing(), True
         return self._connection
@@ -232,10 +251,18 @@ class SqliteStore:
     def _connect_without_writing(self) -> sqlite3.Connection:
         """Open a full or read-only disk, on which SQLite cannot create its shared-memory file.
 
-        A cold start needs every holder's log. No locks are needed, since this is the only writer.
+        A cold start needs every holder's log. It takes no locks: a holder is the only writer, and
+        `backup` verifies its copy, in case that holder resumes writing.
         """
-        has_log = len(self._list_files()) > 1
-        return self._connect("mode=ro&vfs=unix-none" if has_log else "immutable=1", [], "EXCLUSIVE")
+        parameters = "mode=ro&vfs=unix-none" if self._has_log() else "immutable=1"
+        return self._connect(parameters, [], "EXCLUSIVE")
+
+    def _has_log(self) -> bool:
+        return self._log_path.exists() and self._log_path.stat().st_size > 0
+
+    def _has_writable_log(self) -> bool:
+        """Closing a connection without locks can delete such a log while a holder uses it."""
+        return self._has_log() and os.access(self._log_path, os.W_OK)
 
     def _connect(
         self, parameters: str, pragmas: list[str], locking_mode: str = "NORMAL"
@@ -317,6 +344,8 @@ class SqliteStore:
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
             connection.execute("REPLACE INTO state VALUES (0, ?)", (self._encode_state(state),))
             connection.execute("REPLACE INTO seal VALUES (0, ?)", (state.seal,))
+            if self._data_version is None:
+                self._update_data_version()
         self._needs_upgrade = False
 
     def _read_block(self, frame: int) -> Block:
@@ -388,6 +417,7 @@ class SqliteStore:
                 sqlite3.SQLITE_ERROR,
                 sqlite3.SQLITE_CONSTRAINT,
             )
+            self._data_version = None
             if code in (sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CANTOPEN):
                 self.close()  # A connection that opened a file read-only never writes to it.
             raise (CorruptStoreError if is_corrupt else StoreError)(str(error)) from None
