@@ -233,8 +233,9 @@ def test_backlog_is_the_age_of_the_first_unsaved_frame():
     cluster.run_for(7)
     assert backlog.sustained_s < 0.1
     cluster.delays_s = dict.fromkeys(cluster.healths, 0.3)
-    cluster.run_for(10)
-    assert 0.3 < backlog.sustained_s < 1.5
+    latency_s = min(map(cluster.get_latency_s, cluster.run_for(10)[-50:]))
+    assert latency_s > 0.2
+    assert backlog.sustained_s == pytest.approx(latency_s - 0.05, abs=0.03)  # One frame period.
 
 
 def test_runnable_time_is_read_twice_per_heartbeat():
