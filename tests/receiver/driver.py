@@ -107,6 +107,20 @@ class Driver:
             self.machine.finish_commit(writes, error)
         return self.take_messages(RADIO)
 
+    def finish_writes(self, error=None):
+        """Complete the commits that have started or are due, without advancing the time."""
+        while writes := self.machine.writes:
+            self.machine.writes = []
+            self.apply_writes([] if error else writes)
+            self.machine.finish_commit(writes, error)
+            self.machine.advance(self.now)
+
+    def silence_radio(self):
+        """Let 5 s pass without the radio, and store its absence from the live frames."""
+        self.now += 5
+        self.report_saved(0)
+        self.finish_writes()
+
     def report_saved(self, saved_end_frame):
         self.deliver(AGGREGATOR, create_request([], saved_end_frame))
 

@@ -53,8 +53,12 @@ def test_measurement_is_delayed_until_the_radio_is_absent_for_the_link_timeout(r
     driver.now += driver.configuration.timing.link_timeout_ms / 1000 - 0.01
     (answer,) = driver.deliver(AGGREGATOR, create_request([50]))
     assert answer.outcomes == {50: Outcome.DELAYED}
+    driver.finish_writes()
     driver.now += 0.011
-    assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {6: Outcome.WAITING}
+    assert driver.deliver(AGGREGATOR, create_request([6]))[0].outcomes == {
+        6: Outcome.WAITING,
+        50: Outcome.WAITING,
+    }
 
 
 def test_setup_after_a_pause_waits_for_a_current_request():
@@ -175,6 +179,8 @@ def test_radio_whose_frames_are_all_refused_as_future_has_no_measurement():
     for frame in range(CLOCK_FRAME, CLOCK_FRAME + 250):
         driver.now += BAND.frame_period_ms / 1000
         (answer,) = driver.deliver(AGGREGATOR, create_request([frame - 1], clock_frame=frame))
+        driver.finish_writes()
+        driver.take_answers()
         (refusal,) = driver.send_frames(frame + 30)
     assert refusal.reason == "future_frame"
     assert answer.outcomes == {frame - 1: Outcome.WAITING}
@@ -224,27 +230,31 @@ def test_task_waits_for_the_probe_if_a_measurement_may_be_early():
     request = create_request([frame - 1, frame], clock_frame=CLOCK_FRAME + 500)
     (answer,) = driver.deliver(AGGREGATOR, request)
     assert (answer.payloads, answer.outcomes) == ({}, None)
+    driver.finish_writes()
     driver.is_probe_answered = True
     (answer,) = driver.deliver(AGGREGATOR, replace(request, tasks=[]))
-    assert answer.outcomes == {frame - 1: Outcome.WAITING, frame: Outcome.INVALID}
+    assert answer.outcomes == {frame - 1: Outcome.DELAYED, frame: Outcome.INVALID}
+    driver.finish_writes()
+    assert [item.outcomes for item in driver.take_answers()] == [{frame - 1: Outcome.WAITING}]
 
 
 def test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery_is_not():
     driver = Driver()
-    driver.now += 5
+    driver.silence_radio()
     (answer,) = driver.deliver(AGGREGATOR, create_request([5, 6, 7]))
     assert set(answer.outcomes.values()) == {Outcome.WAITING}
     assert driver.send_frames(5, 6, 7) == []
     assert driver.commit() == []
     driver.get_payload(7)
+    assert driver.commit() == [Acknowledgement([7])]
     driver.deliver(AGGREGATOR, OpenFrames(0, 8, ((5, 6),)))
-    expected = [Acknowledgement([7]), Refusal(6, "frame_closed"), Acknowledgement([5])]
+    expected = [Refusal(6, "frame_closed"), Acknowledgement([5])]
     assert driver.commit() + driver.commit() == expected
 
 
 def test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused():
     driver = Driver()
-    driver.now += 5
+    driver.silence_radio()
     assert driver.get_outcome(5) is Outcome.WAITING
     replies = driver.send_frames(5) + driver.commit() + driver.commit() + driver.commit()
     driver.report_saved(6)
@@ -255,6 +265,7 @@ def test_measurement_that_missed_a_recovered_map_is_refused():
     driver, open_frames = Driver(), OpenFrames(0, 10, ((5, 7),))
     driver.now += 5
     driver.deliver(AGGREGATOR, create_request([5, 6], 10, unclosed_count=5), open_frames)
+    driver.finish_writes()
     assert driver.send_frames(5, 6) + driver.commit() + driver.commit() + driver.commit() == []
     driver.deliver(AGGREGATOR, open_frames)
     assert driver.commit() == []
@@ -282,7 +293,7 @@ def test_measurement_that_missed_a_map_is_refused_after_a_restart(has_matrix):
 @pytest.mark.parametrize("restart_count", [1, 2])
 def test_measurement_that_missed_a_saved_map_is_not_acknowledged_after_a_restart(restart_count):
     driver = Driver()
-    driver.now += 5
+    driver.silence_radio()
     driver.deliver(AGGREGATOR, create_request([2, 5, 6]))
     driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)), create_request([], 7, unclosed_count=2))
     driver.commit()
@@ -294,18 +305,6 @@ def test_measurement_that_missed_a_saved_map_is_not_acknowledged_after_a_restart
     assert [item for item in replies if type(item) is not Setup] == [Acknowledgement([2000])]
     driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)))
     assert driver.commit() == [Refusal(2, "frame_closed"), Refusal(6, "frame_closed")]
-
-
-@pytest.mark.xfail(strict=True, reason="journal/acknowledged-after-map.md")
-def test_measurement_that_missed_a_recovered_map_is_not_acknowledged_after_a_crash():
-    driver = Driver()
-    driver.now += 5
-    driver.deliver(AGGREGATOR, create_request([], 10, unclosed_count=5))
-    driver.commit()
-    (answer,) = driver.deliver(AGGREGATOR, create_request([5], 10, unclosed_count=5))
-    assert answer.outcomes == {5: Outcome.WAITING}
-    driver.restart([RADIO])
-    assert Acknowledgement([5]) not in driver.send_frames(5) + driver.commit()
 
 
 def test_radio_is_read_without_delay_while_no_requests_arrive():

@@ -5,8 +5,8 @@ import pytest
 from spectrum_watch.protocol.fusion import Answer, ClockProbe, ClockReply, Outcome
 from spectrum_watch.protocol.ingest import Skip
 from spectrum_watch.receiver.machine import Receiver
-from tests.peers import AGGREGATOR, BAND
-from tests.receiver.driver import create_request
+from tests.peers import AGGREGATOR, BAND, RADIO
+from tests.receiver.driver import create_measurement, create_request
 from tests.receiver.ingest_driver import IngestDriver
 
 
@@ -235,6 +235,25 @@ def test_frames_are_not_reported_invalid_before_the_radios_clock_has_decided():
     receiver.advance(0.0)
     (answer,) = [message for _, message in receiver.outbox if type(message) is Answer]
     assert answer.outcomes == {frame: Outcome.DELAYED, frame + 1: Outcome.DELAYED}
+
+
+def test_backlog_task_is_answered_once_the_radios_clock_has_decided():
+    driver, (frame, _) = reboot_with_a_leading_radio(0)
+    receiver = Receiver(driver.configuration, 0, driver.files, driver.get_time, "second")
+    clock_frame = BAND.get_frame(driver.get_time())
+    request = create_request([frame], clock_frame=clock_frame)
+    for message in (request, ClockReply(ClockProbe(0, 0.0), request.progress.clock_time_ms)):
+        receiver.handle_message(AGGREGATOR, message, 0.0)
+    for index in range(300):
+        driver.now = index / 100
+        receiver.handle_message(RADIO, create_measurement(clock_frame + index - 1), driver.now)
+        receiver.advance(driver.now)
+        if writes := receiver.writes:
+            receiver.writes = []
+            receiver.finish_commit(writes, None)
+    answers = [message for _, message in receiver.outbox if type(message) is Answer]
+    results = [(list(answer.payloads), answer.outcomes) for answer in answers]
+    assert results == [([], {frame: Outcome.DELAYED}), ([frame], None)]
 
 
 def test_skip_of_a_clock_that_is_ahead_ends_at_the_first_request():

@@ -2,7 +2,8 @@
 
 A map lists such a receiver as `no_measurement`. So a measurement of one of these frames gets no
 answer until it is known that no map will: the frame is `insufficient`, or was asked for again. If
-the frame closes instead, the measurement is refused.
+the frame closes instead, the measurement is refused. This must hold across a crash, so an absence
+is reported only once the state file has it.
 """
 
 from typing import NamedTuple
@@ -17,6 +18,10 @@ class StoredAbsences(NamedTuple):
     live: FrameRanges = ()
     recovery: FrameRanges = ()
 
+    def has_frame(self, frame: int, *, is_live: bool) -> bool:
+        ranges = self.live + self.recovery if is_live else self.recovery
+        return any(start <= frame < end for start, end in ranges)
+
 
 class Absences:
     def __init__(self, stored: StoredAbsences) -> None:
@@ -24,7 +29,9 @@ class Absences:
         self._closed_end_frame = 0
         """The end of the absences that have closed."""
         self.expected = range(0)
-        """The live frames that may be reported before the next commit, which must cover them."""
+        """The live frames that the next commit stores, so that they can be reported."""
+        self.expected_recovery = FrameSet()
+        """The same for frames in recovery."""
 
     def __contains__(self, frame: int) -> bool:
         return frame in self._live or frame in self._recovery
@@ -45,6 +52,8 @@ class Absences:
         self._live.remove_range(frame, end_frame)
 
     def remove_closed_frames(self, closed: FrameSet) -> None:
+        for bounds in closed.intersect_range(0, self.expected_recovery.end_frame).list_ranges():
+            self.expected_recovery.remove_range(*bounds)
         for bounds in closed.intersect_range(0, self.end_frame).list_ranges():
             for frames in (self._live, self._recovery):
                 end_frame = frames.intersect_range(*bounds).end_frame
@@ -54,7 +63,7 @@ class Absences:
     def list_stored(self, closed: FrameSet) -> StoredAbsences:
         """Include the closed absences, because a new process does not know what is `closed`."""
         recovery = closed.intersect_range(0, self._closed_end_frame)
-        for bounds in self._recovery.list_ranges():
+        for bounds in self._recovery.list_ranges() + self.expected_recovery.list_ranges():
             recovery.add_range(*bounds)
         live = FrameSet(self._live.list_ranges())
         live.add_range(self.expected.start, self.expected.stop)

@@ -93,7 +93,7 @@ class Ingest:
         self.find_measurement, self.get_measurement = valid.find_measurement, valid.get_measurement
         self.join_measurements = valid.join_measurements
         self.may_become_valid = valid.may_become_valid
-        self.absences = Absences(state.absences)
+        self.absences, self.is_absence_stored = Absences(state.absences), state.has_absence
         self._commit = GroupCommit(
             configuration, self._store, self.absences, reply, self._refuse_frame, counters
         )
@@ -129,6 +129,10 @@ class Ingest:
     @property
     def has_unreadable_files(self) -> bool:
         return bool(self._store.unreadable)
+
+    @property
+    def has_disk_error(self) -> bool:
+        return self._disk_error is not None
 
     @property
     def is_clock_checked(self) -> bool:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
@@ -52,6 +53,8 @@ STALLED_WRITE_S = 5.0
 
 EXPECTED_COMMIT_COUNT = 2
 """How many commit periods ahead the state file lists a silent radio's frames as absent."""
+EXPECTED_RECOVERY_SPEED = 3
+"""It lists this many times as many after a frame in recovery, which is faster than real time."""
 
 READ_AHEAD_COUNT = 128
 """Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
@@ -122,6 +125,9 @@ class Receiver(StateMachine):
         self._read_wall_clock = read_wall_clock
         self._clock_report_time = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
+        self._expected_frame_count = math.ceil(
+            EXPECTED_COMMIT_COUNT * configuration.timing.group_commit_ms / period_ms
+        )
         self.phase = receiver_id * _GOLDEN_RATIO % 1
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
@@ -137,6 +143,8 @@ class Receiver(StateMachine):
         self._has_radio_data = False
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._radio_active_at: float | None = None
+        self._are_absences_reported = False
+        """Whether the held tasks were reconsidered since the radio's absence or the last commit."""
         self._newest_frame = -1
         self._sending_until = -math.inf
         self._is_radio_sending = False
@@ -260,7 +268,7 @@ class Receiver(StateMachine):
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
-        self.is_committing = self._is_write_stalled = False
+        self.is_committing = self._is_write_stalled = self._are_absences_reported = False
         self.ingest.finish_commit(writes, error)
 
     def has_latest_frame(self) -> bool:
@@ -284,6 +292,7 @@ class Receiver(StateMachine):
                 self._answer_tasks(
                     [item for item in held if item[1] < end_frame], now, were_held=True
                 )
+        self._report_absences(now)
         self._answer_tasks(tasks, now, were_held=False)
         for aggregator, (payloads, outcomes) in self._answers.items():
             for answer in _create_answers(self._sequences[aggregator], payloads, outcomes):
@@ -309,6 +318,8 @@ class Receiver(StateMachine):
             self.commit_time = now + period - elapsed_s
             self._run_maintenance(now)
             self.ingest.absences.expected = self._predict_absences(now)
+            if self._is_radio_sending:
+                self.ingest.absences.expected_recovery = FrameSet()
             self.writes = self.ingest.start_commit(now - self.slew_s)
             self.is_committing = bool(self.writes)
             if self.ingest.has_commit_backlog:
@@ -333,11 +344,23 @@ class Receiver(StateMachine):
         request_age_s = self.ingest.clock.get_request_age(now - self.slew_s)
         if self._is_radio_sending or not self._requester or request_age_s > self._link_timeout_s:
             return range(0)
-        count = math.ceil(
-            1000 * EXPECTED_COMMIT_COUNT * self._commit_period_s / self._frame_period_ms
-        )
         first_frame = max(self.ingest.saved_end_frame, self.ingest.newest_frame + 1)
-        return range(first_frame, self._clock_frame + count + 1)
+        return range(first_frame, self._clock_frame + self._expected_frame_count + 1)
+
+    def _is_radio_absent(self, now: float) -> bool:
+        """A radio's first message is its matrix, so one without a matrix is not resending."""
+        assert self._radio_active_at is not None
+        timeout_s = max(self._link_timeout_s, self._sending_timeout_s)
+        return self.ingest.pursuit is None or now >= self._radio_active_at + timeout_s
+
+    def _report_absences(self, now: float) -> None:
+        """Answer the held tasks again whose frames are awaited although the radio is absent."""
+        is_absent, absences = self._is_radio_absent(now), self.ingest.absences
+        was_reported, self._are_absences_reported = self._are_absences_reported, is_absent
+        if is_absent and not was_reported:
+            unreported = [item for item in self._held if item[1] not in absences]
+            self._held = [item for item in self._held if item[1] in absences]
+            self._answer_tasks(unreported, now, were_held=True)
 
     def _add_level_sample(self, frame: int) -> None:
         if values := self.ingest.get_measurement(frame):
@@ -387,24 +410,42 @@ class Receiver(StateMachine):
                 self._tasks.append(item)
                 continue
             outcome = ingest.classify_span(frame, frame + task.frame_count)
-            if outcome is Outcome.INVALID:
-                if ingest.may_become_valid(frame, frame + task.frame_count):
-                    outcome = Outcome.DELAYED
-            elif outcome is Outcome.WAITING:
+            if outcome is Outcome.WAITING:
                 outcome = self._classify_wait(frame, now)
-                if task.is_live:
-                    self._held.append(item)
-                if were_held:
-                    continue
+            elif outcome is Outcome.INVALID and ingest.may_become_valid(
+                frame, frame + task.frame_count
+            ):
+                outcome = Outcome.DELAYED
             if outcome is Outcome.WAITING and task.query:
-                ingest.absences.add_frame(frame, is_live=task.is_live)
+                if not task.is_live:
+                    end_frame = frame + EXPECTED_RECOVERY_SPEED * self._expected_frame_count
+                    ingest.absences.expected_recovery.add_range(frame, end_frame)
+                if ingest.is_absence_stored(frame, is_live=task.is_live):
+                    ingest.absences.add_frame(frame, is_live=task.is_live)
+                elif self._request_commit(frame, task, now) and not task.is_live:
+                    self._tasks.append(item)  # It can be answered only once.
+                    continue
+                else:
+                    outcome = Outcome.DELAYED
+            if outcome in PROVISIONAL_OUTCOMES and task.is_live:
+                self._held.append(item)
+                if were_held and outcome is not Outcome.WAITING:
+                    continue
             self._answers.setdefault(aggregator, ({}, {}))[1][task.id] = outcome
 
+    def _request_commit(self, frame: int, task: Task, now: float) -> bool:
+        """Make a commit due and return True, if it can be expected to store `frame` as absent."""
+        if self.ingest.has_disk_error or self._is_write_stalled:
+            return False
+        if self._is_radio_sending or (task.is_live and frame not in self._predict_absences(now)):
+            return False
+        self.commit_time = min(self.commit_time, now)
+        return True
+
     def _classify_wait(self, frame: int, now: float) -> Outcome:
-        assert self._radio_active_at is not None
         if self.ingest.may_be_unindexed(frame):
             return Outcome.DELAYED
-        if now >= self._radio_active_at + max(self._link_timeout_s, self._sending_timeout_s):
+        if self._is_radio_absent(now):
             return Outcome.WAITING
         is_near = frame - self._newest_frame <= self._imminent_frame_count
         return Outcome.IMMINENT if is_near else Outcome.DELAYED

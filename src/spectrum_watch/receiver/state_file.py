@@ -76,6 +76,11 @@ class StateFile:
     def saved_end_frame(self) -> int:
         return self._stored.saved_end_frame
 
+    def has_absence(self, frame: int, *, is_live: bool) -> bool:
+        """Return whether a restart would find it, whether or not the last write completes."""
+        states = self._stored, self._writing
+        return all(state.absences.has_frame(frame, is_live=is_live) for state in states)
+
     def read_wall_runs(self) -> list[Run]:
         """Return the runs of another boot, with its wall clock in place of its monotonic one."""
         state = self._stored
