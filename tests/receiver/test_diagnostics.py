@@ -51,6 +51,17 @@ def test_few_frames_of_a_healthy_radio_prove_no_fault(name):
             assert classify_measurements(matrix, window, is_conclusive=True) in (None, "signal")
 
 
+@pytest.mark.parametrize(("name", "expected_count"), [("co-sited", 0), ("empty", RECEIVER_COUNT)])
+def test_traffic_that_fills_eight_projections_is_not_noise(name, expected_count):
+    radios = RadioArray(Scenario(name, 0, 8, 128), range(RECEIVER_COUNT))
+    frames = np.array([radios.generate_measurements(4 * n) for n in range(SAMPLE_FRAME_COUNT)])
+    conditions = [
+        classify_measurements(prepare_matrix(matrix), frames[:, number])
+        for number, matrix in enumerate(radios.matrices)
+    ]
+    assert conditions.count("noise_only") == expected_count
+
+
 def test_burst_is_no_tone():
     assert compute_tone_evidence(np.append(NOISE[:99, 0] / 20, 3)) < 0
 

@@ -38,6 +38,9 @@ KURTOSIS_MARGIN = 0.2
 MAX_NOISE_DEVIATIONS = 6.0
 MIN_SIGNAL_DEVIATIONS = 12.0
 MIN_SQUARED_NORM = 0.01
+MAX_FILLED_PROJECTION_COUNT = 16
+"""Ordinary traffic can fill this many dimensions, so that no channel stands out."""
+MAX_ANISOTROPY_DEVIATIONS = 3.0
 
 WINDOW_DURATION_MS = 22_000
 WINDOW_STRIDE_MS = 2000
@@ -86,6 +89,10 @@ def classify_measurements(
             return RadioCondition.SIGNAL
         has_enough_frames = not is_conclusive or frame_count >= MIN_SAMPLE_FRAME_COUNT
         is_noise = deviations < MAX_NOISE_DEVIATIONS and has_enough_frames
+        if is_noise and projection_count <= MAX_FILLED_PROJECTION_COUNT:
+            # Noise is white either before or after the whitening, depending on where it enters.
+            anisotropy = min(map(_standardize_anisotropy, (measurements, values)))
+            is_noise = anisotropy < MAX_ANISOTROPY_DEVIATIONS
         return RadioCondition.NOISE_ONLY if is_noise else None
     # Strong channels mask a weaker fault, so test each channel's own amplitude and the residual.
     channels, projection = _select_channels(matrix.columns, values)
@@ -145,6 +152,20 @@ def _standardize_peaks(shape: Shape, peaks: NDArray[np.float32]) -> float:
         mean = 1 - (tail * math.sqrt(math.pi * exponent * mean)) ** (1 / exponent)
     standard_error = math.pi / math.sqrt(6 * len(peaks)) * (1 - mean) / exponent
     return float(peaks.mean() - mean) / standard_error
+
+
+def _standardize_anisotropy(measurements: NDArray[np.floating]) -> float:
+    """Return by how many standard errors the frames' mutual squared cosines exceed white noise's.
+
+    This is Bingham's test of uniform directions.
+    """
+    values = measurements.astype(np.float64)
+    directions = values / np.linalg.norm(values, axis=1, keepdims=True)
+    frame_count, projection_count = values.shape
+    squared_cosines = (directions @ directions.T)[np.triu_indices(frame_count, 1)] ** 2
+    variance = 3 / (projection_count * (projection_count + 2)) - 1 / projection_count**2
+    excess = float(squared_cosines.mean()) - 1 / projection_count
+    return excess / math.sqrt(variance / len(squared_cosines))
 
 
 def _classify_mean(
