@@ -11,9 +11,13 @@ a likelihood ratio instead of the kurtosis for a tone. Beside 20 channels of up 
 period, a 20 dB DC offset was named within 25 s with frames of up to 1 s, and projection offsets up to 500 ms (27 s
 at 1 s). A spur of random phase took a median of 67 frames, and over 110 in 3 of 24 runs. `noise_only` took about 65.
 
-**Cost.** Up to seven classifications of 4.5 ms every 2 s, only with frames over 125 ms.
+The evidence fluctuates from window to window, which withdrew named spurs again, so a fault now stays for one window without
+proof. Of 100 spurs, those not named after 25 s fell from 7 to 5 with 200 ms frames, and from 22 to 13 with 250 ms. Windows of
+23 or 24 s changed that by at most 3, and would delay the other faults.
 
-**The rest is impossible.** A spur of random phase differs from a fading channel only in its amplitudes' law, by 0.29
+**Cost.** A repaired radio is named for 22 s longer. Up to seven classifications of 4.5 ms every 2 s, only with frames over 125 ms.
+
+**No test names every spur.** A spur of random phase differs from a fading channel only in its amplitudes' law, by 0.29
 nats per frame at 20 dB. By the Neyman-Pearson lemma no test beats the likelihood ratio that knows the level, the
 channel and the start. In 200,000 simulated spurs, that test needs these false alarm probabilities. The counts are
 false reports a day, for 800 receivers with 20 channels each and one test per 25 s.
@@ -24,7 +28,11 @@ false reports a day, for 800 receivers with 20 channels each and one test per 25
 | 50 (500 ms) | 4e-8, or 2 | 9e-6, or 500 |
 | 80 | 5e-12 | 5e-9, or 0.3 |
 
+At one false report a day, that test still misses 0.6% of these spurs with 250 ms frames, and 0.01% with 200 ms (100,000 simulated
+spurs each, beside 20 fitted channels). The receiver misses more because it knows neither the level nor the start, and so tests
+every 2 s. That gap is not shown to be unavoidable.
+
 With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
 
 **Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to fail for a spur at
-200, 250 and 500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.
+250 and 500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.

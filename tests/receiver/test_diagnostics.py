@@ -135,7 +135,7 @@ def diagnose_radio(kind, frame_period_ms, receiver_id):
 
 
 TOO_FEW_FRAMES = pytest.mark.xfail(strict=True, reason="50 frames cannot tell a tone from fading")
-MISSED_SPURS = pytest.mark.xfail(strict=True, reason="some spurs need over 125 frames")
+MISSED_SPURS = pytest.mark.xfail(strict=True, reason="some spurs need over 100 frames")
 
 
 @pytest.mark.parametrize(
@@ -143,7 +143,8 @@ MISSED_SPURS = pytest.mark.xfail(strict=True, reason="some spurs need over 125 f
     [
         *product(["spur:333", "projection_offsets", "dc_offset"], [10, 100, 125]),
         *product(["projection_offsets", "dc_offset"], [250, 500]),
-        *(pytest.param("spur:333", period_ms, marks=MISSED_SPURS) for period_ms in (200, 250)),
+        ("spur:333", 200),
+        pytest.param("spur:333", 250, marks=MISSED_SPURS),
         pytest.param("spur:333", 500, marks=TOO_FEW_FRAMES),
     ],
 )

@@ -196,6 +196,8 @@ class _RecentFrames:
 
     def __init__(self, frame_period_ms: int) -> None:
         self.fault: str | None = None
+        self._fault_age = 0
+        """In frames. The evidence fluctuates, so `fault` stays for one window without proof."""
         self.has_signal = False
         self._measurements: deque[bytes] = deque(maxlen=SAMPLE_FRAME_COUNT)
         self._min_size = max(WINDOW_DURATION_MS // frame_period_ms, MIN_WINDOW_FRAME_COUNT)
@@ -206,15 +208,18 @@ class _RecentFrames:
         self._new_count += len(measurements)
         if self._new_count < self._stride:
             return
-        self.fault, self.has_signal, self._new_count = None, False, 0
+        self._fault_age += self._new_count
+        fault, self.has_signal, self._new_count = None, False, 0
         distinct = list(dict.fromkeys(reversed(self._measurements)))
         size = min(self._min_size, SAMPLE_FRAME_COUNT)
-        while size <= len(distinct) and self.fault is None:
+        while size <= len(distinct) and fault is None:
             window = np.frombuffer(b"".join(distinct[:size]), "<f4").reshape(size, -1)
             condition = classify_measurements(matrix, window, is_conclusive=True)
             self.has_signal |= condition == RadioCondition.SIGNAL
-            self.fault = None if condition == RadioCondition.SIGNAL else condition
+            fault = None if condition == RadioCondition.SIGNAL else condition
             size += size // 2
+        if fault or self._fault_age >= self._min_size:
+            self.fault, self._fault_age = fault, 0
 
 
 class RadioDiagnostics:

@@ -1,0 +1,14 @@
+# With few projections, a healthy radio was reported as `noise_only`
+
+**Found by** a tester (a model), in process. With 8 projections and the `co-sited` or `overlapping` traffic, up to 4 of 32 radios were
+reported for up to 70 of 90 s. Such radios received 13 to 33 dB more than their noise.
+
+**Cause.** As many channels as projections, of similar power, let no single channel stand out, which was the only test. Receivers
+nearer to one emitter reported `signal`, so the regional comparison did not help.
+
+**Fix.** With up to 16 projections, `noise_only` also requires uniform directions (Bingham's test). The same runs, at 8, 12 and 24
+projections, then reported no radio in any healthy scenario. Traffic that hops in every frame is still uniform, but is so for the whole region.
+
+**Cost.** With up to 16 projections, a deaf radio whose projections have clearly unequal gains is not named.
+
+**Test.** `test_traffic_that_fills_eight_projections_is_not_noise`.
