@@ -1,7 +1,7 @@
 # A crash after reporting an absent radio led to acknowledgements against `no_measurement`
 
 **Found by** the developers (models), as the remainder of `acknowledged-after-map.md`. A receiver with a silent radio was killed as
-recovery began, restarted without the cluster, and acknowledged resends that recovered maps list as `no_measurement`.
+recovery began, restarted without the cluster, and acknowledged 53 resends in three runs that recovered maps list as `no_measurement`.
 
 **Cause.** The receiver reported an absence first and stored it at the next commit. Only live frames were stored in advance,
 and not after a pause, on a failing disk or with long frames.

@@ -25,6 +25,9 @@ frames arrive.
 correct one that started 4 s later and is down for 296 s. They label, store and later observe exactly the same, and
 no other node saw either. Excluding both would lose the frames of every outage with a second power failure.
 
+The same holds for a reboot that sets the clock ahead: a correct machine then stores and observes what one does that was ahead in both
+boots. A radio with its own clock is no proof either, since a step of its clock explains the same observations as a step of the wall clock.
+
 **Tests.** `test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing`,
 `test_backlog_of_a_radio_that_is_ahead_is_invalid_too`, `test_wall_clock_times_the_frames_of_another_boot`,
 `test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset`. Expected to fail:

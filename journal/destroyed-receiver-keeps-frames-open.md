@@ -17,5 +17,10 @@ measurements (`full-log-eviction.md`).
 
 **Cost.** One more record field, and a second command for the operator.
 
+**Open.** If the operator was wrong, and the receiver returns with its disk, the frames that needed it stay closed. No fix exists
+that also frees the logs: until it returns, the cluster sees the same as if it were destroyed, and freeing the logs deletes the
+other measurements of those frames. With a stolen key, its answers cannot be told from the thief's either.
+
 **Tests.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`,
 `test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine`.
+Expected to fail: `test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk`.

@@ -227,6 +227,20 @@ def test_frames_that_need_a_destroyed_receiver_can_be_closed(cluster):
     assert cluster.closed_end_frames[0] > frames[-1]
 
 
+@pytest.mark.xfail(strict=True, reason="journal/destroyed-receiver-keeps-frames-open.md")
+def test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk(cluster):
+    cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
+    frames = run_outage(cluster, 1.5)
+    cluster.change_roster(RosterAction.RETIRE, 19)
+    cluster.change_roster(RosterAction.QUARANTINE, 19)
+    cluster.set_connected(range(19))
+    cluster.run_for(5)
+    cluster.change_roster(RosterAction.ADD, 19)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.run_for(5)
+    assert {item.frame for item in list_recovered_maps(cluster)} >= set(frames)
+
+
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine(cluster, has_failover):
     frames = run_outage(cluster, 8)

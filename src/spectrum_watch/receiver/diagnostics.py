@@ -91,7 +91,7 @@ def classify_measurements(
         is_noise = deviations < MAX_NOISE_DEVIATIONS and has_enough_frames
         if is_noise and projection_count <= MAX_FILLED_PROJECTION_COUNT:
             # Noise is white either before or after the whitening, depending on where it enters.
-            anisotropy = min(map(_standardize_anisotropy, (measurements, values)))
+            anisotropy = min(_standardize_anisotropy(measurements), _standardize_anisotropy(values))
             is_noise = anisotropy < MAX_ANISOTROPY_DEVIATIONS
         return RadioCondition.NOISE_ONLY if is_noise else None
     # Strong channels mask a weaker fault, so test each channel's own amplitude and the residual.
@@ -165,7 +165,7 @@ def _standardize_anisotropy(measurements: NDArray[np.floating]) -> float:
     squared_cosines = (directions @ directions.T)[np.triu_indices(frame_count, 1)] ** 2
     variance = 3 / (projection_count * (projection_count + 2)) - 1 / projection_count**2
     excess = float(squared_cosines.mean()) - 1 / projection_count
-    return excess / math.sqrt(variance / len(squared_cosines))
+    return float(excess / math.sqrt(variance / len(squared_cosines)))
 
 
 def _classify_mean(
