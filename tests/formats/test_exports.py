@@ -9,6 +9,7 @@ import sigmf
 
 from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.formats import evidence
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.formats.maps_csv import HEADER, generate_rows
@@ -174,6 +175,15 @@ def test_previous_hash_cannot_hide_a_part_of_the_first_record(tmp_path):
     assert extend_hash(HASHES[0], genuine).hex().encode() in data
     with pytest.raises(InputError, match="previous_hash"):
         verify_bytes(tmp_path, data)
+
+
+def test_manifest_may_be_longer_than_any_other_line(tmp_path, monkeypatch):
+    monkeypatch.setattr(evidence, "MAX_LINE_BYTES", 4096)
+    manifest = evidence.create_manifest(CONFIGURATION, (), range(FIRST + 2, FIRST + 5))
+    manifest.sections = [evidence.Section(FIRST + 2, FIRST + 5, HASHES[2].hex())]
+    manifest.licences = [{"id": f"L-{number}"} for number in range(1000)]
+    data = b"".join(evidence.generate_bundle(manifest, lambda *_: [SEGMENTS[1]], None))
+    assert verify_bytes(tmp_path, data).manifest == manifest
 
 
 def test_oversized_record_is_refused_before_it_is_expanded(tmp_path, bundle):

@@ -34,6 +34,8 @@ from spectrum_watch.protocol.records import (
 from spectrum_watch.signatures import Authority, Signer
 
 MAX_LINE_BYTES = 64 * 2**20
+"""A manifest has no such limit, since an incident can have any number of licences."""
+_MANIFEST_PREFIX = b'{"format":"spectrum-watch-evidence",'
 _SUMMARY_PREFIX = b'{"record_count":'
 _VERSION_1_RECORD_HEADER = 0x9B
 """A MessagePack array of 11 fields. A relabelled bundle would need no signature."""
@@ -160,7 +162,7 @@ def generate_bundle(
 
 
 def verify_bundle(path: Path, authority: Authority | None = None) -> Bundle:
-    """Check a bundle offline, in constant memory. Raises `InputError` naming the first fault.
+    """Check a bundle offline, one line at a time. Raises `InputError` naming the first fault.
 
     Signatures are checked only with an `authority`.
     """
@@ -236,7 +238,10 @@ def _decode_manifest(line: bytes) -> Manifest:
 
 
 def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
-    if (manifest_line := file.readline(MAX_LINE_BYTES)).endswith(b"\r\n"):
+    manifest_line = file.readline(MAX_LINE_BYTES)
+    if manifest_line.startswith(_MANIFEST_PREFIX) and not manifest_line.endswith(b"\n"):
+        manifest_line += file.readline()
+    if manifest_line.endswith(b"\r\n"):
         raise InputError("its line endings were converted to CRLF; verify the file as exported")
     manifest = _decode_manifest(manifest_line)
     lines, unread_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
