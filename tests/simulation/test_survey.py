@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from typer.testing import CliRunner
 
@@ -19,6 +20,19 @@ def format_sweep(active_bins, **options):
     return "".join(format_row(hop, active_bins, **options) for hop in range(4))
 
 
+def format_soapy_row(size, is_linear, centre_hz=145e6):
+    """Return one hop of 2 MHz, with a carrier 26 bins above `centre_hz`."""
+    frequencies_hz = centre_hz + np.fft.fftshift(np.fft.fftfreq(size, 1 / 2e6))
+    levels = np.where(np.arange(size) == size // 2 + 26, 1.25e-9, 1.25e-12)
+    cells = [frequencies_hz[0], frequencies_hz[0] + 2e6, 2e6 / size, 131072]
+    cells += list(levels if is_linear else 10 * np.log10(levels))
+    return f"2027-01-08, 12:00:00, {', '.join(map(str, cells))}\n"
+
+
+def get_centre_hz(survey, channel):
+    return survey.band.start_hz + (channel + 0.5) * survey.band.channel_width_hz
+
+
 def parse_survey(tmp_path, text, **options):
     path = tmp_path / "survey.csv"
     path.write_text(text)
@@ -34,7 +48,8 @@ def test_each_bin_is_a_channel_and_each_sweep_a_frame(tmp_path, repeat_last):
     text = "".join(format_sweep(bins, repeat_last=repeat_last) for bins in ({0, 29}, {119}))
     survey = parse_survey(tmp_path, text)
     band = survey.band
-    assert (band.start_hz, band.width_hz, band.channel_count) == (100e6, 4e6, 120)
+    expected = pytest.approx((100e6 - 1e6 / 60, 4e6, 120), abs=1e-6)
+    assert (band.start_hz, band.width_hz, band.channel_count) == expected
     assert list_channels(survey) == [[0, 29], [119]]
     assert survey.get_emitters(3).snr_db.tolist() == [25]
 
@@ -64,8 +79,39 @@ def test_cropping_and_a_rounded_step_keep_a_carrier_in_its_bin(tmp_path, rate_hz
     text = f"2027-01-08, 12:00:00, {', '.join(map(str, cells))}\n"
     survey = parse_survey(tmp_path, text, max_channel_count=size)
     [[channel]] = list_channels(survey)
-    low_hz = survey.band.start_hz + channel * survey.band.channel_width_hz
-    assert low_hz == pytest.approx(145e6 + 26 * step_hz, abs=1)
+    assert get_centre_hz(survey, channel) == pytest.approx(145e6 + 26 * step_hz, abs=1)
+
+
+@pytest.mark.parametrize("is_linear", [False, True])
+@pytest.mark.parametrize("size", [256, 125])
+def test_soapy_power_carrier_is_at_the_centre_of_its_channel(tmp_path, size, is_linear):
+    survey = parse_survey(tmp_path, format_soapy_row(size, is_linear))
+    [[channel]] = list_channels(survey)
+    assert get_centre_hz(survey, channel) == pytest.approx(145e6 + 26 * 2e6 / size, abs=1)
+    assert survey.get_emitters(0).snr_db == pytest.approx([30])
+
+
+def test_interrupted_linear_capture_adds_no_signal(tmp_path):
+    row = format_soapy_row(125, is_linear=True)
+    for length in range(len(row) - 40, len(row)):
+        assert list_channels(parse_survey(tmp_path, row + row[:length])) == [[88], [88]]
+
+
+@pytest.mark.parametrize(("bin_count", "sample_count"), [(5, 20), (1, 1)], ids=["hackrf", "rms"])
+def test_row_without_a_bin_on_its_low_frequency_keeps_its_edges(tmp_path, bin_count, sample_count):
+    text = "".join(
+        f"2027-01-08, 12:00:00.25, {low}e6, {low + 5}e6, {5e6 / bin_count}, {sample_count}"
+        f"{', -40.00' * bin_count}\n"
+        for low in range(100, 500, 5)
+    )
+    band = parse_survey(tmp_path, text).band
+    assert (band.start_hz, band.width_hz) == (100e6, 400e6)
+
+
+def test_bin_at_zero_hertz_is_omitted(tmp_path):
+    survey = parse_survey(tmp_path, format_soapy_row(256, is_linear=False, centre_hz=1e6))
+    [[channel]] = list_channels(survey)
+    assert (survey.band.start_hz, channel) == (2e6 / 512, 128 + 26 - 1)
 
 
 def test_occupancy_is_independent_of_gain(tmp_path):
@@ -108,6 +154,7 @@ def test_quoted_or_padded_cells(tmp_path, quote, separator):
         (format_sweep({31}).replace("-15.00, ", ""), "line 2: 29 levels"),
         (format_sweep(()).replace("33333.33", "0"), "line 1: invalid range"),
         (format_sweep((), floor="-inf"), "no row has a finite level"),
+        (format_sweep((), floor="0.31623"), "could be linear or in dB"),
     ],
 )
 def test_malformed_survey_names_the_cause(tmp_path, text, message):

@@ -32,7 +32,7 @@ def create_dataset(
     survey: Annotated[
         Path | None,
         typer.Option(
-            help="An rtl_power or hackrf_sweep CSV file. Its sweeps, one per frame, replace the "
+            help="An rtl_power, soapy_power or hackrf_sweep CSV file. Its sweeps replace the "
             "scenario's emitters, and its bins become at most --channels channels."
         ),
     ] = None,

@@ -1,4 +1,4 @@
-"""An rtl_power or hackrf_sweep CSV file as ground truth: one sweep per frame, repeating.
+"""An rtl_power, soapy_power or hackrf_sweep CSV file as ground truth: one sweep per frame.
 
 A row is `date, time, low Hz, high Hz, step Hz, samples, dB, dB, ...`. Times are ignored: they have
 no zone and can change in mid-sweep, so a sweep ends where a frequency range recurs. Levels are
@@ -29,6 +29,7 @@ MAX_TITLE_ROW_COUNT = 20
 # Osmocom's rtl_power repeats the last bin, and its cropping can leave two more.
 MAX_EXTRA_LEVEL_COUNT = 3
 STEP_TOLERANCE_HZ = 0.006  # Rounding of the step, and truncation of the range to whole Hz.
+MAX_LINEAR_MEDIAN = 0.01  # soapy_power's linear densities are many orders of magnitude lower.
 
 _NON_FINITE = re.compile(r"\s*[-+]?(1\.#|nan\()")  # Windows prints "-1.#J" and "-nan(ind)".
 _ROW_START = re.compile(r'"?\d[^,;\t]*([,;\t])[ "]*\d\d?:\d\d')
@@ -38,7 +39,7 @@ class _Row(NamedTuple):
     low_hz: float
     high_hz: float
     levels_db: list[float]
-    """One per bin; not finite where the bin was not observed."""
+    """One per bin, as written, so possibly linear. Not finite where the bin was not observed."""
 
 
 class _Sweep(NamedTuple):
@@ -125,15 +126,21 @@ def _read_rows(path: Path) -> Iterator[_Row]:
             cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
             cells = [cell.replace(",", ".") for cell in cells[2:]]
             # An interrupted capture stops in mid-row, and "-17.44" cut to "-1" would be a signal.
+            # So would a linear "1.25e-12" cut to "1.25".
             is_unterminated = not line.endswith("\n")
             if is_unterminated and len(cells) <= 4:
                 break
-            if is_unterminated and not re.search(r"\.\d", cells[-1]):
+            if is_unterminated and not re.match(r"-\d+\.\d", cells[-1]):
                 cells[-1] = "nan"
             try:
-                yield _parse_row(cells, is_unterminated)
+                row = _parse_row(cells, is_unterminated)
             except ValueError as error:
                 raise InputError(f"line {number}: {error}") from None
+            if row.low_hz < 0:  # Omit the bin that is centred on 0 Hz.
+                step_hz = (row.high_hz - row.low_hz) / len(row.levels_db)
+                row = _Row(row.low_hz + step_hz, row.high_hz, row.levels_db[1:])
+            if row.levels_db:
+                yield row
 
 
 def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
@@ -144,6 +151,8 @@ def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
         raise ValueError(f"invalid range: low {low_hz} Hz, high {high_hz} Hz, step {step_hz} Hz")
     levels_db = [math.nan if _NON_FINITE.match(cell) else float(cell) for cell in cells[4:]]
     width_hz = high_hz - low_hz
+    offset_hz = _get_bin_offset_hz(width_hz, step_hz, cells[3])
+    low_hz, high_hz = low_hz + offset_hz, high_hz + offset_hz
     if (bin_count := _count_bins(width_hz, step_hz, levels_db)) is None:
         expected_count = round(width_hz / step_hz)
         if not may_be_short or len(levels_db) > expected_count:
@@ -156,6 +165,18 @@ def _parse_row(cells: list[str], may_be_short: bool) -> _Row:
     shift_hz = half_bin_count * width_hz / bin_count / 2
     first_index += half_bin_count
     return _Row(low_hz + shift_hz, high_hz + shift_hz, levels_db[first_index:][:bin_count])
+
+
+def _get_bin_offset_hz(width_hz: float, step_hz: float, sample_count: str) -> float:
+    """Return the first bin's lower edge, relative to the row's low frequency.
+
+    That frequency is the centre of the first FFT bin, except in a row with a single bin, and in
+    hackrf_sweep's rows. Those have an odd number of bins, and four samples per bin.
+    """
+    bin_count = round(width_hz / step_hz)
+    if bin_count == 1 or (bin_count % 2 and sample_count.strip() == str(4 * bin_count)):
+        return 0.0
+    return -width_hz / bin_count / 2
 
 
 def _count_bins(width_hz: float, step_hz: float, levels_db: list[float]) -> int | None:
@@ -208,14 +229,15 @@ def _group_sweeps(rows: Iterable[_Row]) -> Iterator[list[_Row]]:
         sweep[row.low_hz] = row
     if not sweep:
         raise InputError(
-            "no row starts with a date and a time, as rtl_power and hackrf_sweep rows do"
+            "no row starts with a date and a time, as rtl_power and hackrf_sweep rows do; "
+            "soapy_power needs --format rtl_power"
         )
     yield list(sweep.values())
 
 
 def _detect_bins(rows: Sequence[_Row], threshold_db: float) -> _Sweep | None:
     """Keep the bins over `threshold_db` above the median. Return None if no level is finite."""
-    levels_db = np.array([level for row in rows for level in row.levels_db])
+    levels_db = _convert_to_db(np.array([level for row in rows for level in row.levels_db]))
     if not (is_observed := np.isfinite(levels_db)).any():
         return None
     snr_db = levels_db - np.median(levels_db[is_observed])
@@ -227,6 +249,20 @@ def _detect_bins(rows: Sequence[_Row], threshold_db: float) -> _Sweep | None:
     centres_hz = low_hz[bin_rows] + (bins - first_bins[bin_rows] + 0.5) * widths_hz[bin_rows]
     extent = float(low_hz.min()), float(high_hz.max()), float(widths_hz.max())
     return _Sweep(*extent, centres_hz, snr_db[bins])
+
+
+def _convert_to_db(levels: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return a sweep's levels in dB. Levels in dB have two decimals, or are mostly negative."""
+    finite = levels[np.isfinite(levels)]
+    if (finite < 0).any() or (finite == finite.round(2)).all():
+        return levels
+    if (median := np.median(finite)) >= MAX_LINEAR_MEDIAN:
+        raise InputError(
+            f"a sweep's levels (median {median:g}) could be linear or in dB: none is negative, and "
+            "some have over two decimals; write them in dB, with two decimals"
+        )
+    with np.errstate(divide="ignore", invalid="ignore"):
+        return 10 * np.log10(levels)
 
 
 def _create_emitters(sweep: _Sweep, band: Band, positions: NDArray[np.float64]) -> Emitters:
