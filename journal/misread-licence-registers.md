@@ -39,5 +39,4 @@ Later testers (models) found five more. Each is now refused, and is a case of th
 | A frequency within 1% of a band's centre licensed the band | That passed for rounding | Rounding is at most 5 kHz |
 
 Common German, French, Spanish, Italian, Portuguese and Dutch names of an end column are compared too. One with any other
-name is only reported as ignored: its dates can equally be issue or inspection dates, and refusing those would refuse valid
-registers. One case of `test_past_end_date_in_another_language_is_refused` is expected to fail.
+name is [found by its cells](unknown-end-column-was-ignored.md).

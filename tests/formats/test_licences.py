@@ -329,6 +329,42 @@ def test_past_end_date_in_another_language_is_refused(name):
         parse_licences(f"id,f MHz,{name}\nA,1,2020-12-31\n".encode())
 
 
+def format_date_column(name, texts):
+    rows = [f"L{index};{index + 1};{text}\n" for index, text in enumerate(texts)]
+    return "".join([f"id;f MHz;{name}\n", *rows]).encode()
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ["2020-12-31", "2098-12-31"],
+        ["31.12.2020", "toistaiseksi", "", "31.12.2098 23.59.59"],
+        ["20201231", "99991231"],
+        ["2098-12-31T00:00:00Z"],
+        ["31-Dec-20", "31-Dec-55"],
+    ],
+)
+def test_unknown_column_with_a_future_date_is_refused(texts):
+    with pytest.raises(InputError, match=r"line 2, column 'Päättymispäivä'.*'valid until'"):
+        parse_licences(format_date_column("Päättymispäivä", texts))
+
+
+@pytest.mark.parametrize(
+    ("name", "texts"),
+    [
+        ("Myöntämispäivä", ["2020-12-31", "01.03.98", f"{datetime.now(UTC):%Y-%m-%d} 23:59"]),
+        ("Päättymispäivä", ["9999-12-31", ""]),
+        ("Next inspection", ["2020-12-31", "2098-12-31"]),
+        ("Fee due", ["2098-12-31"]),
+        ("Asiakas", ["20981231", "20981299x"]),
+        ("Huomautus", ["Tarkastus 2098-12-31"]),
+        ("Tarkastus;valid until", ["2098-12-31;2099-12-31"]),
+    ],
+)
+def test_unknown_column_that_ends_no_licence_is_ignored(name, texts):
+    assert len(parse_licences(format_date_column(name, texts))) == len(texts)
+
+
 def test_centre_of_a_range_causes_no_warning():
     assert parse_register(b"id,range MHz,frequency MHz\nA,800-820,810\n").warnings == []
 

@@ -17,6 +17,7 @@ from spectrum_watch.formats.licence_columns import (
     map_columns,
 )
 from spectrum_watch.formats.licence_conflicts import NOT_IN_FORCE_STATUSES, infer_meaning
+from spectrum_watch.formats.licence_dates import UnknownDateColumns
 
 MAX_ROW_COUNT = 500_000
 MAX_CELL_LENGTH = 256
@@ -62,6 +63,13 @@ class RegisterTable:
             for position, name in enumerate(header)
             if position not in read_positions
         ]
+        self.date_columns = UnknownDateColumns(
+            {
+                position: name
+                for position, name, meaning in ignored
+                if not ("valid_until" in self.columns.fields or meaning or classify_column(name))
+            }
+        )
         for line, row in self._iterate_licence_rows(text, header_line, header):
             if any(map(_normalize_text, row[len(header) :])):
                 raise InputError(
@@ -77,6 +85,7 @@ class RegisterTable:
                 if (value := _normalize_text(row[position][:MAX_CELL_LENGTH]))
             ]:
                 self.ignored_cells[len(self.lines)] = found
+            self.date_columns.add_row(line, row)
             self.lines.append(line)
             for column, texts in self.texts.items():
                 texts.append(row[column.position])

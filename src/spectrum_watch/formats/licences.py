@@ -75,6 +75,7 @@ def parse_register(data: bytes) -> Register:
             Licence(licence_id, holder, low_hz, high_hz, start, end, *area)
             for low_hz, high_hz in ranges
         ]
+    table.date_columns.check_end_dates(now)
     return Register(licences, table.columns.ignored_names, table.list_warnings())
 
 

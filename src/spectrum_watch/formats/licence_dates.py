@@ -1,0 +1,61 @@
+"""Finds a register's end column by its cells, in whichever language it is named.
+
+The dates of past events, such as an issue or an amendment, are never in the future.
+"""
+
+import re
+from datetime import datetime, timedelta
+
+from spectrum_watch.formats.cells import Cell, list_possible_dates
+
+_DATE = re.compile(
+    r"(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d"
+    r"|(?:19|20|99|00)\d{6}|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4})"
+    r"\.?(?:,?[t ]\d\d?[:.]\d\d.*)?",
+    re.IGNORECASE,
+)
+_DIGIT = re.compile(r"\d")
+# Names of scheduled events that end no licence, and of numbers that can resemble a date.
+_OTHER_MEANING = re.compile(
+    "next|due|deadline|review|inspect|audit|calibrat|maint|fee|pay|paid|invoice|bill|renew"
+    "|anniversary|remind|report|build|construct|plan|birth|phone|number|serial",
+    re.IGNORECASE,
+)
+_MAX_CLOCK_ERROR = timedelta(days=1)  # A date has no zone.
+_MAX_SHORT_YEAR_LEAD = 30
+_MIN_PERPETUAL_YEAR = 2999
+
+
+class UnknownDateColumns:
+    """Collects the ignored columns in which every cell that has a digit looks like a date."""
+
+    def __init__(self, names: dict[int, str]) -> None:
+        """`names` are by position."""
+        self._names = names
+        self._first_lines: dict[int, dict[str, int]] = {
+            position: {} for position, name in names.items() if not _OTHER_MEANING.search(name)
+        }
+
+    def add_row(self, line: int, row: list[str]) -> None:
+        for position in [item for item in self._first_lines if _DIGIT.search(row[item])]:
+            if match := _DATE.fullmatch(row[position].strip()):
+                self._first_lines[position].setdefault(match[1], line)
+            else:
+                del self._first_lines[position]
+
+    def check_end_dates(self, now: datetime) -> None:
+        """Refuse a column that has a date after `now`, unless its only dates mean "never"."""
+        min_short_year = now.year + _MAX_SHORT_YEAR_LEAD - 99
+        for position, first_lines in self._first_lines.items():
+            has_future_date, finite_cell = False, None
+            for text, line in first_lines.items():
+                if dates := list_possible_dates(text, min_short_year, reads_numbers=False):
+                    start = min(dates)[0]
+                    has_future_date |= start > now + _MAX_CLOCK_ERROR
+                    if not finite_cell and start.year < _MIN_PERPETUAL_YEAR:
+                        finite_cell = Cell(line, self._names[position][:80], text, None)
+                if has_future_date and finite_cell:
+                    raise finite_cell.create_error(
+                        "may limit the licence: its column is not recognized, and has dates in the "
+                        "future; rename the column to 'valid until', or delete it"
+                    )
