@@ -137,3 +137,24 @@ def test_print_includes_every_page(page):
     expect(page.locator("main")).to_contain_text("Only the first 200")
     click_button(page, "Print")
     expect(page).to_have_title(str(HOP_COUNT))
+
+
+def test_paused_long_waterfall_is_reloaded_while_it_has_insufficient_frames(page):
+    urls = []
+    page.on("request", lambda item: "v1/waterfall" in item.url and urls.append(item.url))
+    page.goto(f"/#spectrum?span=120&end={BAND.format_time(FIRST_FRAME + 12_000)}")
+    wait_until(lambda: page.title() and len(urls) > len(set(urls)))
+    expect(page.get_by_role("button", name="Go live")).to_be_visible()
+
+
+@pytest.mark.parametrize("view", ["emissions", "alerts", "incidents"])
+def test_region_filter_marks_items_without_levels(page, mock, view):
+    frame = mock.log.append([56]).frame
+    mock.log.append()
+    interval = f"from={BAND.format_time(frame)}&to={BAND.format_time(frame + 2)}"
+    row = page.get_by_role("row", name="156.500").first
+    page.goto(f"/#{view}?{interval}&region=north")
+    expect(row).to_contain_text("region unknown")
+    page.goto(f"/#{view}?{interval}")
+    expect(row).not_to_contain_text("region unknown")
+    expect(row).to_be_visible()

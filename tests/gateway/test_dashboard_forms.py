@@ -229,6 +229,28 @@ def test_repeat_of_a_request_that_never_arrived_is_saved(page, mock, view_urls):
     assert len(mock.coordinator.changes) == change_count + 1
 
 
+@pytest.mark.parametrize(
+    ("detail", "id_count"), [("the coordinator refused the change: no", 2), ("no receiver 7", 1)]
+)
+def test_only_the_coordinators_refusal_ends_an_unconfirmed_change(
+    page, view_urls, detail, id_count
+):
+    """The coordinator repeats its refusal of an id. A gateway's shows no earlier outcome."""
+    responses, ids = [(503, "overloaded"), (400, detail), (400, "third attempt")], []
+
+    def answer_request(route):
+        status, text = responses[len(ids)]
+        ids.append(route.request.headers["spectrum-change-id"])
+        route.fulfill(status=status, json={"detail": text})
+
+    page.goto(view_urls["receiver"])
+    page.route("**/v1/roster", answer_request)
+    for _, expected in responses:
+        click_button(page, "Quarantine")
+        expect(page.locator("output")).to_contain_text(expected)
+    assert (ids[0], len(set(ids))) == (ids[1], id_count)
+
+
 def test_second_press_does_not_submit_the_cleared_fields(page, mock, view_urls):
     change_count = len(mock.coordinator.changes)
     page.goto(view_urls["incident"])

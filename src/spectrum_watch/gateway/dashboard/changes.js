@@ -3,6 +3,8 @@
 import { getJson, MissingTokenError, QUERY_TIMEOUT_MS, sendRequest } from "./api.js";
 import { formatTime } from "./format.js";
 
+const COORDINATOR_REFUSAL = "the coordinator refused the change";
+
 /** Sends the changes of one form, which `path` and `subject` identify. */
 export class ChangeSender {
   /** Holds only the latest unconfirmed change: after another, the same body is a new change. */
@@ -40,7 +42,8 @@ export class ChangeSender {
       if (!(error instanceof MissingTokenError || error.cause?.status < 500)) {
         throw new Error(`${error.message}. If it was saved, repeating it here does not save it twice.`);
       }
-      if (!isRepeat) this.#forgetChange(id); // The coordinator would repeat its refusal of this id.
+      // Only the coordinator's refusal proves that no earlier attempt was saved. It would repeat it.
+      if (!isRepeat || error.message.startsWith(COORDINATOR_REFUSAL)) this.#forgetChange(id);
       throw error;
     }
     this.#forgetChange(id);

@@ -176,7 +176,8 @@ export class WaterfallData {
     };
     const position = view.isLive ? "live" : [fromFrame, toFrame];
     const key = String([position, view.spanFrames, view.lowChannel, view.highChannel, width]);
-    const hasExpired = view.isLive && performance.now() > this.#gridExpiresAt;
+    const canChange = view.isLive || this.#grid?.insufficient_counts.some(Boolean); // By recovery.
+    const hasExpired = canChange && performance.now() > this.#gridExpiresAt;
     if (key === this.#gridKey && !hasExpired) return false;
     Object.assign(parameters, { from_frame: fromFrame, to_frame: toFrame });
     const grid = await getJson("v1/waterfall", parameters, REQUEST_OPTIONS);
