@@ -28,3 +28,6 @@ and as many pairs. The table gives the share of pairs that get a position.
 
 The last rejected every pair only when 68% of single emitters lost their position, and so their area alerts.
 Sixteen levels under 8 dB of shadowing do not separate the two cases, so the locator is unchanged.
+
+More levels do not help either. With 16, 32 and 64 per report (`listed_count`), 24, 21 and 23% of 150 pairs got a position:
+the further receivers are too far away to resolve the pair.
