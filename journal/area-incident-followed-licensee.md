@@ -18,8 +18,8 @@ violators 24 km from their licensees. In 355 simulated pairs 15 to 60 km apart, 
 
 **Cost.** Reports are 5 s apart, so the incident can include that much of the licensee at each end.
 
-**Open.** If one disc holds the other's centre, both positions can be the violator's, so its incident lasts as long as the
-carrier. Ending it would end real violations. One case of the second test is expected to fail.
+**Open.** If one disc holds the other's centre, only [the levels](area-incident-outlasted-its-levels.md) can end the violation.
+One case of the second test is expected to fail.
 
 **Tests.** `test_violation_on_a_licensees_transmission_ends_when_the_licensee_is_located` and
 `test_violation_near_the_licensee_ends_when_the_licensee_is_located` in `tests/gateway/test_licence_areas.py`.

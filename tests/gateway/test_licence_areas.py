@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from itertools import islice
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -23,7 +24,8 @@ from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.emissions import read_emissions
 from spectrum_watch.gateway.history.incidents import IncidentQuery, find_incident, read_incidents
 from spectrum_watch.gateway.history.levels import OriginQuery
-from spectrum_watch.protocol.levels import LevelReport, encode_report
+from spectrum_watch.location.geodesy import LocalPlane
+from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import (
     BAND,
@@ -186,6 +188,49 @@ def test_violation_near_the_licensee_ends_when_the_licensee_is_located(
     for site in [licensee, violator, *[licensee] * 12]:
         add_window(log, range(101), [(FIRST_FRAME + 1 - log.end_frame, 99)], site)
     assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
+
+
+def add_levels_window(log, codes, listed_count=16):
+    """Continue channel 5's carrier, with a report of `codes`, which are by receiver."""
+    strongest = sorted(((round(code), number) for number, code in enumerate(codes)), reverse=True)
+    segment = Segment(5, FIRST_FRAME + 1 - log.end_frame, 99, 50, strongest[:listed_count])
+    report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, [segment]))
+    for offset in range(101):
+        log.append([5], levels=report * (offset == 100))
+
+
+def compute_codes(site, seed):
+    """Return each receiver's level code, with 4 dB of shadowing."""
+    points_km = LocalPlane(*site).project_coordinates([item[:2] for item in LOCATIONS])
+    shadowing = np.random.default_rng(seed).normal(0, 8, len(LOCATIONS))
+    return 200 - 70 * np.log10(np.hypot(*points_km.T)) + shadowing
+
+
+@pytest.mark.parametrize(("version", "is_ongoing"), [(3, True), (4, False)])
+@pytest.mark.parametrize("site", [(0, 0), (-1, -1)], ids=["near", "without_position"])
+def test_violation_ends_when_its_levels_are_gone(tmp_path, site, version, is_ongoing):
+    """Logs of release 0.4.0, whose attachments have version 3, keep their incidents."""
+    log = MemoryLog(locate_receivers(create_configuration()))
+    licences = [replace(LOCAL, latitude=site[0], longitude=site[1])]
+    attachment = Attachment(version, b"1", licences=licences)
+    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+    licensee, violator = compute_codes(site, 0), compute_codes((0.4, 0.4), 1)
+    for codes in [licensee, violator, *[licensee] * 12]:
+        add_levels_window(log, codes)
+    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [is_ongoing]
+
+
+@pytest.mark.parametrize("change", ["lower_power", "second_emitter", "deaf_receivers"])
+def test_violation_continues_through_reports_without_a_position(tmp_path, change):
+    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
+    later = {
+        "lower_power": (codes - 50, 3),
+        "second_emitter": (np.maximum(codes, compute_codes((0.2, 2.5), 2)), 16),
+        "deaf_receivers": (np.where(codes >= np.sort(codes)[-2], 0, codes), 3),
+    }[change]
+    for arguments in [(codes,), later] * 3:
+        add_levels_window(log, *arguments)
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
 def test_covered_position_of_the_violator_itself_raises_no_second_alert(tmp_path):

@@ -15,6 +15,9 @@ from spectrum_watch.protocol.levels import CODES_PER_DB, Segment
 EXCLUSION_SCALE = 2.0
 """An emitter can be up to this many semi-major axes of its 90% region from its position."""
 _PLAUSIBLE_RANK_COUNT = 3
+_DROP_RECEIVER_COUNT = 3
+_MIN_DROP_DB = 2.0
+_DROP_SIGMA_COUNT = 2.5
 
 
 class Measured(NamedTuple):
@@ -66,6 +69,36 @@ def locate_segment(sites: Sequence[Site], measured: Measured) -> Area | None:
     if not isinstance(estimate, Ellipse):
         return None
     return Area(estimate.latitude, estimate.longitude, EXCLUSION_SCALE * estimate.semi_major_km)
+
+
+def has_emitter_left(earlier: Measured, later: Measured) -> bool:
+    """Return whether the levels prove that the emitter of `earlier` is absent from `later`.
+
+    Several receivers' levels must have dropped by more than fading and a change of power explain.
+    A further emitter lowers no level. An unlisted responder is weaker than every listed one.
+    """
+    lists = [
+        {number: code / CODES_PER_DB for code, number in item.segment.strongest}
+        for item in (earlier, later)
+    ]
+    before, after = lists
+    both = int.from_bytes(earlier.responders, "little") & int.from_bytes(later.responders, "little")
+    # For an unlisted receiver, these are a lower and an upper bound of its drop.
+    lower_db, upper_db = (
+        sorted(
+            before.get(number, min(before.values())) - after.get(number, min(after.values()))
+            for number in levels
+            if both >> number & 1
+        )
+        for levels in lists
+    )
+    if min(len(lower_db), len(upper_db)) < _DROP_RECEIVER_COUNT:
+        return False
+    power_drop_db = max(upper_db[_DROP_RECEIVER_COUNT - 1], 0)
+    variance = sum(2 / max(item.segment.sample_count, 1) for item in (earlier, later))
+    fading_db = 10 / math.log(10) * math.sqrt(variance)
+    limit_db = power_drop_db + _MIN_DROP_DB + _DROP_SIGMA_COUNT * fading_db
+    return lower_db[-_DROP_RECEIVER_COUNT] > limit_db
 
 
 def is_heard_near_areas(sites: Sequence[Site], measured: Measured, areas: Floats) -> bool:

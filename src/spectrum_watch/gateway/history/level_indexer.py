@@ -7,7 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from spectrum_watch.configuration import Band
-from spectrum_watch.formats.origins import Measured, is_heard_near_areas, locate_segment
+from spectrum_watch.formats.origins import (
+    Measured,
+    has_emitter_left,
+    is_heard_near_areas,
+    locate_segment,
+)
 from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.changes import read_rule_version
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
@@ -24,7 +29,7 @@ MAX_LOOKBACK_FRAMES = 6000
 
 
 class _Transmission(NamedTuple):
-    """A channel's latest located transmission."""
+    """A channel's latest transmission that was located, or that replaced a violator."""
 
     start_frame: int
     end_frame: int
@@ -43,7 +48,7 @@ def index_levels(
     rule_version = read_rule_version(database, record.frame)
     is_legacy = rule_version == 1
     found: list[tuple[int, int, range, Area | None]] = []
-    covered: list[tuple[int, int, int, Area]] = []
+    covered: list[tuple[int, _Transmission, Measured]] = []
     proven = _list_proven_segments(database, band, sites, record, report) if is_legacy else []
     for number, segment in enumerate(report.segments):
         if not segment.strongest:
@@ -62,8 +67,9 @@ def index_levels(
         if licensing and is_outside_area:
             first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
             found.append((channel, start_frame, range(first_frame, end_frame), area))
-        elif position and rule_version >= 3:
-            covered.append((channel, start_frame, end_frame, position))
+        elif (position and rule_version >= 3) or (is_licensed and rule_version >= 4):
+            licensee = _Transmission(start_frame, end_frame, False, position)
+            covered.append((channel, licensee, Measured(segment, report.responders)))
     from_frame = min((item[2].start for item in found), default=record.frame)
     maps = list(reader.iterate_records(from_frame, record.frame))
     added, continuations = [], []
@@ -88,8 +94,11 @@ def index_levels(
             added.append((item, area))
         elif listings.listing_count and not is_legacy:
             continuations.append(item)
-    for row in sorted(covered):
-        _note_licensee(database, record.frame, *row)
+    for channel, licensee, measured in sorted(covered, key=lambda item: (item[0], *item[1][:2])):
+        end_frame = licensee.end_frame
+        has_left = rule_version >= 4 and _has_violator_left(reader, database, measured, end_frame)
+        if licensee.area or has_left:
+            _note_licensee(database, record.frame, channel, licensee, has_left)
     if added:
         statement = "INSERT INTO area_violations VALUES (?, ?)"
         database.execute(statement, (record.frame, encode_blob(added)))
@@ -120,29 +129,52 @@ def _write_transmission(database: sqlite3.Connection, channel: int, item: _Trans
     database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?, ?, ?)", row)
 
 
+def _has_violator_left(
+    reader: LogReader, database: sqlite3.Connection, measured: Measured, end_frame: int
+) -> bool:
+    """Compare `measured`, which ends at `end_frame`, with its channel's latest violating levels."""
+    channel = measured.segment.channel
+    if not ((known := _read_transmission(database, channel)) and known.is_violation):
+        return False
+    row = database.execute(
+        "SELECT log_frame, number FROM level_segments WHERE channel = ? AND end_frame >= ? "
+        "AND end_frame < ? AND start_frame = ? AND NOT is_licensed ORDER BY end_frame DESC LIMIT 1",
+        (channel, end_frame - MAX_LOOKBACK_FRAMES, end_frame, known.start_frame),
+    ).fetchone()
+    if not row:
+        return False
+    (record,) = reader.iterate_records(row[0], row[0] + 1)
+    report = decode_report(record.levels)
+    return has_emitter_left(Measured(report.segments[row[1]], report.responders), measured)
+
+
 def _note_licensee(
     database: sqlite3.Connection,
     log_frame: int,
     channel: int,
-    start_frame: int,
-    end_frame: int,
-    area: Area,
+    licensee: _Transmission,
+    has_violator_left: bool,
 ) -> None:
-    """Note a covered position. It ends a violation if neither disc holds the other's centre.
+    """Note a transmission that is not outside the areas. It can end the channel's violation."""
+    known = _read_transmission(database, channel)
+    if known and known.start_frame > licensee.start_frame:
+        return
+    if known and known.is_violation and known.area:
+        if has_violator_left or (licensee.area and _are_distinct(known.area, licensee.area)):
+            statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
+            database.execute(statement, (log_frame, channel))
+        elif known.start_frame == licensee.start_frame:
+            return
+    _write_transmission(database, channel, licensee)
+
+
+def _are_distinct(first: Area, second: Area) -> bool:
+    """Return whether neither disc holds the other's centre.
 
     Two positions of one emitter share its shadowing, so they are much closer than that.
     """
-    known = _read_transmission(database, channel)
-    if known and known.start_frame > start_frame:
-        return
-    if known and known.is_violation and known.area:
-        gap_km = compute_gaps_km(np.array([known.area]), *area[:2])[0]
-        if gap_km > max(area.radius_km - known.area.radius_km, 0):
-            statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
-            database.execute(statement, (log_frame, channel))
-        elif known.start_frame == start_frame:
-            return
-    _write_transmission(database, channel, _Transmission(start_frame, end_frame, False, area))
+    gap_km = compute_gaps_km(np.array([first]), *second[:2])[0]
+    return bool(gap_km > max(second.radius_km - first.radius_km, 0))
 
 
 def forget_area_violations(database: sqlite3.Connection, channels: list[int]) -> None:
