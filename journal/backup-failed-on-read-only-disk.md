@@ -1,6 +1,6 @@
 # `backup` failed on a read-only or full disk
 
-**Found by** a model, as a lead, and reproduced by another with stopped holders on remounted and on full disks. The command
+**Found by** an independent tester (a model), with cleanly stopped holders on remounted and on full disks. The command
 failed with SQLite's error, also with `--allow-incomplete`, just when a failing disk's log is needed.
 
 **Cause.** A reader of a WAL database creates its shared-memory file. Only the holder had a way to open it without one.

@@ -11,6 +11,9 @@ is now a property of the log: `Promise` reports it, and every `Synchronize` sets
 start such records are still adopted, because they look like records that two other disks have lost,
 but they stay unsigned.
 
+On real processes, ten cold starts followed an edit of one or two logs' ends (cut or rewritten, with a later log epoch
+or commit index). No published map changed, and one adopted an edited last record that had not been published.
+
 Ignoring the extra records of a log without a valid seal was rejected. A holder also has none while it catches up and
 after its key is renewed, so together with one old disk that would lose saved maps.
 

@@ -17,7 +17,12 @@ servers, and 253 acknowledged frames got no map. With those 16 merely stopped, s
 60% of the measurements on any disk. New receivers could prevent that only by answering 0.1.0's fusion protocol. The
 same run lost no frame with 0.2.0 servers, or with the servers upgraded first.
 
+A later run examined the disks. Of 48 lost frames, 44 were on none of the 16 old receivers and 4 on one, so at most 17
+of the 20 that a map needs remained. New holders cannot refuse those records: while the receivers go first, no new node has
+a link to the old coordinator, holders or receivers.
+
 **Cost.** The first map after such an upgrade waits for the search.
 
 **Test.** `test_frames_after_the_last_map_of_a_format_1_log_are_recovered` in
-`tests/coordinator/test_backfill.py`.
+`tests/coordinator/test_backfill.py`. For the remainder, `test_acknowledged_frames_remain_for_recovery` reads an old
+receiver's log from that run, and is expected to fail.

@@ -157,6 +157,16 @@ def test_holders_do_not_sign_an_edited_backup(cluster, tmp_path, keeps_checkpoin
         restored.verify_bytes(restored.export_records(restored.read_records()))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=InputError,
+    reason="a log without a seal, as 0.2.0 wrote it, cannot be told from an edited one",
+)
+def test_genuine_end_of_a_log_without_a_seal_is_signed(cluster, tmp_path):
+    upgraded = SigningCluster(tmp_path, cluster.read_records())
+    upgraded.verify_bytes(upgraded.export_records(upgraded.read_records()))
+
+
 def test_edited_location_fails_with_a_recomputed_checksum(cluster):
     data = cluster.export_records(cluster.read_records())
     *lines, summary = data.replace(b'"latitude":0.0', b'"latitude":1.0', 1).splitlines(

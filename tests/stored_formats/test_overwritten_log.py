@@ -1,0 +1,34 @@
+"""`overwritten-log` is one 0.1.0 receiver's log after half of the fleet was upgraded for 10 s.
+
+The 0.1.0 coordinator was still running. All 32 receivers had acknowledged `ACKNOWLEDGED_FRAMES`.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from spectrum_watch.receiver.storage import read_version_1_log
+
+ACKNOWLEDGED_FRAMES = range(17_995_226_834, 17_995_226_876)
+MEASUREMENT_BYTES = 256
+
+
+@pytest.fixture
+def frames():
+    paths = (Path(__file__).parent / "overwritten-log").iterdir()
+    return set(
+        read_version_1_log({path.name: path.read_bytes() for path in paths}, MEASUREMENT_BYTES)
+    )
+
+
+def test_frames_before_and_after_are_read(frames):
+    assert {ACKNOWLEDGED_FRAMES.start - 3, ACKNOWLEDGED_FRAMES.stop + 1} <= frames
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="0.1.0 overwrites the measurements of frames that its coordinator saved as insufficient",
+)
+def test_acknowledged_frames_remain_for_recovery(frames):
+    assert frames.issuperset(ACKNOWLEDGED_FRAMES)
