@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import ssl
 from unittest.mock import Mock
 
 import pytest
@@ -14,6 +15,7 @@ from spectrum_watch.gateway.connection import (
     HttpConnection,
     is_disconnected,
 )
+from spectrum_watch.gateway.relay import attach_protocol
 
 HEAD = b"GET / HTTP/1.1\r\nHost: localhost\r\n"
 EXCESS = b"a" * MAX_HEAD_BYTES
@@ -116,3 +118,41 @@ def test_disconnection_is_seen_before_the_request_is_read():
             client_socket.sendall(HEAD)
             assert not is_disconnected(Mock(disconnected=False, transport=transport))
         assert is_disconnected(Mock(disconnected=False, transport=transport))
+
+
+def create_anonymous_context(protocol):
+    context = ssl.SSLContext(protocol)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("AECDH:@SECLEVEL=0")
+    return context
+
+
+def test_tls_shutdown_waits_for_a_slow_reader_but_not_for_an_idle_one(monkeypatch):
+    """The client outwaits the default shutdown timeout, and never ends its TLS session."""
+    monkeypatch.setattr("asyncio.constants.SSL_SHUTDOWN_TIMEOUT", 0.001)
+    monkeypatch.setattr("spectrum_watch.gateway.connection.SHUTDOWN_CHECK_INTERVAL_S", 0.01)
+    body = bytes(1 << 24)
+
+    async def download_body():
+        connection = create_connection(PlainTextResponse(body))
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            client = socket.create_connection(server.getsockname(), timeout=30)
+            accepted, _ = server.accept()
+        wrap_socket = create_anonymous_context(ssl.PROTOCOL_TLS_CLIENT).wrap_socket
+        client, _ = await asyncio.gather(
+            asyncio.to_thread(wrap_socket, client),
+            attach_protocol(
+                accepted, connection, create_anonymous_context(ssl.PROTOCOL_TLS_SERVER)
+            ),
+        )
+        with client, client.makefile("rb") as file:
+            client.sendall(HEAD + b"Connection: close\r\n\r\n")
+            await asyncio.sleep(0.2)
+            response = await asyncio.to_thread(file.read)
+            async with asyncio.timeout(30):
+                while connection in connection.connections:
+                    await asyncio.sleep(0.01)
+        return len(response.partition(b"\r\n\r\n")[2])
+
+    assert asyncio.run(download_body()) == len(body)

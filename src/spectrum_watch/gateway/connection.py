@@ -4,10 +4,12 @@ The head arrives before any token is checked, and parsing it holds up the live s
 """
 
 import asyncio
+import fcntl
 import select
 import socket
 import struct
 import sys
+import termios
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -20,6 +22,7 @@ from spectrum_watch.gateway.relay_transport import Relay, RelayTransport
 
 MAX_HEAD_BYTES = 1 << 16
 HEAD_TIMEOUT_S = 10.0
+SHUTDOWN_CHECK_INTERVAL_S = 15.0
 PARSE_BYTES = 4096
 """Parsed at once, which bounds the pipelined requests that one connection can queue."""
 
@@ -49,9 +52,25 @@ class HttpConnection(HttpToolsProtocol):
         self.flow = _FlowControl(transport)
         self._unanswered: list[Stream] = []
         self._head_timer = self.loop.call_later(HEAD_TIMEOUT_S, self._expire_head)
+        self._socket = transport.get_extra_info("socket")
+        self._shutdown_timer = self.loop.call_later(SHUTDOWN_CHECK_INTERVAL_S, self._check_shutdown)
+
+    def _check_shutdown(self, was_drained: bool = False) -> None:
+        """Abort a closing connection whose client has all data, but does not end the TLS session.
+
+        The kernel's queue is also empty briefly between writes, so two checks must find it so.
+        """
+        is_drained = self.transport.is_closing() and not _count_unacknowledged_bytes(self._socket)
+        if is_drained and was_drained:
+            self.transport.abort()
+        else:
+            self._shutdown_timer = self.loop.call_later(
+                SHUTDOWN_CHECK_INTERVAL_S, self._check_shutdown, is_drained
+            )
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._head_timer.cancel()
+        self._shutdown_timer.cancel()
         self.flow.unparsed.clear()
         for stream in self._unanswered:  # uvicorn notifies only the last of a pipeline.
             stream.disconnected = True
@@ -123,6 +142,12 @@ class HttpConnection(HttpToolsProtocol):
         self.data_received(b"")
         if not self.transport.is_closing():
             self.flow.resume_reading()
+
+
+def _count_unacknowledged_bytes(client: socket.socket) -> int:
+    if (descriptor := client.fileno()) < 0:
+        return 0
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def is_disconnected(stream: Stream) -> bool:

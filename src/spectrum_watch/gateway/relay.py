@@ -6,6 +6,7 @@ The relay's sends block, which stops it from reading its clients faster than the
 """
 
 import asyncio
+import math
 import os
 import socket
 import ssl
@@ -35,7 +36,11 @@ async def attach_protocol(
     """Return whether the TLS handshake, if any, succeeded. Otherwise `client` is closed."""
     with suppress(OSError):
         loop = asyncio.get_running_loop()
-        await loop.connect_accepted_socket(lambda: protocol, client, ssl=context)
+        # A TLS shutdown includes sending the buffered response. `HttpConnection` limits the rest.
+        timeout_s = math.inf if context else None
+        await loop.connect_accepted_socket(
+            lambda: protocol, client, ssl=context, ssl_shutdown_timeout=timeout_s
+        )
         return True
     return False
 
