@@ -17,7 +17,7 @@ from spectrum_watch.recovery.calibration import calibrate_evidence
 from spectrum_watch.recovery.coherence import choose_sketch_count
 from spectrum_watch.recovery.elimination import create_elimination_query
 from spectrum_watch.recovery.hints import NO_PRIORS, Hints, create_prediction, derive_hints
-from spectrum_watch.recovery.iteration import Iteration, create_criterion
+from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.forecast import Effort, Paths, forecast_paths, predict_members
@@ -38,9 +38,9 @@ from spectrum_watch.recovery.query import (
 from spectrum_watch.recovery.search import choose_width, find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import (
+    derive_criterion,
     find_required_audit,
     follow_path,
-    is_coherent,
     is_overfull,
     join_usable_scans,
     list_confirmed_channels,
@@ -167,7 +167,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         return create_elimination_query(shape, start, guesses[: shape.projection_count].tolist())
     number, budget = len(iterations) + 1, policy.budget
     count = start.contributors.bit_count() if start else count
-    criterion = create_criterion(shape, count, is_coherent(shape, iterations))
+    criterion = derive_criterion(shape, iterations, count)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
     effort, max_byte_count, min_presence = budget.get_stage(number)

@@ -12,6 +12,7 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
     uint8     per ordered candidate: as many sketches of its correlations with the other candidates
     uint8     the dependence of the matrix's terms (`dependence.py`)
+    uint8     1 if a state leaves no residual, so that its terms are 0; otherwise 0
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -38,6 +39,8 @@ MAX_SKETCH_COUNT = 8
 MAX_TERM_BYTE_COUNT = 16384
 MAX_RICE_BITS = 14
 HEADER_FIELD_COUNT = 6
+TRAILING_CODE_COUNT = 2
+"""An answer's 8-bit codes after the sketches."""
 
 REPORT_MEMBERS = 1
 REPORT_NON_MEMBERS = 2
@@ -115,7 +118,7 @@ class Query:
     @cached_property
     def layout(self) -> Layout:
         ordered_count = len(self.ordered_candidates)
-        coarse_count = ordered_count * (1 + 2 * self.sketch_count) + 1
+        coarse_count = ordered_count * (1 + 2 * self.sketch_count) + TRAILING_CODE_COUNT
         level_count = precise_count = scan_count = 0
         for members, reports in self.states:
             if reports & REPORT_MEMBERS:

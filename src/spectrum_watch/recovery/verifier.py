@@ -18,6 +18,7 @@ from spectrum_watch.recovery.crowding import OVERFULL
 from spectrum_watch.recovery.elimination import eliminate_rivals
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
+from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.path import verify_path
 from spectrum_watch.recovery.kernels.terms import list_decisive_terms
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
@@ -76,7 +77,7 @@ def follow_path(
     elif last.query.is_elimination:
         progress = eliminate_rivals(shape, start, last)
         return progress or start, np.zeros(0 if progress else 1, np.int64)
-    criterion = create_criterion(shape, contributor_count, is_coherent(shape, iterations))
+    criterion = derive_criterion(shape, iterations, contributor_count)
     rows, state, has_stopped = verify_path(
         criterion, table, join_usable_scans(shape, iterations), shape.channel_count,
         len(start.channels),
@@ -87,6 +88,14 @@ def follow_path(
     stalled_count = start.stalled_count + 1 if channels == start.channels else 0
     progress = Progress(start.contributors, channels, base_channels, stalled_count)
     return progress, rows if has_stopped else rows[:0]
+
+
+def derive_criterion(
+    shape: Shape, iterations: Sequence[Iteration], contributor_count: int
+) -> Criterion:
+    """Return the criterion for `contributor_count`, with the premises that `iterations` support."""
+    fit_count = max([item.decode_evidence(shape).exact_fit_count for item in iterations])
+    return create_criterion(shape, contributor_count, is_coherent(shape, iterations), fit_count)
 
 
 def is_coherent(shape: Shape, iterations: Sequence[Iteration]) -> bool:

@@ -52,6 +52,7 @@ from spectrum_watch.recovery.query import (
     SCAN_STUDENTIZED,
     SCAN_WITHOUT_STEPS,
     THRESHOLD_CODES_PER_TERM,
+    TRAILING_CODE_COUNT,
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
@@ -121,8 +122,10 @@ def write_answer(
     residual = np.empty(projection_count)
     unit = get_residual_norm(projection_count) * packed_norm
     threshold = words[3] / THRESHOLD_CODES_PER_TERM * unit * unit / projection_count
+    is_exact_fit = False
     for state in states:
         depth = _fit_state(fit, depth, state)
+        is_exact_fit |= not fit.products[depth, last] > floor
         if state[0] & REPORT_MEMBERS:
             _write_level(fit, depth, floor, output[level_offset:])
             _write_member_terms(fit, depth, floor, output[coarse_offset:])
@@ -151,6 +154,7 @@ def write_answer(
     _write_candidate_sketches(words, columns, residual, output[coarse_offset:])
     # The row after the channels' sketches holds the dependence.
     output[coarse_offset + last * words[5]] = sketches[-1, 0]
+    output[coarse_offset + last * words[5] + 1] = is_exact_fit
     return int(size)
 
 
@@ -189,7 +193,7 @@ def _measure_answer(
     is_valid = True
     for index in range(len(ordered) + len(unordered)):
         is_valid &= words[HEADER_FIELD_COUNT + index] < channel_count
-    coarse_count = len(ordered) * (1 + 2 * words[5]) + 1
+    coarse_count = len(ordered) * (1 + 2 * words[5]) + TRAILING_CODE_COUNT
     level_count = precise_count = scan_count = 0
     for state in states:
         member_count = 0

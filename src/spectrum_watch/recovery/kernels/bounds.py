@@ -4,6 +4,9 @@ With k channels fitted, a channel's *share* of the residual is (mean term - 1) /
 expectation, fitting another channel never lowers a share, whatever the amplitudes and the coverage.
 Around the expectation, each fitted channel adds one *drift* of noise. Both need incoherent matrices
 (`recovery/coherence.py`); with others, nothing is inferred from one state about another.
+
+A receiver without noise has terms of 0, not 1, once its channels are fitted. Both bounds allow for
+that fall at the fraction of the contributors that report such an exact fit.
 """
 
 import math
@@ -38,6 +41,8 @@ class Criterion(NamedTuple):
     """As a mean term."""
     is_coherent: bool
     """The matrices do not permit the bounds of this module."""
+    exact_fit_fraction: float
+    """Of the contributors. Their exact fits lower a mean term by at most this much."""
 
 
 @compile_leaf
@@ -89,7 +94,7 @@ def compute_skip_ceiling(
         term = 1 + (start_terms[column] - 1) * target_dimension / start_dimension
         if not target[column] and term > rival:
             rival = term
-    level = max(rival, criterion.threshold)
+    level, loss = max(rival, criterion.threshold), criterion.exact_fit_fraction
     ceiling = math.inf if start_dimension > target_dimension else 0.0
     max_margin = compute_margin(criterion, level, target_dimension + 1, _MAX_NEAR_COUNT)
     prefix_count = remaining_count = 0
@@ -106,7 +111,7 @@ def compute_skip_ceiling(
             prefix_dimension = criterion.projection_count - column - 1
             subset_share = max(subset_share, (prefix_terms[column] - 1) / prefix_dimension)
         target_share = (target_terms[column] - 1) / (target_dimension + 1)
-        lowest = 1 + min(subset_share, target_share) * target_dimension - max_margin
+        lowest = 1 + min(subset_share, target_share) * target_dimension - max_margin - loss
         if lowest >= max(ceiling, criterion.threshold):
             continue
         for missing_count in range(1, remaining_count + 1):
@@ -114,8 +119,8 @@ def compute_skip_ceiling(
             share = max(subset_share, target_share / missing_count)
             margin = compute_margin(criterion, level, dimension, missing_count)
             excess = min(share, target_share) * dimension - margin
-            ceiling = min(ceiling, 1 + excess * target_dimension / dimension)
-            if 1 + excess < criterion.threshold or ceiling <= rival:
+            ceiling = min(ceiling, 1 + excess * target_dimension / dimension - loss)
+            if 1 + excess - loss < criterion.threshold or ceiling <= rival:
                 return 0.0
     return ceiling
 
@@ -135,6 +140,8 @@ def measure_offset(
         return 0.0, 0.0
     dimension = criterion.projection_count - size - 1
     term = 1 + (ceiling - 1) * (criterion.projection_count - fitted_count - 1) / dimension
+    if fitted_count > size:
+        term = max(term - criterion.exact_fit_fraction, 0.0)
     return term, (fitted_count - size) * compute_drift_variance(criterion, term, dimension)
 
 
@@ -148,11 +155,11 @@ def compute_floor(offset: tuple[float, float], noise_variance: float, sigma: flo
 def compute_term_floor(criterion: Criterion, state: Flags, ceiling: float, fitted: Flags) -> float:
     """Return the least 8-bit term at `fitted` of a channel that reaches `ceiling` at `state`."""
     offset = measure_offset(criterion, state, ceiling, fitted, count_flags(fitted))
-    return float(compute_floor(offset, compute_rounding_variance(criterion), TERM_SIGMA))
+    return float(compute_floor(offset, compute_rounding_variance(criterion, ceiling), TERM_SIGMA))
 
 
 @compile_leaf
-def compute_rounding_variance(criterion: Criterion) -> float:
-    """Return the variance that 8-bit codes add to a mean term near the threshold."""
-    variance = criterion.threshold * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
+def compute_rounding_variance(criterion: Criterion, term: float) -> float:
+    """Return the variance that 8-bit codes add to the mean term `term`."""
+    variance = term * criterion.projection_count / (3 * MAX_COARSE_CODE**2)
     return variance / criterion.contributor_count

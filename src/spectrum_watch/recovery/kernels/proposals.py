@@ -76,33 +76,45 @@ def pursue_residual(
     """Run up to `step_count` matching-pursuit steps and return every channel's correlation.
 
     A step follows another only if the best channel is far beyond the maximum of N idle terms.
-    Removing such a channel uncovers those that it masks. It keeps its earlier correlation.
+    Removing such a channel uncovers those that it masks. Every channel that far beyond keeps its
+    correlation, since the step also removes any other channel with a similar column.
     """
     channel_count, projection_count = columns.shape
-    correlations = np.empty(channel_count, np.int16)
-    picks, pick_values = np.empty(step_count, np.int64), np.empty(step_count, np.int16)
-    pick_count = 0
+    correlations = latest = np.empty(channel_count, np.int16)
     # The share of the residual's energy that an idle channel exceeds in about 1% of scans.
     min_share = 1 - (0.1 / channel_count) ** (2 / (projection_count - 1))
+    min_kept = _MAX_CORRELATION
     for step in range(step_count):
         energy = compute_dot(residual, residual)
         if not energy > floor:
-            for channel in range(channel_count):
+            for channel in range(0 if step else channel_count):  # An earlier step's scan stands.
                 correlations[channel] = 0
             break
-        _correlate(residual, energy, packed, correlations)
+        if step == 1:
+            latest = np.empty(channel_count, np.int16)
+        _correlate(residual, energy, packed, latest)
+        if step:
+            _update_correlations(correlations, latest, np.int16(min_kept))
         if step == step_count - 1:
             break
-        best = _find_peak(correlations)
-        correlation = compute_dot(residual, columns[best])
-        if correlation * correlation < min_share * energy:
+        best = _find_peak(latest)
+        share = compute_dot(residual, columns[best]) ** 2 / energy
+        if share < min_share:
             break
-        picks[step], pick_values[step] = best, correlations[best]
-        pick_count += 1
+        min_kept = min(min_kept, int(abs(latest[best]) * math.sqrt(min_share / share)))
         _remove_column(fit, depth, residual, columns[best])
-    for step in range(pick_count - 1, -1, -1):
-        correlations[picks[step]] = pick_values[step]
     return correlations
+
+
+@compile_leaf
+def _update_correlations(
+    correlations: Correlations, latest: Correlations, min_kept: np.int16
+) -> None:
+    """Copy `latest`, except over a larger magnitude of at least `min_kept`."""
+    for channel in range(len(correlations)):
+        old, new = correlations[channel], latest[channel]
+        is_kept = np.int16(abs(old)) >= max(min_kept, np.int16(abs(new)))
+        correlations[channel] = old if is_kept else new
 
 
 @compile_subroutine

@@ -22,6 +22,7 @@ from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
     REPORT_UNORDERED,
+    TRAILING_CODE_COUNT,
 )
 
 
@@ -54,7 +55,7 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
     reports = states[:, 0].astype(np.int64)
     members = np.zeros((len(states), len(channels)), np.bool_)
     kinds = np.empty(members.shape, np.int64)
-    coarse_count, level_count = len(ordered) * (1 + 2 * int(words[5])) + 1, 0
+    coarse_count, level_count = len(ordered) * (1 + 2 * int(words[5])) + TRAILING_CODE_COUNT, 0
     for row, state in enumerate(states):
         level_count += bool(reports[row] & REPORT_MEMBERS)
         for column in range(len(channels)):
