@@ -38,5 +38,8 @@ Later testers (models) found five more. Each is now refused, and is a case of th
 | `low` and `high` beside an assigned frequency licensed the whole band | Only `range` was compared with it | Every layout is read and compared |
 | A frequency within 1% of a band's centre licensed the band | That passed for rounding | Rounding is at most 5 kHz |
 
+A further test (by a model) found rows in force beside `31 décembre 2020` under `Licensed to`, `2020` under `Site licence end`,
+a period such as `2015-2020`, `No longer valid` under `State`, and `yes` under `Deleted`. They are refused, and are cases of the same tests.
+
 Common German, French, Spanish, Italian, Portuguese and Dutch names of an end column are compared too. One with any other
 name is [found by its cells](unknown-end-column-was-ignored.md).

@@ -21,16 +21,20 @@ _NAME_PATTERNS = {
     r"|surrender|suspen|withdraw|exp\b|stop|finish|till?\b|thru|through\b|(last|final) day)"
     r"|(^|(date|effective|valid|validity|period|term|force|licen[cs]ed?) )to\b"
     r"|ablauf|\b(ende|enddatum|bis|befristet|fin|jusqu|hasta)\b|[eé]ch[eé]ance|vencim|caduci"
-    r"|scadenza|validade|einddatum|verval|geldig tot",
+    r"|scadenza|validade|einddatum|verval|geldig tot|^(date )?(closed|deleted)( date| on)?$",
+    "period": r"^(licen[cs]e )?(period|term|duration)$",
     "start": r"\b(start|begin|commenc|first day)|(^|(date|period|force) )from\b",
     "active": r"^(licen[cs]e )?(is )?(active|valid|current|in force)$",
     "status": r"^(licen[cs]e |current )?(state|status|standing)$",
 }
 # The number in a column such as "band end MHz" or "to site" is no year.
 _NON_DATE_NAME = re.compile(
-    r"(?!.*(date|day|year)).*(hz|freq|band|channel|site|station|point|address|height|easting"
-    r"|northing|clause|condition|code|\b(id|no|number)\b)"
+    r"(?!.*(date|day|year|licen[cs]e end)).*(hz|freq|band|channel|site|station|point|address"
+    r"|height|easting|northing|clause|condition|code|\b(id|no|number)\b)"
 )
+_WRITTEN_DATE = re.compile(r"\d\d?\.? (de )?[^\W\d]+\.? (de )?\d{4}")  # In any language.
+_PERIOD = re.compile(r".*(?:19|20)\d\d.*?(?: to | - |\N{EN DASH}|\.\.|-(?=\d{4}$))(.+)")
+_NEGATED_STATUS = re.compile(r"\b(not|no longer) (active|valid|current|in force)\b")
 _MIN_SHORT_YEARS = {"start": 1969, "end": 2000}
 """A start in `98` is 1998, but an end in `99` is the usual "never"."""
 
@@ -58,10 +62,13 @@ def _separate_words(column_name: str) -> str:
 
 @lru_cache(maxsize=65_536)
 def _list_dates(column_name: str, text: str) -> list[tuple[datetime, datetime]]:
-    if (meaning := infer_meaning(column_name)) not in _MIN_SHORT_YEARS:
+    if (meaning := infer_meaning(column_name)) == "period" and (match := _PERIOD.fullmatch(text)):
+        meaning, text = "end", match[1].strip()
+    if meaning not in _MIN_SHORT_YEARS:
         return []
     words = _separate_words(column_name)
     is_holder = words.endswith("ed to") and has_non_date_word(text)
+    is_holder = is_holder and not _WRITTEN_DATE.fullmatch(text)
     reads_numbers = not (is_holder or _NON_DATE_NAME.match(words))
     return list_possible_dates(text, _MIN_SHORT_YEARS[meaning], reads_numbers)
 
@@ -77,11 +84,12 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
     if (
         word in statuses
         or (meaning == "status" and re.search(rf"(?<!not )(?<!un)({'|'.join(statuses)})", word))
+        or (meaning == "status" and _NEGATED_STATUS.search(word))
         or (meaning == "active" and word in ("no", "n", "false", "0"))
         or (meaning == "end" and word in ("yes", "y", "true"))
     ):
         field = "status"
-    elif meaning == "end" and any(not reading.end or end < reading.end for _, end in dates):
+    elif meaning != "start" and any(not reading.end or end < reading.end for _, end in dates):
         field = "valid until"
     elif meaning == "start" and any(start > reading.start for start, _ in dates):
         field = "valid from"
