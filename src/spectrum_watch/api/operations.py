@@ -170,6 +170,19 @@ class SavedChange(Struct):
     author: str = ""
 
 
+class RegionAssignment(Struct):
+    """`regions` is by receiver id. Other receivers keep theirs."""
+
+    from_frame: int
+    regions: dict[int, str]
+
+
+class RegionHistory(Struct):
+    """The receivers' regions over time, oldest first. The first item has `from_frame` 0."""
+
+    assignments: list[RegionAssignment]
+
+
 class ChangeList(Struct):
     """The latest changes, oldest first."""
 

@@ -6,6 +6,7 @@ import { Regions } from "./regions.js";
 import { followEvents } from "./streams.js";
 
 const STATUS_PERIOD_MS = 1000;
+const REGIONS_PERIOD_MS = 5000;
 const TICK_PERIOD_MS = 250;
 const STATUS_TIMEOUT_MS = 3000;
 const MAX_STREAM_LAG_FRAMES = 1000;
@@ -33,6 +34,7 @@ export class LiveState extends EventTarget {
     (async () => {
       for (;;) await sleep(STATUS_PERIOD_MS).then(() => this.#pollStatus());
     })();
+    setInterval(() => document.hidden || this.#loadRegions().catch(() => {}), REGIONS_PERIOD_MS);
   }
 
   /** Unix milliseconds by the gateway's clock, since the browser's may be wrong. */
@@ -86,6 +88,17 @@ export class LiveState extends EventTarget {
     });
   }
 
+  /** The present regions substitute until the gateway's index has answered. */
+  async #loadRegions() {
+    const options = { timeoutMs: STATUS_TIMEOUT_MS };
+    const { assignments } = await getJson("v1/regions", {}, options).catch(async (error) => {
+      if (this.regions) throw error;
+      const regions = (await getJson("v1/fleet")).receivers.map((item) => item.region);
+      return { assignments: [{ from_frame: 0, regions: { ...regions } }] };
+    });
+    if (JSON.stringify(assignments) !== this.regions?.key) this.regions = new Regions(assignments);
+  }
+
   #advance(endFrame) {
     if (endFrame > this.endFrame) [this.endFrame, this.#advancedAt] = [endFrame, performance.now()];
   }
@@ -98,9 +111,7 @@ export class LiveState extends EventTarget {
       if (gatewayTime) this.#clockOffsetMs = gatewayTime - performance.now();
       this.status = await response.json();
       this.band ??= new Band(this.status.band);
-      if (!this.regions || (this.latestMap && !this.regions.includesRoster(this.latestMap))) {
-        this.regions = new Regions((await getJson("v1/fleet")).receivers);
-      }
+      if (!this.regions) await this.#loadRegions();
       this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
       this.#updateStream();
       this.error = null;

@@ -39,6 +39,15 @@ const DEFINITIONS = [
 
 const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
 
+/** A channel that only partial maps list ranks by their lower bound. */
+const getRankingOccupancy = (item) => item.occupancy || item.partial_occupancy || 0;
+
+function formatOccupancy({ occupancy, partial_occupancy }) {
+  const text = formatPercent(occupancy, 3);
+  if (partial_occupancy === null) return text;
+  return `${text} (${formatPercent(partial_occupancy, 3)} in partial maps)`;
+}
+
 export function showOccupancy(context) {
   const { live, root } = context;
   const fields = [
@@ -188,7 +197,7 @@ function renderPeriodChart({ interval, periods, busy_hour }, band, width) {
 }
 
 function renderBusiestChannels(reports, { from, to }) {
-  const getPeak = (items) => Math.max(...items.map((item) => item.occupancy ?? 0));
+  const getPeak = (items) => Math.max(...items.map(getRankingOccupancy));
   const rows = reports[0].channels
     .map((_, index) => reports.map((report) => report.channels[index]))
     .filter(getPeak)
@@ -204,9 +213,9 @@ function renderBusiestChannels(reports, { from, to }) {
         ),
         item.channel,
         formatPercent(item.coverage, 2),
-        formatPercent(item.occupancy, 3),
+        formatOccupancy(item),
         createMeter(item.occupancy ?? 0, "active"),
-        ...others.map((other) => formatPercent(other.occupancy, 3)),
+        ...others.map(formatOccupancy),
       ];
     });
   return createTable(

@@ -1,29 +1,31 @@
-// The receivers' regions, and which of them a map covers.
+// The receivers' regions over time, and which of them a map covers.
 
 export class Regions {
-  #indexes;
+  /** Each version's `fromFrame`, and its receivers' `indexes` into `names`. Oldest first. */
+  #versions = [];
 
-  constructor(receivers) {
-    this.names = [...new Set(receivers.map((item) => item.region))].sort();
-    this.#indexes = receivers.map((item) => this.names.indexOf(item.region));
-  }
-
-  /** Return whether the region of every receiver on the map's roster is known. */
-  includesRoster({ contributors, excluded }) {
-    const ranges = [contributors, ...Object.values(excluded)].flat();
-    return ranges.every(([, last]) => last < this.#indexes.length);
+  /** `assignments` are those of `/v1/regions`. */
+  constructor(assignments) {
+    this.key = JSON.stringify(assignments);
+    this.names = [...new Set(assignments.flatMap((item) => Object.values(item.regions)))].sort();
+    for (const { from_frame, regions } of assignments) {
+      const indexes = [...(this.#versions.at(-1)?.indexes ?? [])];
+      for (const [id, name] of Object.entries(regions)) indexes[id] = this.names.indexOf(name);
+      this.#versions.push({ fromFrame: from_frame, indexes });
+    }
   }
 
   /** Return the regions in which under half of the roster contributed, as the gateway defines it. */
-  listUncovered({ contributors, excluded }) {
+  listUncovered({ frame, contributors, excluded }) {
+    const { indexes } = this.#versions.findLast((item) => item.fromFrame <= frame);
     const balances = new Int32Array(this.names.length);
     for (const [ranges, weight] of [
       [contributors, 1],
       [Object.values(excluded).flat(), -1],
     ]) {
       for (const [first, last] of ranges) {
-        for (let id = first; id <= Math.min(last, this.#indexes.length - 1); id++)
-          balances[this.#indexes[id]] += weight;
+        for (let id = first; id <= Math.min(last, indexes.length - 1); id++)
+          balances[indexes[id]] += weight;
       }
     }
     return this.names.filter((_, index) => balances[index] < 0);

@@ -82,15 +82,16 @@ export class WaterfallData {
       const map = this.maps.get(frame);
       if (!map) continue;
       map.levels ??= map.scores?.map(convertScoreToLevel) ?? [];
+      if (map.regions !== this.live.regions) {
+        map.regions = this.live.regions;
+        map.isPartial = map.status === "ok" && map.regions.listUncovered(map).length > 0;
+      }
       yield {
         fromFrame: frame,
         toFrame: frame + 1,
         saturated: Number(map.status === "saturated"),
         insufficient: Number(map.status === "insufficient"),
-        partial: Number(
-          (map.isPartial ??=
-            map.status === "ok" && this.live.regions.listUncovered(map).length > 0),
-        ),
+        partial: Number(map.isPartial),
         recovered: Number("log_frame" in map),
         forEachCell: (visit) =>
           map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),

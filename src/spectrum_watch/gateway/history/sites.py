@@ -18,12 +18,19 @@ from typing import NamedTuple
 
 import msgspec
 
+from spectrum_watch import api
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.sites import Site, describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import SiteList, iterate_attachments
-from spectrum_watch.gateway.history.database import decode_blob, encode_blob, fetch_blob
+from spectrum_watch.gateway.history.database import (
+    decode_blob,
+    encode_blob,
+    fetch_blob,
+    open_snapshot,
+)
+from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
@@ -61,6 +68,17 @@ def read_site_history(database: sqlite3.Connection) -> SiteHistory:
 
 def read_regions(database: sqlite3.Connection) -> Regions:
     return _decode_history(fetch_blob(database, "SELECT data FROM sites"))[1]
+
+
+def read_region_history(reader: LogReader, end_frame: int) -> bytes:
+    with open_snapshot(reader, end_frame) as database:
+        history = read_site_history(database)
+    initial = SiteChange(0, dict(enumerate(history.initial_sites)), 0)
+    assignments = [
+        api.RegionAssignment(frame, {number: site.region for number, site in entries.items()})
+        for frame, entries, *_ in [initial, *history.changes]
+    ]
+    return encode_json(api.RegionHistory(assignments))
 
 
 @lru_cache(maxsize=1)

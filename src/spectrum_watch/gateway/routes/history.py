@@ -16,6 +16,7 @@ from spectrum_watch.gateway.history import (
     occupancy,
     receivers,
     recovered,
+    sites,
     waterfall,
 )
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN, parse_key
@@ -261,3 +262,15 @@ async def get_changes(gateway: CurrentGateway) -> Response:
     gateway.log.require_holder()
     end_frame = gateway.log.follower.saved_end_frame
     return await run_query(gateway, end_frame, changes.read_changes, end_frame)
+
+
+@router.get(
+    "/v1/regions",
+    responses=describe_responses(api.RegionHistory),
+    dependencies=[Depends(refuse_parameters)],
+)
+async def get_regions(gateway: CurrentGateway) -> Response:
+    """List the regions by which each frame's coverage is judged."""
+    gateway.log.require_holder()
+    end_frame = gateway.log.follower.saved_end_frame
+    return await run_query(gateway, end_frame, sites.read_region_history, end_frame)
