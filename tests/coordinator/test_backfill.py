@@ -6,8 +6,11 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.backfill import MAX_LISTED_RANGE_COUNT, Backfill
+from spectrum_watch.coordinator.job import Job
+from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import (
+    MAX_RECOVERED_COUNT,
     MAX_UNRECOVERED_RANGE_COUNT,
     MapRecord,
     Status,
@@ -133,6 +136,20 @@ def test_frames_after_the_last_map_of_a_format_1_log_are_recovered(last_map_fram
     for _ in range(20):
         driver.run_frame(True, lambda _: True)
     assert driver.list_mapped_frames() == list(range(max(last_map_frame, 0), len(driver.log)))
+
+
+def test_announcement_keeps_the_answers_of_pending_jobs_and_results_valid():
+    backfill, end_frame = BackfillDriver().backfill, MAX_RECOVERED_COUNT + 20
+    backfill.annotate_record(MapRecord(0, end_frame, Status.INSUFFICIENT, (), ()), True)
+    for frame in range(MAX_RECOVERED_COUNT + 1):
+        backfill.add_result(MapRecord(frame, 1, Status.OK, (), ()))
+    assert backfill.take_announcement(end_frame, 0.0) is None
+    job = Job(end_frame - 5, end_frame - 4, Roster(1), is_recovery=True)
+    backfill.annotate_record(MapRecord(end_frame, 1, Status.OK, (), ()), False, [job])
+    message = backfill.take_announcement(end_frame + 1, 0.0)
+    assert message.ranges == ((MAX_RECOVERED_COUNT, end_frame),)
+    assert message.obsolete_end_frame == end_frame
+    assert message.recovering == (MAX_RECOVERED_COUNT, job.end_frame)
 
 
 def test_announcements_close_exactly_the_frames_with_saved_maps():

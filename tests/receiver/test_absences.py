@@ -6,7 +6,7 @@ from spectrum_watch.protocol.fusion import OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
 from spectrum_watch.receiver.machine import STALLED_WRITE_S
 from tests.peers import AGGREGATOR, RADIO
-from tests.receiver.driver import Driver, create_request
+from tests.receiver.driver import CLOCK_FRAME, Driver, create_request
 
 
 def ask_frames(driver, frames, is_live):
@@ -68,6 +68,22 @@ def test_one_write_covers_the_next_frames_in_recovery():
     outcomes = merge_outcomes(driver.deliver(AGGREGATOR, request))
     assert outcomes == dict.fromkeys(range(5, 60), Outcome.WAITING)
     assert driver.machine.writes == []
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_measurement_is_acknowledged_once_its_frames_recovery_is_postponed(has_restart):
+    driver, saved_end_frame = create_silent_driver(), CLOCK_FRAME + (0 if has_restart else 100)
+    request = create_request([5, 7, 9], saved_end_frame, unclosed_count=saved_end_frame - 5)
+    driver.deliver(AGGREGATOR, request)
+    driver.finish_writes()
+    if has_restart:
+        driver.restart()
+        driver.report_saved(0)
+    driver.send_frames(5, 7, 9)
+    driver.deliver(AGGREGATOR, OpenFrames(0, 10, ((5, 10),), saved_end_frame))
+    assert driver.commit() + driver.commit() == []
+    driver.deliver(AGGREGATOR, OpenFrames(0, 10, ((5, 10),), CLOCK_FRAME + 101, (7, 8)))
+    assert driver.commit() + driver.commit() == [Acknowledgement([5, 9])]
 
 
 def test_backlog_does_not_wait_for_a_receiver_whose_radio_has_never_connected():

@@ -10,12 +10,13 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
+from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
@@ -86,7 +87,7 @@ class Backfill:
         """The frame up to which the log must be saved first, and the receivers' next message."""
         self._announcement_time = -math.inf
         self._is_announcement_due = False
-        self._unannounced_frame = 0
+        self._unannounced_frame = self._saved_end_frame = 0
 
     @property
     def can_annotate(self) -> bool:
@@ -158,7 +159,9 @@ class Backfill:
         else:
             self.add_map(record)
 
-    def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
+    def annotate_record(
+        self, record: MapRecord, is_recoverable: bool, recovery_jobs: Sequence[Job] = ()
+    ) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
         if record.retired_quarantined != self._retired_quarantined:
             self._retired_quarantined = record.retired_quarantined
@@ -183,12 +186,13 @@ class Backfill:
             record = self._list_unrecovered_frames(replace(record, closed=closed))
         self._unsaved.append(record)
         if self._is_announcement_due and record.unrecovered and self._announcement is None:
-            self._announcement = record.end_frame, self._describe_open_frames(record.end_frame)
+            message = self._describe_open_frames(record.end_frame, recovery_jobs)
+            self._announcement = record.end_frame, message
         return record
 
     def take_announcement(self, saved_end_frame: int, now: float) -> OpenFrames | None:
         """Return a message for every receiver, periodically while any frame is unrecovered."""
-        message = None
+        message, self._saved_end_frame = None, saved_end_frame
         if self._announcement and self._announcement[0] <= saved_end_frame:
             message, self._announcement = self._announcement[1], None
             self._announcement_time = now + ANNOUNCEMENT_PERIOD_S
@@ -249,14 +253,21 @@ class Backfill:
             if not frames.range_count:
                 del self._by_roster[roster]
 
-    def _describe_open_frames(self, end_frame: int) -> OpenFrames:
+    def _describe_open_frames(self, end_frame: int, recovery_jobs: Sequence[Job]) -> OpenFrames:
         """Successive calls cycle through the ranges, if one message cannot hold them all."""
         start_frame, self._unannounced_frame = self._unannounced_frame, 0
         frames = self._unrecovered.intersect_range(start_frame, end_frame)
         ranges = frames.list_ranges(MAX_OPEN_RANGE_COUNT)
         if len(ranges) < frames.range_count:
             end_frame = self._unannounced_frame = ranges[-1][1]
-        return OpenFrames(start_frame, end_frame, ranges)
+        if self._merged_frame is not None:  # Some of `ranges` may have maps.
+            return OpenFrames(start_frame, end_frame, ranges)
+        pending: list[Job | MapRecord] = [*recovery_jobs, *self._maps]
+        recovering = (
+            min((item.frame for item in pending), default=0),
+            max((item.end_frame for item in pending), default=0),
+        )
+        return OpenFrames(start_frame, end_frame, ranges, self._saved_end_frame, recovering)
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
         ranges = self._unrecovered.list_ranges(MAX_LISTED_RANGE_COUNT)

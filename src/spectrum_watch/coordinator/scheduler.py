@@ -157,7 +157,8 @@ class Scheduler:
                 self._recovery_window.note_live_frame(now - origin, recovery_count, now)
             elif jobs[0].is_bulk and self._recovery_jobs:
                 self._recovery_window.note_backlog()
-            record = self.backfill.annotate_record(record, jobs.pop(0).is_recoverable)
+            is_recoverable = jobs.pop(0).is_recoverable
+            record = self.backfill.annotate_record(record, is_recoverable, self._recovery_jobs)
             records.append(self._changes.annotate_record(record))
         return records
 

@@ -179,6 +179,11 @@ class OpenFrames(Message, frozen=True, tag=27):
     start_frame: Frame
     end_frame: Frame
     ranges: Annotated[FrameRanges, Meta(max_length=MAX_OPEN_RANGE_COUNT)]
+    obsolete_end_frame: Frame = 0
+    """No map of `ranges`, outside `recovering`, will use the answer to a task whose
+    `Progress.saved_end_frame` was lower than this."""
+    recovering: tuple[Frame, Frame] = (0, 0)
+    """A half-open range that covers the recovery jobs and results which were pending."""
 
 
 class ClockProbe(Message, frozen=True, tag=28):

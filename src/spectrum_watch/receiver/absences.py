@@ -1,14 +1,15 @@
 """The frames for which the cluster was told that the radio is absent. No I/O.
 
 A map lists such a receiver as `no_measurement`. So a measurement of one of these frames gets no
-answer until it is known that no map will: the frame is `insufficient`, or was asked for again. If
-the frame closes instead, the measurement is refused. This must hold across a crash, so an absence
-is reported only once the state file has it.
+answer until it is known that no map will: the frame is `insufficient`, was asked for again, or its
+recovery was postponed. If the frame closes instead, the measurement is refused. This must hold
+across a crash, so an absence is reported only once the state file has it.
 """
 
 from typing import NamedTuple
 
 from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.fusion import OpenFrames
 from spectrum_watch.protocol.records import FrameRanges
 
 MAX_STORED_RANGE_COUNT = 64
@@ -28,6 +29,8 @@ class Absences:
         self._live, self._recovery = FrameSet(stored.live), FrameSet(stored.recovery)
         self._closed_end_frame = 0
         """The end of the absences that have closed."""
+        self._reported_at_frame = 0
+        """The log's saved end at the last report of a frame in recovery."""
         self.expected = range(0)
         """The live frames that the next commit stores, so that they can be reported."""
         self.expected_recovery = FrameSet()
@@ -40,16 +43,23 @@ class Absences:
     def end_frame(self) -> int:
         return max(self._live.end_frame, self._recovery.end_frame)
 
-    def add_frame(self, frame: int, *, is_live: bool) -> None:
+    def add_frame(self, frame: int, saved_end_frame: int, *, is_live: bool) -> None:
         (self._live if is_live else self._recovery).add_range(frame, frame + 1)
+        if not is_live:
+            self._reported_at_frame = saved_end_frame
 
     def remove_frames(self, frame: int, end_frame: int) -> None:
         self._live.remove_range(frame, end_frame)
         self._recovery.remove_range(frame, end_frame)
 
-    def note_insufficient(self, frame: int, end_frame: int) -> None:
-        """A recovered map of these frames may still be on its way to the log."""
-        self._live.remove_range(frame, end_frame)
+    def observe_open_frames(self, message: OpenFrames, restart_frame: int) -> None:
+        """No earlier process reported an absence after the log had passed `restart_frame`."""
+        is_obsolete = max(self._reported_at_frame, restart_frame) < message.obsolete_end_frame
+        for start, end in message.ranges:
+            self._live.remove_range(start, end)
+            if is_obsolete:
+                self._recovery.remove_range(start, min(end, message.recovering[0]))
+                self._recovery.remove_range(max(start, message.recovering[1]), end)
 
     def remove_closed_frames(self, closed: FrameSet) -> None:
         for bounds in closed.intersect_range(0, self.expected_recovery.end_frame).list_ranges():

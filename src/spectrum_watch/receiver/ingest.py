@@ -195,8 +195,7 @@ class Ingest:
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             self._closed.add_range(start, end)
-        for start, end in message.ranges:
-            self.absences.note_insufficient(start, end)
+        self.absences.observe_open_frames(message, self._restart_frame)
         self.saved_end_frame = max(self.saved_end_frame, message.end_frame)
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:

@@ -421,7 +421,7 @@ class Receiver(StateMachine):
                     end_frame = frame + EXPECTED_RECOVERY_SPEED * self._expected_frame_count
                     ingest.absences.expected_recovery.add_range(frame, end_frame)
                 if ingest.is_absence_stored(frame, is_live=task.is_live):
-                    ingest.absences.add_frame(frame, is_live=task.is_live)
+                    ingest.absences.add_frame(frame, ingest.saved_end_frame, is_live=task.is_live)
                 elif self._request_commit(frame, task, now) and not task.is_live:
                     self._tasks.append(item)  # It can be answered only once.
                     continue
