@@ -69,7 +69,7 @@ def add_overlapping_sums(solver, original, message, now):
     original(solver, message, now)
 
 
-def omit_unrecovered_frames(backfill, original, record, is_recoverable):
+def omit_unrecovered_frames(backfill, original, record, is_recoverable, *_):
     return original(backfill, record, False)
 
 
