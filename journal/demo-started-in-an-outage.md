@@ -1,14 +1,19 @@
-# The demo's first maps were `insufficient` on a busy machine
+# The first maps of `demo` and `replay` were `insufficient` on a busy machine
 
-**Found by** the developers (models): the demo's test failed once on shared cores, and one run had no `ok` map.
+**Found by** the developers (models): the demo's test failed once on shared cores, and a `replay` test failed on two cores,
+where its first frames had no map.
 
-**Cause.** Until the radios start, the cluster is in an outage, in which a frame waits only 0.14 s for receivers that are not
-known to be sending. Pausing the receivers for 0.3 s at the first frame made 25 frames `insufficient`; the same pause half a
-second later made none. A run without any `ok` map comes from radios that start over a second late
-(`simulated-radios-starved.md`). Both are the documented policy, and such frames stay open for recovery.
+**Cause.** Until the radios start, the cluster is in an outage. A frame then waited only 0.14 s for receivers that were not
+known to be sending, or were stalled. `replay` stops the cluster before it would print a recovered map.
 
-**Fix.** The demo's radios run for 0.5 s before its first map. `bench` and `replay` still begin at the radios' first frame.
+**Fix.** A receiver reports whether its radio is connected. If such receivers can complete a quorum, a frame waits for the whole
+`insufficient_timeout_ms`, as at any other time. Frames still wait concurrently.
 
-**Cost.** The demo starts 0.5 s later.
+**Evidence.** With every receiver paused for 0.28 s of each 0.4 s, 2 of 10 replays began with `insufficient` maps before, and none of 10 afterwards.
 
-**Test.** `test_demo_shows_maps_and_their_accuracy` runs this path. No deterministic test shows the failure.
+**What failed.** Running the demo's radios for 0.5 s before its first map hid the bug there, and could not help `replay`. That is removed.
+
+**Cost.** While connected radios send nothing, `insufficient` records take 0.5 s instead of 0.16 s.
+
+**Tests.** `test_first_frames_of_idle_radios_outlast_a_pause_of_their_receivers` in `tests/coordinator/test_lasting_defects.py`,
+and `test_health_reports_the_radios_link` in `tests/receiver/test_answers.py`.

@@ -380,6 +380,43 @@ def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster):
     assert prepares[-1].yields
 
 
+def test_slow_links_of_all_but_a_quorum_delay_no_map(cluster):
+    inject_defect(cluster, "slow_link", range(12, RECEIVER_COUNT))
+    cluster.run_for(5)
+    records = cluster.run_for(2)
+    check_maps(records, ((0, 11),), late=((12, 19),))
+    assert max(map(cluster.get_latency_s, records)) < 0.2
+
+
+def test_slow_links_of_retired_receivers_lengthen_no_deadline():
+    cluster = ScriptedCluster(60)
+    cluster.change_roster(RosterAction.RETIRE, *range(32, 60))
+    cluster.delays_s = dict.fromkeys(range(30, 60), 1.2)
+    cluster.run_for(8)
+    records = cluster.run_for(2)
+    check_maps(records, ((0, 29),), late=((30, 31),))
+    assert max(map(cluster.get_latency_s, records)) < 0.2
+
+
+def test_first_frames_of_idle_radios_outlast_a_pause_of_their_receivers(cluster):
+    sending = dict(cluster.healths)
+    for number, health in sending.items():
+        cluster.healths[number] = replace(health, is_radio_sending=False, is_radio_connected=True)
+    cluster.get_outcome = lambda *_: Outcome.WAITING
+    cluster.run_for(3)
+    first_frame = cluster.current_frame + 1
+    cluster.delays_s = dict.fromkeys(sending, math.inf)
+    cluster.run_for(0.4)
+    cluster.get_outcome = lambda _, frame: (
+        Outcome.STORED if frame >= first_frame else Outcome.SKIPPED
+    )
+    cluster.healths, cluster.delays_s = sending, {}
+    cluster.run_for(1)
+    check_maps(
+        [item for item in cluster.observer.records if item.end_frame > first_frame], ((0, 19),)
+    )
+
+
 def test_maps_keep_pace_although_the_quorum_needs_a_slow_receiver():
     cluster = create_cluster(insufficient_timeout_ms=5000)
     cluster.set_connected(range(12))

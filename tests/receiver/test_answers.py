@@ -202,6 +202,15 @@ def take_health(driver):
     return [item for item in driver.take_messages(AGGREGATOR) if type(item) is Health][-1]
 
 
+def test_health_reports_the_radios_link():
+    driver = Driver()
+    driver.machine.handle_disconnect(RADIO, driver.now)
+    driver.commit()
+    assert not take_health(driver).is_radio_connected
+    driver.machine.handle_connect(RADIO, driver.now)
+    assert take_health(driver).is_radio_connected
+
+
 def test_each_frame_is_answered_with_the_matrix_that_measured_it():
     driver, other, matrix = Driver(), Driver(), Matrix(generate_matrix(1).tobytes())
     driver.send_frames(5, 6)

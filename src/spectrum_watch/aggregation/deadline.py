@@ -3,6 +3,7 @@
 import numpy as np
 
 from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.records import compute_quorum
 
 TARGET_FRACTION = 0.45
 """Until this share of its budget is spent, a frame waits for every receiver that is not lagging."""
@@ -11,7 +12,6 @@ LIMIT_FRACTION = 0.7
 for the commit and the delivery."""
 
 DEADLINE_QUANTILE = 0.98
-QUORUM_QUANTILE = 0.6
 
 BULK_AGE_BUDGETS = 4
 
@@ -42,7 +42,7 @@ class Deadlines:
         ids = np.fromiter(round_trips_ms, np.int64)
         values_s = np.fromiter(round_trips_ms.values(), np.float64) / 1000
         ordered_s = np.sort(values_s)
-        limit_s = max(self._budget_s / 2, 2 * ordered_s[int(QUORUM_QUANTILE * len(ids))])
+        limit_s = max(self._budget_s / 2, 2 * ordered_s[compute_quorum(len(ids)) - 1])
         timely_count = np.count_nonzero(ordered_s <= limit_s)
         self.iteration_s = float(ordered_s[int(DEADLINE_QUANTILE * timely_count)])
         by_id_s = np.zeros(ids.max() + 1)

@@ -40,9 +40,6 @@ BACKLOG_WINDOW_MS = 6000
 TRIAL_MAP_COUNT = 1000
 """After this many maps a backlog no longer restarts the demo, since the user may be exploring."""
 
-WARM_UP_S = 0.5
-"""Before the first map shown. Until the radios start, the cluster is in an outage, and so its first
-frames do not wait for receivers that a busy machine delays."""
 UNATTENDED_DURATION_S = 20
 SAMPLE_COUNT = 200
 
@@ -143,8 +140,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
     from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
 
     band = Band(frame_period_ms=load.frame_period_ms)
-    warm_up_count = count_frames(WARM_UP_S, band)
-    frame_count = None if duration_s is None else warm_up_count + count_frames(duration_s, band)
+    frame_count = None if duration_s is None else count_frames(duration_s, band)
     timing = Timing.from_tick_period(load.frame_period_ms)
     layout = Layout(create_locations(range(load.receiver_count)), band, timing)
     console.print(f"Starting {load}. The first run also compiles for a minute or two.")
@@ -157,7 +153,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
             # Under `make demo` the command is not on PATH.
             command = [sys.executable, "-m", "spectrum_watch", "status", "-C", directory]
             console.print(f"In another terminal: {shlex.join(command)}", soft_wrap=True)
-            maps = follow_maps(cluster, simulation.start_radios(frame_count)[warm_up_count:])
+            maps = follow_maps(cluster, simulation.start_radios(frame_count))
             if may_shrink:
                 maps = detect_backlog(maps, load.frame_period_ms)
             _print_maps(maps, tally, 1000 // load.frame_period_ms)

@@ -48,6 +48,8 @@ class FleetHealth:
         self._with_matrix = 0
         self.sending = 0
         """The receivers whose radios were sending at their last report."""
+        self.with_radio = 0
+        """Those, and the receivers whose radios were connected and may start at any frame."""
         self.duplicates = 0
         """Receivers with the matrix of a lower id. Their terms would break the null law."""
         self.is_membership_stable = False
@@ -74,6 +76,8 @@ class FleetHealth:
                 self._receiver_counters[f"receiver_{name}"] += change
             self.sending &= ~(1 << receiver_id)
             self.sending |= health.is_radio_sending << receiver_id
+            self.with_radio &= ~(1 << receiver_id)
+            self.with_radio |= (health.is_radio_sending or health.is_radio_connected) << receiver_id
             if (
                 previous.fingerprint is None
                 or previous.radio_condition != health.radio_condition

@@ -146,15 +146,15 @@ class Coordinator(StateMachine):
         return time if time is None or reading is None else min(time, reading.unix_time)
 
     def _follow_fleet(self, now: float) -> None:
-        routing, health = self._routing, self._health
-        if now >= self._poll_time:
-            self._poll_time, poll = now + self._poll_period_s, Poll(now)
-            aggregators = routing.start_poll(self._proposer.contention_delay_s, now)
-            self.outbox += [(aggregator, poll) for aggregator in aggregators]
-        lost_routes = routing.update_assignments(now)
-        roster = self._saved_roster.roster
+        routing, health, roster = self._routing, self._health, self._saved_roster.roster
         if self._scheduler:
             roster = self._changes.get_roster(self._scheduler.next_frame)
+        if now >= self._poll_time:
+            self._poll_time, poll = now + self._poll_period_s, Poll(now)
+            aggregators = routing.start_poll(roster.enabled, self._proposer.contention_delay_s, now)
+            self.outbox += [(aggregator, poll) for aggregator in aggregators]
+        lost_routes = routing.update_assignments(now)
+        if self._scheduler:
             for aggregator, receivers in lost_routes.items():
                 self._scheduler.solver.forget_routes(aggregator, receivers)
         health.update_state(routing.connected, roster, now)

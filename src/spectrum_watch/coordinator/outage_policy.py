@@ -80,7 +80,7 @@ class OutageTimer:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
     def is_expired(self, job: Job, available: int, round_trip_s: float) -> bool:
-        """`available` are the usable receivers that answer, and whose radios are sending."""
+        """`available` are the usable receivers whose radios are connected or sending."""
         limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)

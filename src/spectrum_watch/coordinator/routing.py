@@ -102,11 +102,12 @@ class Routing:
     def list_slow_aggregators(self) -> list[NodeId]:
         return [node for node, view in self._views.items() if view.demoted_until is not None]
 
-    def start_poll(self, contention_delay_s: float, now: float) -> list[NodeId]:
+    def start_poll(self, enabled: int, contention_delay_s: float, now: float) -> list[NodeId]:
         """Judge the aggregators by their earlier polls, and return those to poll again.
 
         Under CPU contention, equal peers' delays differ by chance: by up to `contention_delay_s` on
         this coordinator's host, and by up to their `timeout_factor` on the aggregators' hosts.
+        Only the `enabled` receivers set the deadlines.
         """
         factor = median_low([v.timeout_factor for v in self._views.values()] or [1])
         usual_s = SLOW_FACTOR * median_low([v.queueing_s for v in self._views.values()] or [0])
@@ -145,7 +146,10 @@ class Routing:
         self.pacing.add_sample(median_low(samples_s or [0]), now)
         if self._has_new_round_trips:
             self._has_new_round_trips = False
-            self.deadlines.set_round_trips(self.round_trips_ms)
+            round_trips_ms = self.round_trips_ms.items()
+            self.deadlines.set_round_trips(
+                {key: value_ms for key, value_ms in round_trips_ms if enabled >> key & 1}
+            )
         return list(self._views)
 
     def note_answer(self, aggregator: NodeId) -> None:

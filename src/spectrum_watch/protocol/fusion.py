@@ -139,6 +139,7 @@ class Health(Message, frozen=True, tag=24):
     """(first frame, end frame, fingerprint) of the open frames measured with an earlier matrix."""
     unix_time: Seconds | None = None
     """The later of the wall clock and the newest measurement's end. Aggregators remove it."""
+    is_radio_connected: bool = False
 
 
 class Poll(Message, frozen=True, tag=25):

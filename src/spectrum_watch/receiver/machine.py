@@ -147,7 +147,7 @@ class Receiver(StateMachine):
         """Whether the held tasks were reconsidered since the radio's absence or the last commit."""
         self._newest_frame = -1
         self._sending_until = -math.inf
-        self._is_radio_sending = False
+        self._is_radio_connected = self._is_radio_sending = False
         self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
         self._requester: NodeId | None = None
@@ -167,14 +167,17 @@ class Receiver(StateMachine):
         if peer == self.radio:
             self.ingest.start_link()
             self._radio_active_at, self._setup_deadline = now, now + SETUP_DELAY_S
+            self._is_radio_connected = True
         else:
             self._aggregators[peer] = None
-            self._report_health()
+        self._report_health()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self.stop_express(now)
         if peer == self._requester:
             self._requester = None
+        elif peer == self.radio:
+            self._is_radio_connected = False
         self._aggregators.pop(peer, None)
         self._answers.pop(peer, None)
         # Task ids do not carry over to another link.
@@ -462,6 +465,7 @@ class Receiver(StateMachine):
             ingest.clock_offset_ms,
             ingest.radio_condition,
             previous_fingerprints=ingest.list_previous_fingerprints(),
+            is_radio_connected=self._is_radio_connected,
         )
         for aggregator, reported in self._aggregators.items():
             if reported != health:

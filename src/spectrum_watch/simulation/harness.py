@@ -84,6 +84,8 @@ class SimulatedCluster:
     def wait_until_ready(self, on_progress: Callable[[int], None] = lambda _: None) -> None:
         """Wait for every node and a current log. `on_progress` gets the receivers' count."""
         configuration = self.cluster.configuration
+        timing = configuration.timing
+        idle_latency_s = (timing.latency_budget_ms + timing.insufficient_timeout_ms) / 1000
         deadline = time.monotonic() + READY_TIMEOUT_S
         state = "no gateway answered"
         with connect_subscriber(self.cluster, 0) as subscriber:
@@ -104,7 +106,7 @@ class SimulatedCluster:
                     and status.connected_receiver_count == len(configuration.receivers)
                     and status.connected_aggregator_count == len(configuration.aggregators)
                     and all(holder.state == "serving" for holder in status.holders)
-                    and backlog_s < START_DELAY_S + configuration.timing.latency_budget_ms / 1000
+                    and backlog_s < START_DELAY_S + idle_latency_s
                 ):
                     return
         raise TimeoutError(f"the cluster was not ready after {READY_TIMEOUT_S:.0f} s: {state}")
