@@ -124,6 +124,8 @@ class Position(msgspec.Struct, array_like=True):
     checkpoint: bytes
     unrecovered: FrameRanges = ()
     unrecovered_count: int = 0
+    genesis_hash: bytes = b""
+    """Empty in an index of release 0.4.0."""
 
 
 def encode_blob(value: object) -> bytes:

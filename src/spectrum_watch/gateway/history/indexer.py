@@ -60,21 +60,31 @@ def follow_log(
 def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     """Return the stored position, having checked that it belongs to the holders' log."""
     first_frame = reader.configuration.first_frame
+    genesis = compute_genesis_hash(reader.configuration)
     position = read_position(database)
+    if position is not None and (
+        position.genesis_hash not in (b"", genesis)
+        or (position.end_frame <= first_frame and position.hash != genesis)
+    ):
+        _wait_for_log(reader, first_frame + 1)  # Until then, the configuration can be the error.
+        raise CorruptIndexError("the index belongs to another cluster")
     if position is None or position.end_frame <= first_frame:
-        if position is not None and position.hash != compute_genesis_hash(reader.configuration):
-            raise CorruptIndexError("the index belongs to another cluster")
         checkpoint = create_initial_checkpoint(first_frame)
-        position = Position(first_frame, compute_genesis_hash(reader.configuration), checkpoint)
+        position = Position(first_frame, genesis, checkpoint, genesis_hash=genesis)
         with database:
             write_position(database, position)
         return position
-    while reader.get_end_frame() < position.end_frame:
-        time.sleep(POLL_INTERVAL_S)
+    _wait_for_log(reader, position.end_frame)
     (segment,) = reader.iterate_segments(position.end_frame - 1, position.end_frame)
     if extend_hash(segment.previous_hash, segment.records[0]) != position.hash:
         raise CorruptIndexError(f"the index differs from the log at frame {position.end_frame - 1}")
+    position.genesis_hash = genesis
     return position
+
+
+def _wait_for_log(reader: LogReader, end_frame: int) -> None:
+    while reader.get_end_frame() < end_frame:
+        time.sleep(POLL_INTERVAL_S)
 
 
 def index_batch(
@@ -115,7 +125,7 @@ def index_batch(
         index_unrecoverable(database, records)
         checkpoint = alert_indexer.finish_batch()
         unrecovered = records[-1].unrecovered, records[-1].unrecovered_count
-        position = Position(end_frame, record_hash, checkpoint, *unrecovered)
+        position = Position(end_frame, record_hash, checkpoint, *unrecovered, position.genesis_hash)
         write_position(database, position)
     return position
 
