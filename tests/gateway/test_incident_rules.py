@@ -334,3 +334,19 @@ def test_ids_and_actions_of_release_0_2_0_are_kept(tmp_path):
         "1004-100020": "acknowledged",
         "1007-3000000": "new",
     }
+
+
+@pytest.mark.parametrize(("listed_count", "expected"), [(3, "suppressed"), (25, "new")])
+def test_split_incident_has_the_state_of_its_own_part(tmp_path, listed_count, expected):
+    """The suppression ends 20 frames into the outage. A second carrier outlasts the outage."""
+    log = RecoveringLog()
+    add_frames(log, 3, [10])
+    add_action(log, f"{FIRST_FRAME + 1}-10", "suppress", [10], duration_s=2)
+    for count, channels in (listed_count, [10]), (60, []), (5, [10]):
+        add_frames(log, count, channels, is_outage=True)
+    add_frames(log, 3, [10])
+    while log.awaited:
+        add_frames(log, 1, [10], recovered=list(log.awaited)[:50])
+    add_frames(log, 10, [10])
+    incidents = sorted(summarize_incidents(log, tmp_path))
+    assert [state for *_, state in incidents] == [expected, "new"]

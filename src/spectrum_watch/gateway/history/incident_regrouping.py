@@ -130,6 +130,7 @@ class IncidentRegrouper:
         self._table.write_incident(added)
         self._states.apply_suppression(added, added.start_frame)
         self._states.expire_suppression(added)
+        self._states.restore_suppression(incident)
         earlier, later = (incident, added) if keeps_head else (added, incident)
         later_channels = later.sum_spans().channels
         for channel in channels:

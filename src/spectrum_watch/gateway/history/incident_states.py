@@ -1,5 +1,7 @@
 """An incident's state: officers' actions, and the suppressions that have a duration."""
 
+from msgspec.structs import replace
+
 from spectrum_watch import api
 from spectrum_watch.gateway.history.blocks import KeyAllocator
 from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Suppression
@@ -65,3 +67,14 @@ class IncidentStates:
             and not self.apply_suppression(incident, incident.end_frame - 1)
         ):
             self.set_state(incident, "new")
+
+    def restore_suppression(self, incident: Incident) -> None:
+        """Undo `expire_suppression` if a split has removed the listings that caused it."""
+        actions = [item for item in incident.actions if item.action in api.ACTION_STATES]
+        if incident.state != "new" or (actions and actions[-1].action != "suppress"):
+            return
+        frame = actions[-1].frame if actions else incident.opening_frame
+        if self._keys.rule_version >= 4 and self.apply_suppression(replace(incident), frame):
+            self.apply_suppression(incident, max(frame, incident.end_frame - 1))
+            if incident.suppressed_by == incident.key:
+                incident.suppressed_by = None
