@@ -374,7 +374,7 @@ class SqliteStore:
 
     def quarantine_database(self) -> None:
         self.close()
-        self._needs_upgrade = True
+        self._needs_upgrade, self._external_write_count = True, 0
         with self._translate_errors():
             directory = Path(tempfile.mkdtemp(prefix=QUARANTINE_PREFIX, dir=self._path.parent))
             # The write-ahead log moves first: it must never meet a new database.
