@@ -33,6 +33,16 @@ they equal noise in every channel, which must be `ok`. Only the residual level s
 `ok` maps with 200 of 32,768 channels, 32 receivers and sparse matrices. The expected failure is
 `test_600_equal_channels_are_saturated_in_a_small_roster`.
 
+A prototype pooled each channel's scores instead: it correlated a frame's exact scores with their mean over the 16 frames before. With 32 receivers,
+in standard errors:
+
+| Noise | 300 channels | 600 | 600 that hop | 20 channels at 0 dB | Noise, and a DC offset at two radios |
+|---|---|---|---|---|---|
+| 0.0 | 9.0 | 5.3 | 0.0 | 7.9 | 9.9 |
+
+Ordinary bands score higher than 600 channels, so it was not kept. Correlating two halves of the fleet removed the offsets (0.4), but not the
+weak channels (6.0 against 3.8).
+
 **Open: an over-full map lists other occupied channels than SOMP.** The exact search does end there, and was tried
 with 800 receivers. `crowded` took 15.5 iterations, 1,400 µs per receiver and 27 ms of the coordinator per frame,
 instead of 3, 104 and 2; `over-full` took 7.5, 406 and 16. Maps would fall behind without bound for as long as the band

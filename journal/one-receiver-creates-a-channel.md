@@ -13,7 +13,7 @@ at 64 × 4,096, and rosters of 32 must keep working.
 receiver's term known, that made up to 4.7% of fault-free maps differ from SOMP
 (`experiments/single_receiver_filter.py`), against the promised 1%.
 
-**No fix exists.** Excluding the receiver, or withholding the map, was considered next. Any rule sees the same frame
+**No rule for one frame helps.** Excluding the receiver, or withholding the map, was considered next. Any rule sees the same frame
 from a spur as from an emitter next to that receiver which the others hear weakly. Whatever it does instead of listing
 the channel differs from SOMP over the healthy roster. By the Neyman-Pearson lemma, the best rule lists the channel if
 the other terms' sum exceeds a limit. `experiments/single_receiver_bound.py` gives the spur's least rate for a required
@@ -28,6 +28,18 @@ match with every such emitter:
 So the promised 95% leaves over half of the false channels. A lasting spur can be told from an emitter over many
 frames, and `status` names it for quarantine. Excluding it automatically with 20 of 32 contributors would turn every map
 into `insufficient`, to avoid 0.7% with a false channel.
+
+**A rule over many frames was not built.** The same experiment bounds one that withholds a channel whose tone has lasted, at
+20 contributors and a 99% match:
+
+| Earlier frames | 0 | 1 | 10 | 100 |
+|---|---|---|---|---|
+| 64 × 4,096 | 6.1e-3 | 4.0e-3 | 9.0e-4 | 1.9e-5 |
+| 64 × 256 | 4.1e-2 without a rule | 3.3e-2 | 3.1e-2 | 3.1e-2 |
+
+So it could work at 4,096 channels. But every withheld channel is a map that differs from SOMP, and one weak emitter beside a
+receiver then uses the whole 1%. Two break the promised match in a healthy fleet. Where SOMP lists the spur in over 1% of the frames, as at
+256 channels, no history is enough.
 
 **Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`; the
 expected failure `test_one_spur_creates_no_channel_among_20_contributors` in `tests/recovery/test_fusion.py`.

@@ -115,3 +115,15 @@ def test_one_sketch_per_candidate_detects_two_sub_bands():
     query = Query(tuple(range(0, 1672, 80)), sketch_count=1)
     total = fleet.collect(query, dict.fromkeys(range(100), np.ones(64, "<f4").tobytes()))
     assert Iteration(query, total).decode_evidence(fleet.shape).is_coherent
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/shared-low-rank-part-is-saturated.md"
+)
+def test_empty_band_is_ok_if_small_matrices_share_a_low_rank_part():
+    world = World(0, 32, wide_area_db=(-200, -200), projection_count=24, channel_count=2048)
+    generator = np.random.default_rng(0)
+    shared = generator.standard_normal((2, 2048), np.float32)
+    matrices = generator.standard_normal((32, 24, 2048), np.float32)
+    matrices += 1.7 * generator.standard_normal((32, 24, 2), np.float32) @ shared
+    assert count_unsaturated_frames(world, matrices, 10) == 10
