@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.ingest import Matrix
+from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal
 from spectrum_watch.receiver.storage import GENERATION_FILES
 from tests.peers import BAND
 from tests.receiver.ingest_driver import IngestDriver
@@ -52,3 +52,11 @@ def test_raised_first_frame_loses_no_measurement(driver):
     edited.commit()
     driver.restart()
     assert driver.has_frames(4, 5, 6)
+
+
+def test_raised_first_frame_closes_no_frame_until_a_leader_confirms_it(driver):
+    edited = IngestDriver(driver.files, first_frame=1024)
+    assert edited.ingest.describe_setup().saved_end_frame == 0
+    assert edited.send_frames(7) + edited.commit() == [Acknowledgement([7])]
+    edited.observe_cluster()
+    assert edited.send_frames(8) == [Refusal(8, "frame_closed")]

@@ -68,7 +68,8 @@ class Ingest:
     ) -> None:
         """`boot_id` identifies the origin of the monotonic time `now`."""
         self.clock = ReceiverClock(read_wall_clock)
-        self.closed_end_frame = self.saved_end_frame = configuration.first_frame
+        self._first_frame = self.saved_end_frame = configuration.first_frame
+        self.closed_end_frame = 0
         self.newest_frame = -1
         """Not recovered from the log: a torn batch may lack frames that the radio will resend."""
         self.invalidation_count = 0
@@ -76,7 +77,6 @@ class Ingest:
         self._is_configuration_confirmed = False
         """A leader's message has arrived, so the fixed keys equal those of the holders."""
         self._closed = FrameSet()
-        self._closed.add_range(0, self.closed_end_frame)
         self._diagnostics = RadioDiagnostics(receiver_id, configuration.band.frame_period_ms)
         self._band = band = configuration.band
         self._measurement_bytes = 4 * band.projection_count
@@ -179,7 +179,7 @@ class Ingest:
         self, clock_time_ms: int, closed_end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Process a request's header. Requests may be delayed or reordered."""
-        self._is_configuration_confirmed = True
+        self._confirm_configuration()
         self.clock.observe_request(clock_time_ms / 1000, now)
         if closed_end_frame > self.closed_end_frame:
             self.closed_end_frame = closed_end_frame
@@ -191,7 +191,7 @@ class Ingest:
             self._check_arrivals(now)
 
     def observe_open_frames(self, message: OpenFrames) -> None:
-        self._is_configuration_confirmed = True
+        self._confirm_configuration()
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             self._closed.add_range(start, end)
@@ -338,6 +338,12 @@ class Ingest:
         else:
             self._counters["disk_errors"] += 1
         self._commit.finish_writes(self.saved_end_frame, is_written=error is None)
+
+    def _confirm_configuration(self) -> None:
+        """Close the frames before `first_frame`, which may have been mistyped until now."""
+        if not self._is_configuration_confirmed:
+            self._is_configuration_confirmed, self.closed_end_frame = True, self._first_frame
+            self._closed.add_range(0, self._first_frame)
 
     def _admit_measurement(self, frame: int, values: bytes, is_confirmed: bool, now: float) -> bool:
         """Return whether the measurement is new and is to be stored. Otherwise answer it."""
