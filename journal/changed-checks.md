@@ -92,5 +92,21 @@ Read, but not mutated, by a model that wrote neither.
 
 | Change | Verdict |
 |---|---|
-| 668a358: the recovery checker follows `retired_quarantined` | Sound: the old rule contradicted the documented command. The checker trusts the record's field, as it does the roster, so only `test_frames_that_need_a_destroyed_receiver_can_be_closed` shows that retirement alone closes nothing. It does not model that `roster add` ends the quarantine, which could fail a correct run |
+| 668a358: the recovery checker follows `retired_quarantined` | Sound: the old rule contradicted the documented command. The checker trusts the record's field, as it does the roster, so only `test_frames_that_need_a_destroyed_receiver_can_be_closed` shows that retirement alone closes nothing. It did not model that `roster add` ends the quarantine: see below |
 | 5b97675: a start list's `edit_frame` is within 2.1 s, not exact | Sound. The time is now converted by a clock sample that may be 2 s old. The cases differ by 600 s, and a test with mock clocks asserts exact frames for later edits |
+
+## Changes after 873ba69, up to 0.5.0
+
+Checked by a model that wrote none of them. Nobody else has checked its own repairs.
+
+| Change | Verdict |
+|---|---|
+| 668a358: the recovery checker kept a retired receiver's quarantine forever | **Weaker:** it excused frames that were still open at `roster add`, and those closed wrongly before the quarantine. An open frame now follows the current quarantines, and a closed one keeps those of its closing. Three cases of `test_recovery_checker.py` fail with the old checker |
+| e908ee3: a spur with 200 ms frames is no longer an expected failure | **Weaker:** its four seeds pass, but 5 of 60 still fail. An expected failure shows that again. The first 8 seeds must now all pass, not 6 |
+| 06d3bfd: simulated radios get the coordinator's priority | Sound. No limit changed, and the offered load can only rise. Its test is tighter. Runs as root before and after it are not comparable |
+| d0f1c1d: the harness calls a cluster ready with 0.5 s more backlog | Sound. The rule only starts the radios, and judges nothing. An idle cluster's records are now that much later, and a backlog at the start counts against the run |
+| 5c23c42: the receiver's driver finishes a write before `WAITING` | Sound. The replies are the same, and an absence must now be stored first. The expected failure's replacement asserts the same for a written absence, and that no other is reported |
+| dae632c: `set_slowdown` also supplies the backlog | Sound. The former expected failure is unchanged, and another test compares the real backlog with the maps' latency |
+| be1fe15: `backup` uses a longer local log instead of refusing | Sound. The copy must have all 1,700 frames, and a log on another chain is not used |
+| d3bc50e: a survey's band starts half a bin lower | Sound. The tests asserted the bug, and a carrier must be within 1 Hz as before |
+| Mocks, drivers, a mutant's signature, the refused format version | No assertion is weaker |

@@ -35,4 +35,5 @@ every 2 s. That gap is not shown to be unavoidable.
 With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
 
 **Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to fail for a spur at
-250 and 500 ms, `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.
+250 and 500 ms, `test_spur_is_named_within_25_seconds_of_200_ms_frames_at_every_receiver`, which is also expected to fail,
+`test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.

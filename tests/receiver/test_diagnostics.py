@@ -153,6 +153,13 @@ def test_fault_beside_stronger_traffic_is_named_within_25_seconds(kind, frame_pe
         assert diagnose_radio(kind, frame_period_ms, receiver_id) == ({None, "signal"}, kind)
 
 
+@MISSED_SPURS
+def test_spur_is_named_within_25_seconds_of_200_ms_frames_at_every_receiver():
+    """Receivers 9, 14, 28, 56 and 58 of the first 60 fail."""
+    for receiver_id in range(8, 16):
+        assert diagnose_radio("spur:333", 200, receiver_id) == ({None, "signal"}, "spur:333")
+
+
 def test_most_spurs_are_named_within_125_long_frames():
     results = [diagnose_radio("spur:333", 200, receiver_id) for receiver_id in range(8)]
-    assert results.count(({None, "signal"}, "spur:333")) >= 6
+    assert results == [({None, "signal"}, "spur:333")] * 8

@@ -23,8 +23,11 @@ class RecoveryChecker:
         self._saved_maps = saved_maps
         self._acknowledged = defaultdict(int)
         self._unrecovered = {}
-        """Each `insufficient` frame without a recovered map, and its roster. That changes only if
-        a member is quarantined after its retirement."""
+        """Each `insufficient` frame without a recovered map, and its roster."""
+        self._open_frames = set()
+        """Those that the log has not closed. A closed frame keeps the roster that it had then."""
+        self._retired_quarantined = 0
+        """The receivers excluded from every open frame, until they are added again."""
         cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         saved_maps.record_observers.append(self._check_record)
 
@@ -37,9 +40,10 @@ class RecoveryChecker:
             wait_until(self._world, lambda: list_due_frames() != due, description)
 
     def _list_due_frames(self, end_frame, unavailable):
+        rosters = {frame: self._get_current_roster(frame) for frame in self._unrecovered}
         return [
             frame
-            for frame, (members, quarantined) in self._unrecovered.items()
+            for frame, (members, quarantined) in rosters.items()
             if frame < end_frame
             and 5 * (self._acknowledged[frame] & members & ~(quarantined | unavailable)).bit_count()
             >= 3 * members.bit_count()
@@ -50,22 +54,30 @@ class RecoveryChecker:
             self._acknowledged[frame] |= 1 << receiver.number
 
     def _check_record(self, record):
-        if excluded := convert_to_bitmap(record.retired_quarantined):
-            self._unrecovered = {
-                frame: (members, quarantined | (excluded & members))
-                for frame, (members, quarantined) in self._unrecovered.items()
-            }
+        self._retired_quarantined = convert_to_bitmap(record.retired_quarantined)
         for item in record.recovered:
-            if (roster := self._unrecovered.pop(item.frame, None)) is None:
+            if item.frame not in self._unrecovered:
                 raise ViolationError(f"promise 7: frame {item.frame} got a second map")
-            if _get_roster(item) != roster:
+            if _get_roster(item) != self._get_current_roster(item.frame):
                 raise ViolationError(f"promise 7: frame {item.frame} got another frame's roster")
             has_quorum = 5 * len(list_contributors(item)) >= 3 * item.get_roster().bit_count()
             if item.status is Status.INSUFFICIENT or item.frame_count != 1 or not has_quorum:
                 raise ViolationError(f"promise 7: {item} is not the map of one frame")
+            del self._unrecovered[item.frame]
+            self._open_frames.discard(item.frame)
         if record.status is Status.INSUFFICIENT:
             frames = range(record.frame, record.end_frame)
             self._unrecovered |= dict.fromkeys(frames, _get_roster(record))
+            self._open_frames.update(frames)
+        listed = {frame for bounds in record.closed for frame in range(*bounds)}
+        closed = self._open_frames & listed if record.unrecovered else self._open_frames
+        self._unrecovered |= {frame: self._get_current_roster(frame) for frame in closed}
+        self._open_frames -= closed
+
+    def _get_current_roster(self, frame):
+        members, quarantined = self._unrecovered[frame]
+        excluded = self._retired_quarantined if frame in self._open_frames else 0
+        return members, quarantined | (excluded & members)
 
 
 def _get_roster(record):
