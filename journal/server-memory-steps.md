@@ -7,6 +7,18 @@ coordinator from about 187 to 196 MiB, most of it in one step, as expected of it
 holders grew 2 MiB, and gateways 8 MiB. No process grew by more than 1 MiB in the last two rounds. A run of three
 minutes cannot exclude a slow leak.
 
-**Test.** `test_backlogs_outages_and_elections_leave_no_state_behind` in
+**Holders and gateways.** A later run took 36 minutes, with 32 receivers and 40 ms frames. Each of its 83 rounds had a killed
+leader, a 4 s stall of three holders, queries and a stream. Anonymous resident memory, in thousands of KiB:
+
+| Minute | 0.5 | 9 | 18 | 26 | 36 |
+|---|---|---|---|---|---|
+| Mean of five holders | 26.7 | 30.2 | 31.7 | 32.0 | 32.0 |
+| Mean of two gateways' main processes | 66.9 | 76.5 | 77.5 | 78.0 | 78.8 |
+
+The holders stopped growing at about the time that their databases exceeded SQLite's page cache of 2 MB. A gateway's tail
+of 4,096 records fills in the first three minutes. After that its main process gained about 80 KiB a minute, which was not
+traced; its containers have limits, the slowest of which fills in an hour. The number of descriptors stayed constant.
+
+**Tests.** `test_elections_stalls_and_reads_leave_no_state_behind` counts a holder's references. `test_backlogs_outages_and_elections_leave_no_state_behind` in
 `tests/coordinator/test_lasting_defects.py` counts the jobs, tasks and records that coordinators and
 aggregators still reference.
