@@ -27,6 +27,11 @@ With 19, each iteration still takes one or two throttling periods, and the coord
 finish then, but miss the promised twice real time. A window of 384 drained no faster. Standing queues cannot size the
 window, because throttling gives every iteration the same delay as a queue would.
 
+On four cores the receivers got 0.4 of a core in total, and need 0.9 for the live load alone. There 0.2.0 also fell behind, at
+0.62 times real time against 0.34. In virtual time, with ample CPU and 2 to 7 iterations per frame, a 10 s outage takes 11 s to recover. The first
+5 s measure the live latency at the minimum window. A baseline from before the outage would save them, but had
+[kept the window full](unrecovered-frames.md#at-800-receivers) at 800 receivers.
+
 **Tests.** In `tests/coordinator/test_lasting_defects.py`:
 `test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, the test after it, and the
 expected failure `test_throttled_fleet_recovers_at_twice_real_time`.
