@@ -62,3 +62,14 @@ def test_8_bit_term_that_equals_the_winners_is_not_ruled_out(term):
     rounded = 64 * (np.rint(np.sqrt(terms / 64) * MAX_COARSE_CODE) / MAX_COARSE_CODE) ** 2
     floor, _ = compute_own_floors(criterion, b"", np.zeros(1, np.bool_), float(term), 4.0)
     assert rounded.mean(axis=1).min() >= floor
+
+
+@pytest.mark.parametrize("weak_count, weak_db", [(2, -101), (5, -104)])
+def test_carriers_at_the_residual_floor_match_the_reference(weak_count, weak_db):
+    """A fit is exact without some of the weak carriers, and their order decides which."""
+    matrices, generator = create_matrices(32, 64, 512), np.random.default_rng(0)
+    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
+    gains = np.r_[np.ones(16), np.full(weak_count, 4 * 10 ** (weak_db / 20))]
+    amplitudes = gains * generator.choice([-1, 1], (40, 32, len(gains)))
+    frames = np.einsum("lmk,flk->flm", matrices[:, :, : 20 * len(gains) : 20], amplitudes)
+    assert count_mismatches(matrices, frames.astype(np.float32)) == 0

@@ -9,7 +9,7 @@ from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.coherence import detect_coherence
 from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
 from spectrum_watch.recovery.kernels.votes import summarize_scans
-from spectrum_watch.recovery.query import TRAILING_CODE_COUNT, Query
+from spectrum_watch.recovery.query import TRAILING_CODE_COUNT, UNIT_LOSS_CODE, Query
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.votes import build_width
@@ -30,8 +30,8 @@ class Evidence(NamedTuple):
     """By the same sketches: some columns are correlated at many receivers."""
     has_dependent_terms: bool
     """See `dependence.py`. It needs no candidates."""
-    exact_fit_count: int
-    """The contributors that have no residual in one of the states."""
+    exact_fit_loss: float
+    """How far the contributors' exact fits in these states can lower a score."""
 
 
 @dataclass(slots=True, eq=False)
@@ -58,19 +58,19 @@ class Iteration:
                 query.sketch_count, count, shape.projection_count, shape.channel_count,
             )  # fmt: skip
             is_dependent = detect_dependence(total.moments.item(end), count)
-            exact_fit_count = total.moments.item(end + 1)
+            exact_fit_loss = total.moments.item(end + 1) / UNIT_LOSS_CODE**2
             self._evidence = Evidence._make(
-                (count, table, scans, *coherence, is_dependent, exact_fit_count)
+                (count, table, scans, *coherence, is_dependent, exact_fit_loss)
             )
         return self._evidence
 
 
 @lru_cache(maxsize=8192)
 def create_criterion(
-    shape: Shape, contributor_count: int, is_coherent: bool = False, exact_fit_count: int = 0
+    shape: Shape, contributor_count: int, is_coherent: bool = False, exact_fit_loss: float = 0.0
 ) -> Criterion:
     threshold = compute_threshold(shape, contributor_count) / contributor_count
     return Criterion(
         shape.projection_count, shape.max_support_size, contributor_count, threshold, is_coherent,
-        min(exact_fit_count / contributor_count, 1.0),
+        exact_fit_loss / contributor_count,
     )  # fmt: skip

@@ -12,7 +12,7 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     per ordered candidate: `sketch_count` sketches of its column (`coherence.py`)
     uint8     per ordered candidate: as many sketches of its correlations with the other candidates
     uint8     the dependence of the matrix's terms (`dependence.py`)
-    uint8     1 if a state leaves no residual, so that its terms are 0; otherwise 0
+    uint8     how far an exact fit in a state can lower a term: sqrt(loss) * UNIT_LOSS_CODE
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -54,6 +54,8 @@ SCAN_STUDENTIZED = 128
 """With REPORT_SCAN: weights follow `kernels/audit.py`, and ignore the threshold."""
 
 MAX_COARSE_CODE = 255
+UNIT_LOSS_CODE = 15
+"""A loss is at most M, so its code is at most 240."""
 MAX_LEVEL_CODE = 65535
 MAX_PRECISE_CODE = 2**24 - 1
 """As fine as the reference's float32 arithmetic. The squares of 65,536 codes sum within uint64."""

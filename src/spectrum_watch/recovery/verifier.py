@@ -29,6 +29,9 @@ from spectrum_watch.recovery.statistics import Shape
 USED_ITERATION_COUNT = 8
 """The latest iterations whose terms and votes count. It bounds the cost of each evaluation."""
 _OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
+_MAX_MEAN_LOSS = 3.0
+"""The bounds prove little with a larger loss from exact fits, so the plans for coherent matrices,
+which measure every state, take fewer iterations."""
 
 
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
@@ -94,8 +97,9 @@ def derive_criterion(
     shape: Shape, iterations: Sequence[Iteration], contributor_count: int
 ) -> Criterion:
     """Return the criterion for `contributor_count`, with the premises that `iterations` support."""
-    fit_count = max([item.decode_evidence(shape).exact_fit_count for item in iterations])
-    return create_criterion(shape, contributor_count, is_coherent(shape, iterations), fit_count)
+    loss = max([item.decode_evidence(shape).exact_fit_loss for item in iterations])
+    forbids_bounds = is_coherent(shape, iterations) or loss > _MAX_MEAN_LOSS * contributor_count
+    return create_criterion(shape, contributor_count, forbids_bounds, loss)
 
 
 def is_coherent(shape: Shape, iterations: Sequence[Iteration]) -> bool:

@@ -53,6 +53,7 @@ from spectrum_watch.recovery.query import (
     SCAN_WITHOUT_STEPS,
     THRESHOLD_CODES_PER_TERM,
     TRAILING_CODE_COUNT,
+    UNIT_LOSS_CODE,
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
@@ -122,10 +123,10 @@ def write_answer(
     residual = np.empty(projection_count)
     unit = get_residual_norm(projection_count) * packed_norm
     threshold = words[3] / THRESHOLD_CODES_PER_TERM * unit * unit / projection_count
-    is_exact_fit = False
+    exact_fit_loss = 0.0
     for state in states:
         depth = _fit_state(fit, depth, state)
-        is_exact_fit |= not fit.products[depth, last] > floor
+        exact_fit_loss = max(exact_fit_loss, _compute_exact_fit_loss(fit, depth, floor))
         if state[0] & REPORT_MEMBERS:
             _write_level(fit, depth, floor, output[level_offset:])
             _write_member_terms(fit, depth, floor, output[coarse_offset:])
@@ -154,7 +155,8 @@ def write_answer(
     _write_candidate_sketches(words, columns, residual, output[coarse_offset:])
     # The row after the channels' sketches holds the dependence.
     output[coarse_offset + last * words[5]] = sketches[-1, 0]
-    output[coarse_offset + last * words[5] + 1] = is_exact_fit
+    loss_code = int(math.sqrt(exact_fit_loss) * UNIT_LOSS_CODE + 0.5)
+    output[coarse_offset + last * words[5] + 1] = loss_code
     return int(size)
 
 
@@ -250,6 +252,26 @@ def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
 def _encode_term(cosine: float, max_code: int) -> int:
     """Return the code of the term M * cosine^2."""
     return int(np.int32((abs(cosine) if abs(cosine) < 1 else 1.0) * max_code + 0.5))
+
+
+@compile_leaf
+def _compute_exact_fit_loss(fit: Fit, depth: int, floor: float) -> float:
+    """Return how far an exact fit, in this state or a subset, can lower a term.
+
+    A channel that is still in an exact fit's residual has at most that residual's energy. So its
+    share of any residual over `floor` is at most energy / `floor`.
+    """
+    count, projection_count = fit.vectors.shape
+    energy = fit.products[depth, count - 1]
+    if energy > floor:
+        return 0.0
+    max_energy = max(energy, 0.0)
+    for index in range(depth):
+        coefficient, variance = fit.coefficients[depth, index], fit.variances[depth, index]
+        leave_one_out_energy = energy + (coefficient * coefficient / variance if variance else 0.0)
+        if leave_one_out_energy <= floor:
+            max_energy = max(max_energy, leave_one_out_energy)
+    return float(1 + (projection_count - 1) * max_energy / floor)
 
 
 @compile_leaf

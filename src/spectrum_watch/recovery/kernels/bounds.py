@@ -5,8 +5,9 @@ expectation, fitting another channel never lowers a share, whatever the amplitud
 Around the expectation, each fitted channel adds one *drift* of noise. Both need incoherent matrices
 (`recovery/coherence.py`); with others, nothing is inferred from one state about another.
 
-A receiver without noise has terms of 0, not 1, once its channels are fitted. Both bounds allow for
-that fall at the fraction of the contributors that report such an exact fit.
+A residual under 1e-10 of the measurement's energy is an *exact fit*, and has terms of 0. That
+lowers an idle term by 1, and by up to M if the channel is still in the residual. Answers report
+that *loss*, and both bounds allow for it.
 """
 
 import math
@@ -40,9 +41,9 @@ class Criterion(NamedTuple):
     threshold: float
     """As a mean term."""
     is_coherent: bool
-    """The matrices do not permit the bounds of this module."""
-    exact_fit_fraction: float
-    """Of the contributors. Their exact fits lower a mean term by at most this much."""
+    """The matrices, or a large `exact_fit_loss`, do not permit the bounds of this module."""
+    exact_fit_loss: float
+    """The contributors' exact fits lower a mean term by at most this much."""
 
 
 @compile_leaf
@@ -94,7 +95,7 @@ def compute_skip_ceiling(
         term = 1 + (start_terms[column] - 1) * target_dimension / start_dimension
         if not target[column] and term > rival:
             rival = term
-    level, loss = max(rival, criterion.threshold), criterion.exact_fit_fraction
+    level, loss = max(rival, criterion.threshold), criterion.exact_fit_loss
     ceiling = math.inf if start_dimension > target_dimension else 0.0
     max_margin = compute_margin(criterion, level, target_dimension + 1, _MAX_NEAR_COUNT)
     prefix_count = remaining_count = 0
@@ -141,7 +142,7 @@ def measure_offset(
     dimension = criterion.projection_count - size - 1
     term = 1 + (ceiling - 1) * (criterion.projection_count - fitted_count - 1) / dimension
     if fitted_count > size:
-        term = max(term - criterion.exact_fit_fraction, 0.0)
+        term = max(term - criterion.exact_fit_loss, 0.0)
     return term, (fitted_count - size) * compute_drift_variance(criterion, term, dimension)
 
 
