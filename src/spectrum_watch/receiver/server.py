@@ -17,6 +17,7 @@ from spectrum_watch.receiver.express_loop import (
     follow_requests,
 )
 from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.receiver.storage import LogReadError
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.transport.compiled_link import (
@@ -157,4 +158,7 @@ def _create_buffers() -> Bytes:
 def run_receiver(cluster: Cluster, node: NodeId) -> None:
     compile_kernels()  # After a fork, these take the page faults that would delay the first frame.
     compile_express_loop()
-    _ReceiverServer(cluster, node).run()
+    try:
+        _ReceiverServer(cluster, node).run()
+    except LogReadError as error:
+        raise OSError(str(error)) from None  # Reported in one line, like any other disk error.

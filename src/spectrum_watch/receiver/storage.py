@@ -45,6 +45,13 @@ _HEADER = struct.Struct("<IQ")
 _INVALID_FLAG = 1 << 63
 
 
+class LogReadError(Exception):
+    """An indexed slot cannot be read. The process must exit, so that a start indexes the rest.
+
+    It is not an `OSError`, because the transport takes that for an error of the current link.
+    """
+
+
 class File(Protocol):
     """A file's content, read on demand. `bytes` satisfies this. A read may raise `OSError`."""
 
@@ -315,7 +322,10 @@ class MeasurementLog:
         return b"".join(itertools.starmap(self._read_available, itertools.pairwise(bounds)))
 
     def _read_slots(self, offset: int, size: int) -> list[tuple[int, bytes]]:
-        data = self._files.get(self._file_name, b"")[offset : offset + size]
+        try:
+            data = self._files.get(self._file_name, b"")[offset : offset + size]
+        except OSError as error:
+            raise LogReadError(f"cannot read {self._file_name} at byte {offset}: {error}") from None
         return _decode_slots(data, self._measurement_bytes, self._seed)
 
     def _list_keys(self, start: int, end: int) -> list[int]:
