@@ -10,7 +10,7 @@ receiver that no map would use its answer.
 by the log's saved end, which each request carries, so the statement stays true if it is delayed or overtaken.
 
 **Cost.** Two more fields in that message. It lists 256 ranges every 0.5 s, so with over about 500 open ranges some answers still take over
-2 s (`acknowledgement-waits-for-maps.md`).
+2 s (`acknowledgement-waits-for-announcement.md`).
 
 **Tests.** `test_measurement_is_acknowledged_once_its_frames_recovery_is_postponed` and
 `test_announcement_keeps_the_answers_of_pending_jobs_and_results_valid`.

@@ -17,6 +17,7 @@ from spectrum_watch.protocol.records import (
     decode_record,
     encode_record,
 )
+from spectrum_watch.receiver.absences import Absences, StoredAbsences
 
 HOLDERS = [NodeId(Role.HOLDER, number) for number in range(3)]
 SEGMENT_RECORD_COUNT = 50
@@ -150,6 +151,30 @@ def test_announcement_keeps_the_answers_of_pending_jobs_and_results_valid():
     assert message.ranges == ((MAX_RECOVERED_COUNT, end_frame),)
     assert message.obsolete_end_frame == end_frame
     assert message.recovering == (MAX_RECOVERED_COUNT, job.end_frame)
+
+
+SLOW_ANNOUNCEMENTS = pytest.mark.xfail(
+    strict=True, reason="journal/acknowledgement-waits-for-announcement.md"
+)
+
+
+@pytest.mark.parametrize("range_count", [500, pytest.param(2000, marks=SLOW_ANNOUNCEMENTS)])
+def test_announcements_clear_every_postponed_absence_within_one_commit_period(range_count):
+    """A returning radio's measurement is written by the first commit after that."""
+    driver, absences = BackfillDriver(), Absences(StoredAbsences())
+    open_frames = range(0, 2 * range_count, 2)
+    for frame in range(open_frames.stop):
+        driver.backfill.annotate_record(
+            MapRecord(frame, 1, Status.INSUFFICIENT if frame in open_frames else Status.OK, (), ()),
+            frame in open_frames,
+        )
+    for frame in open_frames:
+        absences.add_frame(frame, open_frames.stop - 1, is_live=False)
+    for frame in range(open_frames.stop, open_frames.stop + 100):  # 1 s of 10 ms frames
+        if message := driver.backfill.take_announcement(frame, frame / 100):
+            absences.observe_open_frames(message, 0)
+        driver.backfill.annotate_record(MapRecord(frame, 1, Status.OK, (), ()), False)
+    assert sum(frame in absences for frame in open_frames) == 0
 
 
 def test_announcements_close_exactly_the_frames_with_saved_maps():
