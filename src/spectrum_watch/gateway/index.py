@@ -112,9 +112,13 @@ class Index:
         while True:
             try:
                 arguments = must_rebuild, not self.end_frame
+                has_written = must_rebuild
                 async for progress in self._indexer_pool.iterate(follow_log, *arguments):
                     self.end_frame, self._unrecovered = progress
-                    self.problem, must_rebuild = None, False
+                    # The first item is the stored position, which even a full disk can supply.
+                    if has_written or self.end_frame >= self._log.follower.saved_end_frame:
+                        self.problem = None
+                    has_written, must_rebuild = True, False
                     self.changed.notify()
             except (UnavailableError, OSError) as error:
                 if str(error) != logged_problem:
