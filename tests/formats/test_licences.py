@@ -350,6 +350,8 @@ def format_date_column(name, texts):
         ["2020-12-31", "2098-12-31"],
         ["31.12.2020", "toistaiseksi", "", "31.12.2098 23.59.59"],
         ["20201231", "99991231"],
+        ["31-Jan-2098", "31-Dez-2020", "31-Okt-2020"],
+        ["20981231", "00000000", "99999999", "20980231"],
         ["2098-12-31T00:00:00Z"],
         ["31-Dec-20", "31-Dec-55"],
     ],
@@ -367,12 +369,21 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
         ("Next inspection", ["2020-12-31", "2098-12-31"]),
         ("Fee due", ["2098-12-31"]),
         ("Asiakas", ["20981231", "20981299x"]),
+        ("Asiakas", [str(number) for number in range(20981200, 20981300)]),
+        ("Customer ID", ["20981231"]),
+        ("SITE_CODE", ["20981231"]),
+        ("File ref.", ["2098/01/02"]),
         ("Huomautus", ["Tarkastus 2098-12-31"]),
         ("Tarkastus;valid until", ["2098-12-31;2099-12-31"]),
     ],
 )
 def test_unknown_column_that_ends_no_licence_is_ignored(name, texts):
     assert len(parse_licences(format_date_column(name, texts))) == len(texts)
+
+
+def test_period_with_an_ambiguous_date_that_repeats_the_end_is_ignored():
+    data = b"id,f MHz,valid until,Licence period\nA,1,2098-12-06,07/12/2015 - 06/12/2098\n"
+    assert len(parse_licences(data)) == 1
 
 
 def test_centre_of_a_range_causes_no_warning():

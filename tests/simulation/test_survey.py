@@ -91,6 +91,11 @@ def test_soapy_power_carrier_is_at_the_centre_of_its_channel(tmp_path, size, is_
     assert survey.get_emitters(0).snr_db == pytest.approx([30])
 
 
+def test_positive_levels_with_rounding_errors_are_in_db(tmp_path):
+    text = format_sweep({31}, floor=repr(107 - 94.1)).replace("-15.00", repr(107 - 64.1))
+    assert list_channels(parse_survey(tmp_path, text)) == [[31]]
+
+
 def test_interrupted_linear_capture_adds_no_signal(tmp_path):
     row = format_soapy_row(125, is_linear=True)
     for length in range(len(row) - 40, len(row)):

@@ -80,6 +80,8 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
         is_consistent = not units or word in units or None in units
         return None if is_consistent else "differs from the header's unit; correct one of them"
     dates = _list_dates(column_name, text)
+    if meaning == "period" and any(end == reading.end for _, end in dates):
+        dates = []  # The row's end selects the reading of an ambiguous date.
     statuses = ENDED_STATUSES if reading.has_status else NOT_IN_FORCE_STATUSES
     if (
         word in statuses

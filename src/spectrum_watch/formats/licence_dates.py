@@ -18,9 +18,11 @@ _DIGIT = re.compile(r"\d")
 # Names of scheduled events that end no licence, and of numbers that can resemble a date.
 _OTHER_MEANING = re.compile(
     "next|due|deadline|review|inspect|audit|calibrat|maint|fee|pay|paid|invoice|bill|renew"
-    "|anniversary|remind|report|build|construct|plan|birth|phone|number|serial",
+    "|anniversary|remind|report|build|construct|plan|birth|phone|number|serial"
+    r"|(?<![^\W_])(id|no|nr|code|ref|reference|version)\.?$",
     re.IGNORECASE,
 )
+_PLACEHOLDER = re.compile("[09]+")
 _MAX_CLOCK_ERROR = timedelta(days=1)  # A date has no zone.
 _MAX_SHORT_YEAR_LEAD = 30
 _MIN_PERPETUAL_YEAR = 2999
@@ -44,18 +46,25 @@ class UnknownDateColumns:
                 del self._first_lines[position]
 
     def check_end_dates(self, now: datetime) -> None:
-        """Refuse a column that has a date after `now`, unless its only dates mean "never"."""
+        """Refuse a column that has a date after `now`, unless its only dates mean "never".
+
+        A column in which most values are numbers that are no dates holds identifiers.
+        """
         min_short_year = now.year + _MAX_SHORT_YEAR_LEAD - 99
         for position, first_lines in self._first_lines.items():
-            has_future_date, finite_cell = False, None
-            for text, line in first_lines.items():
-                if dates := list_possible_dates(text, min_short_year, reads_numbers=False):
-                    start = min(dates)[0]
-                    has_future_date |= start > now + _MAX_CLOCK_ERROR
-                    if not finite_cell and start.year < _MIN_PERPETUAL_YEAR:
-                        finite_cell = Cell(line, self._names[position][:80], text, None)
-                if has_future_date and finite_cell:
-                    raise finite_cell.create_error(
+            starts = {
+                text: min(dates)[0]
+                for text in first_lines
+                if (dates := list_possible_dates(text, min_short_year, reads_numbers=False))
+            }
+            numbers = [text for text in first_lines if text.isdigit() and text not in starts]
+            if sum(not _PLACEHOLDER.fullmatch(text) for text in numbers) > len(starts):
+                continue
+            has_future_date = any(start > now + _MAX_CLOCK_ERROR for start in starts.values())
+            for text, start in starts.items() if has_future_date else ():
+                if start.year < _MIN_PERPETUAL_YEAR:
+                    cell = Cell(first_lines[text], self._names[position][:80], text, None)
+                    raise cell.create_error(
                         "may limit the licence: its column is not recognized, and has dates in the "
                         "future; rename the column to 'valid until', or delete it"
                     )
