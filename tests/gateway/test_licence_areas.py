@@ -233,6 +233,18 @@ def test_violation_continues_through_reports_without_a_position(tmp_path, change
     assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
+@pytest.mark.parametrize(
+    "power_drop",
+    [0, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="it resembles a departure"))],
+)
+def test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once(tmp_path, power_drop):
+    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
+    mixed = np.maximum(codes - power_drop, compute_codes(LICENSED_SITE, 2) - 20)
+    for item in [codes, mixed, codes]:
+        add_levels_window(log, item)
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
 def test_covered_position_of_the_violator_itself_raises_no_second_alert(tmp_path):
     log = create_log(LOCAL)
     for site in [(0.9, 0.9), (0.83, 0.83)] * 3:

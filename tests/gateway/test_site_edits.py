@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -11,6 +12,7 @@ from spectrum_watch.cli.evidence import report_bundle
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.formats.sites import Site, describe_sites
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.changes import (
     Attachment,
     SiteList,
@@ -126,3 +128,42 @@ def test_edit_during_a_pause_has_its_modification_time(monkeypatch, modified_at,
         )
     item = decode_attachment(*log.save_change.call_args.args).site_list
     assert (item.edit_frame, item.is_from_start) == (BAND.get_frame(expected), False)
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="the edits' times are not stored")
+        ),
+    ],
+)
+def test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one(monkeypatch, is_restarted):
+    """Receiver 0 is edited at 100 s and receiver 1 at 200 s. Both edits are saved at 300 s."""
+    configuration, log, modified_at = create_configuration(), AsyncMock(), 0
+    log.configuration = configuration
+
+    def create_publisher():
+        return SitePublisher(0, log, lambda: configuration, lambda: modified_at)
+
+    def publish_sites(now, error=None):
+        clock = Mock(**{"time.return_value": now, "monotonic.return_value": now})
+        monkeypatch.setattr("spectrum_watch.gateway.site_publisher.time", clock)
+        log.wait_for_clock_offset.side_effect = [error] if error else lambda: 0
+        with suppress(UnavailableError):
+            asyncio.run(publisher.publish_sites())
+
+    publisher = create_publisher()
+    publish_sites(0)
+    for number, modified_at in enumerate((100, 200)):
+        receivers = list(configuration.receivers)
+        receivers[number] = msgspec.structs.replace(receivers[number], region="edited")
+        configuration = msgspec.structs.replace(configuration, receivers=tuple(receivers))
+        publish_sites(modified_at, UnavailableError("no holder is serving"))
+    if is_restarted:
+        publisher = create_publisher()
+    publish_sites(300)
+    lists = [decode_attachment(*call.args).site_list for call in log.save_change.call_args_list]
+    edit_frame = next(item.edit_frame for item in lists if item.sites[0].region == "edited")
+    assert edit_frame == BAND.get_frame(100)
