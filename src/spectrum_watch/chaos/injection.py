@@ -59,6 +59,7 @@ class Injector:
         self._kill_counts: Counter[NodeId] = Counter()
         self._outages: list[Outage] = []
         self._kill_times: dict[NodeId, float] = {}
+        self._freeze_times: dict[NodeId, float] = {}
 
     def prepare_node(self, node: NodeId) -> None:
         control, read_clock = self._controls[node], time.time
@@ -98,6 +99,7 @@ class Injector:
             self._kill_counts[node] += 1
             self._kill_times[node] = kill_time
             self._outages += previous
+            self._end_freeze(node)
 
     def kill_every_node(self) -> None:
         for node in self._controls:
@@ -113,13 +115,15 @@ class Injector:
 
     @contextmanager
     def freeze(self, nodes: Sequence[NodeId]) -> Iterator[None]:
+        """A node resumes early if it is killed, or if an overlapping `freeze` ends."""
         try:
             for node in nodes:
-                self._send_signal(node, signal.SIGSTOP)
-            with self._record_outages(nodes):
-                yield
+                if self._send_signal(node, signal.SIGSTOP):
+                    self._freeze_times.setdefault(node, time.time())
+            yield
         finally:
             for node in nodes:
+                self._end_freeze(node)
                 self._send_signal(node, signal.SIGCONT)
 
     @contextmanager
@@ -210,6 +214,10 @@ class Injector:
             yield
         finally:
             self._outages += [Outage(n.role, n.number, start_time, time.time()) for n in nodes]
+
+    def _end_freeze(self, node: NodeId) -> None:
+        if (start_time := self._freeze_times.pop(node, None)) is not None:
+            self._outages.append(Outage(node.role, node.number, start_time, time.time()))
 
     def _get_last_downtime(self, node: NodeId) -> Outage:
         kill_time, start_time = self._kill_times[node], self.get_start_time(node)
