@@ -27,7 +27,7 @@ Two of those six still bypassed an aggregator, as did one run at 800 receivers. 
   Now each aggregator reports its own, and the median multiplies the limit. So a slow aggregator is still demoted if
   its peers have spare CPU.
 - The rule for [cut-off aggregators](aggregator-cut-off-from-receivers.md) ignored the overload, in which one aggregator's receivers can
-  stall before the others'. It now has the same condition as the other rules. A real cut during an overload takes a link timeout.
+  stall before the others'. During an overload it now needs [more polls](cut-off-aggregator-with-queueing-links.md), by the same factor.
 
 **Cost.** On a host with a slowdown of S > 2, a frozen leader or aggregator is given up 75 ms × (S − 2) later, at
 most 2.25 s. A closed connection is still noticed at once.

@@ -342,7 +342,25 @@ def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_tim
     assert cluster.observer.status.slow_aggregators == [1]
 
 
+def set_aggregator_slowdowns(cluster, slowdowns):
+    for number, slowdown in enumerate(slowdowns):
+        aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, number)].machine
+        aggregator._read_runnable_time = lambda _: cluster.world.now
+        aggregator._read_cpu_time = lambda slowdown=slowdown: cluster.world.now / slowdown
+
+
+def test_cut_off_aggregator_with_spare_cpu_is_demoted_although_all_answers_queue(cluster):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
+    for index in range(35):
+        cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.06 if index % 4 else 0)
+        aggregator.link_delay_s = math.inf if index >= 15 else 0
+        cluster.run_for(0.1)
+    assert cluster.observer.status.slow_aggregators == [1]
+    assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
 def test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none(cluster):
+    set_aggregator_slowdowns(cluster, (16, 16))
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     for index in range(30):
         cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.06 if index % 4 else 0)
@@ -354,10 +372,7 @@ def test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none(clust
 @pytest.mark.parametrize(("slowdowns", "expected"), [((24, 24), []), ((1, 24), [1]), ((1, 1), [1])])
 def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(slowdowns, expected):
     cluster = ScriptedCluster()
-    for number, slowdown in enumerate(slowdowns):
-        aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, number)].machine
-        aggregator._read_runnable_time = lambda now: now
-        aggregator._read_cpu_time = lambda slowdown=slowdown: cluster.world.now / slowdown
+    set_aggregator_slowdowns(cluster, slowdowns)
     cluster.run_for(0.5)
     for _ in range(20):
         cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
@@ -415,6 +430,18 @@ def test_first_frames_of_idle_radios_outlast_a_pause_of_their_receivers(cluster)
     check_maps(
         [item for item in cluster.observer.records if item.end_frame > first_frame], ((0, 19),)
     )
+
+
+def test_idle_radios_cause_only_one_long_timeout():
+    cluster = create_cluster(insufficient_timeout_ms=5000)
+    for number in range(10):
+        health = cluster.healths[number]
+        cluster.healths[number] = replace(health, is_radio_sending=False, is_radio_connected=True)
+    cluster.get_outcome = lambda number, _: Outcome.WAITING if number < 10 else Outcome.STORED
+    cluster.run_for(8)
+    records = cluster.run_for(3)
+    assert {record.status for record in records} == {Status.INSUFFICIENT}
+    assert max(map(cluster.get_latency_s, records)) < 1
 
 
 def test_maps_keep_pace_although_the_quorum_needs_a_slow_receiver():

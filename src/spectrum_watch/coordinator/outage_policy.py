@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from enum import Enum, auto
 
-from spectrum_watch.aggregation.deadline import LIMIT_FRACTION
+from spectrum_watch.aggregation.deadline import LIMIT_FRACTION, is_bulk_frame
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.protocol.fusion import Outcome
@@ -57,7 +57,8 @@ class OutageTimer:
         self._band = configuration.band
         self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
-        self._wait_s = LIMIT_FRACTION * configuration.timing.latency_budget_ms / 1000
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
+        self._wait_s = LIMIT_FRACTION * self._budget_s
         self.tick_count = 0
         """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
         self._reset_tick = self._quorum_tick = 0
@@ -79,8 +80,15 @@ class OutageTimer:
     def note_timeout(self, job: Job) -> None:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
-    def is_expired(self, job: Job, available: int, round_trip_s: float) -> bool:
-        """`available` are the usable receivers whose radios are connected or sending."""
+    def is_expired(self, job: Job, sending: int, with_radio: int, round_trip_s: float) -> bool:
+        """`sending` and `with_radio` are the usable receivers of these `FleetHealth` bitmaps.
+
+        A radio can stay idle indefinitely, so it counts only until `job` has no latency to protect.
+        """
+        assert job.waiting_tick is not None
+        start_tick = max(job.waiting_tick, self._reset_tick)
+        waited_s = (self.tick_count - start_tick) * self._tick_period_s
+        available = sending if is_bulk_frame(waited_s, self._budget_s) else with_radio
         limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
@@ -88,8 +96,7 @@ class OutageTimer:
             return True
         if not is_outage and job.is_quorum(replies.holding | (replies.silent & available)):
             return False  # Their answers queue behind those for earlier frames.
-        assert job.waiting_tick is not None
-        return max(job.waiting_tick, self._reset_tick) < limit_tick
+        return start_tick < limit_tick
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed.

@@ -134,7 +134,9 @@ class Routing:
                 self._lose_routes(node, view.members)
             excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
             is_slow = view.cut_off_count >= RECURRENCE_COUNT or excess_s > contention_delay_s
-            may_demote = free_count > 0 and not is_overloaded
+            # Queues at the receivers or on their links do not single out one aggregator.
+            is_cut_off = view.cut_off_count >= factor * RECURRENCE_COUNT
+            may_demote = free_count > 0 and (is_cut_off or not is_overloaded)
             if is_slow and (may_demote or view.demoted_until is not None):
                 if view.demoted_until is None:
                     self._is_stale, free_count = True, free_count - 1

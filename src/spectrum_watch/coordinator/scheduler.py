@@ -295,8 +295,8 @@ class Scheduler:
         elif not routing.assignments:
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
         elif is_oldest and now >= deadline:
-            available = usable & self._health.with_radio
-            if self._outage_timer.is_expired(job, available, routing.deadlines.iteration_s):
+            radios = usable & self._health.sending, usable & self._health.with_radio
+            if self._outage_timer.is_expired(job, *radios, routing.deadlines.iteration_s):
                 self._expire_job(job, now)
 
     def _get_quorum_deadline(self, job: Job) -> float:
