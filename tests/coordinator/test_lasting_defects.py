@@ -557,3 +557,19 @@ def test_uneven_polls_demote_no_aggregator_while_all_answers_queue(cluster):
             cluster.world.stall(aggregator, COORDINATOR, 0.06)
         cluster.run_for(0.1)
     assert cluster.observer.status.slow_aggregators == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/open-frames-are-queried-in-every-pass.md")
+def test_open_frames_are_not_queried_again_while_their_missing_receivers_are_absent(cluster):
+    cluster.set_connected(range(12))
+    frames, queried = range(cluster.current_frame + 1, cluster.current_frame + 100, 2), set()
+
+    def get_outcome(number, frame):
+        queried.add(frame)
+        return Outcome.SKIPPED if number == 0 and frame in frames else Outcome.STORED
+
+    cluster.get_outcome = get_outcome
+    cluster.run_for(5)
+    queried.clear()
+    cluster.run_for(2)
+    assert queried.isdisjoint(frames)
