@@ -1,14 +1,21 @@
 """Runs the radios that docs/ingest-protocol.md prints, against a real receiver."""
 
 import re
+import socket
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from spectrum_watch.protocol.fusion import OpenFrames
+from spectrum_watch.protocol.session import Hello
 from tests.peers import (
+    AGGREGATOR,
     BAND,
     RECEIVER,
+    TIMEOUT_S,
+    Peer,
     create_tiny_cluster,
     generate_matrix,
     generate_values,
@@ -26,6 +33,18 @@ def load_function(source, name):
     return namespace[name]
 
 
+@contextmanager
+def confirm_configuration(cluster):
+    """Send the receiver a leader's message, which closes the frames before `first_frame`."""
+    with socket.create_server(get_address(cluster, AGGREGATOR)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        with Peer(cluster, listener.accept()[0]) as aggregator:
+            aggregator.receive(Hello)
+            aggregator.send_hello(AGGREGATOR)
+            aggregator.send(OpenFrames(0, 0, ()))
+            yield
+
+
 def test_radio_without_the_package_and_the_client_share_a_receiver(tmp_path):
     assert "spectrum_watch" not in INDEPENDENT_RADIO
     send_measurements = load_function(INDEPENDENT_RADIO, "send_measurements")
@@ -34,7 +53,7 @@ def test_radio_without_the_package_and_the_client_share_a_receiver(tmp_path):
     frame = BAND.get_frame(time.time())
     expected = {0: "frame_closed", frame: "acknowledged", frame + 10**6: "future_frame"}
     measurements = dict.fromkeys(expected, generate_values(0).tobytes())
-    with run_node(cluster, RECEIVER):
+    with run_node(cluster, RECEIVER), confirm_configuration(cluster):
         with pytest.raises(ConnectionError, match="the matrix has 3 bytes, expected 8192"):
             send_measurements(address, cluster_id, 0, b"abc", {})
         assert send_measurements(address, cluster_id, 0, matrix.tobytes(), measurements) == expected
