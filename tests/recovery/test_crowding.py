@@ -11,8 +11,10 @@ from spectrum_watch.recovery.crowding import (
     estimate_unexplained_share,
 )
 from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
+from tests.recovery.support import create_matrices
 
 MINIMUM_ROSTER = range(32)
 
@@ -106,3 +108,16 @@ def test_three_crowded_frames_alone_are_saturated_in_a_small_roster(fleet):
 def test_600_equal_channels_are_saturated_in_a_small_roster():
     world = World(0, 32, wide_area_count=600, wide_area_db=(20, 20))
     assert compare_world(world, 20).saturated_count == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/spurs-saturate-maps.md")
+def test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs():
+    matrices, generator = create_matrices(48, 64, 512), np.random.default_rng(0)
+    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
+    frames = generator.standard_normal((20, 48, 64))
+    for receiver in range(12):
+        columns = matrices[receiver][:, generator.choice(512, 5, replace=False)]
+        frames[:, receiver] += 100 * generator.standard_normal((20, 5)) @ columns.T
+    frames = frames.astype(np.float32)
+    expected = [result.saturated for result in Reference(matrices, 1).run_consecutive(frames)]
+    assert list_saturated_flags(Fleet(matrices), frames) == expected
