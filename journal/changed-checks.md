@@ -110,3 +110,6 @@ Checked by a model that wrote none of them. Nobody else has checked its own repa
 | be1fe15: `backup` uses a longer local log instead of refusing | Sound. The copy must have all 1,700 frames, and a log on another chain is not used |
 | d3bc50e: a survey's band starts half a bin lower | Sound. The tests asserted the bug, and a carrier must be within 1 Hz as before |
 | Mocks, drivers, a mutant's signature, the refused format version | No assertion is weaker |
+| 912d4c2: the overload that stalls one aggregator's receivers now includes CPU contention | **Narrower, and necessary:** the old script was also that of a real cut, which must be handed over. The test still fails without the rule that it guards. With spare CPU at the aggregators, such a stall now demotes one |
+| aa2ba4b: `chaos` ends a recorded freeze when its node resumes | Sound. Faults and limits are unchanged. `late` is still false throughout a real freeze, and fewer `offline` exclusions are excused |
+| eefb967: the manual's radios get a leader's message first | Sound. The assertions are the same, and only that message now closes frames before `first_frame` |
