@@ -1,6 +1,8 @@
 import asyncio
+import gc
 import socket
 import ssl
+import weakref
 from unittest.mock import Mock
 
 import pytest
@@ -156,3 +158,28 @@ def test_tls_shutdown_waits_for_a_slow_reader_but_not_for_an_idle_one(monkeypatc
         return len(response.partition(b"\r\n\r\n")[2])
 
     assert asyncio.run(download_body()) == len(body)
+
+
+def test_closed_connection_releases_its_transport_without_a_collection():
+    """A TLS transport keeps a buffer as large as its largest response."""
+
+    async def is_transport_released():
+        connection = create_connection(PlainTextResponse("body"))
+        server_socket, client_socket = socket.socketpair()
+        with client_socket:
+            await attach_protocol(server_socket, connection, None)
+            client_socket.sendall(HEAD + b"\r\n")
+            await asyncio.to_thread(client_socket.recv, 1024)
+        reference, connections = weakref.ref(connection.flow), connection.connections
+        del connection
+        async with asyncio.timeout(30):
+            while connections:
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(0)
+        return reference() is None
+
+    gc.disable()
+    try:
+        assert asyncio.run(is_transport_released())
+    finally:
+        gc.enable()

@@ -137,7 +137,10 @@ class HttpConnection(HttpToolsProtocol):
             super().on_message_complete()
 
     def on_response_complete(self) -> None:
-        del self._unanswered[0]
+        # Reference cycles would keep a closed connection's TLS buffer until a full collection.
+        stream = self._unanswered.pop(0)
+        del stream.scope["state"]["stream"]
+        stream.on_response = lambda: None
         super().on_response_complete()
         self.data_received(b"")
         if not self.transport.is_closing():
