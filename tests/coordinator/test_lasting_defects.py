@@ -141,6 +141,18 @@ def test_recovery_finishes_with_a_straggler(cluster, defect):
     assert {item.frame for item in list_recovered_maps(cluster)} >= set(frames)
 
 
+def test_backlog_drains_although_a_third_of_the_radios_keep_pace_3_s_late(monkeypatch, cluster):
+    require_iterations(monkeypatch, 3)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.03)
+    cluster.get_outcome = lambda number, frame: (
+        Outcome.DELAYED if number < 6 and frame > cluster.current_frame - 300 else Outcome.STORED
+    )
+    cluster.run_for(1)
+    restart_coordinator(cluster, 4)
+    cluster.run_for(8)
+    assert get_backlog_s(cluster) < 0.3
+
+
 @pytest.mark.parametrize("defect", ["late_clock", "slow_link"])
 def test_status_names_a_receiver_that_is_always_late(cluster, defect):
     inject_defect(cluster, defect, [19])

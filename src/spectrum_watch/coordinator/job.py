@@ -106,6 +106,13 @@ class Job:
         expected = replies.pending & ~replies.outcomes[Outcome.WAITING]
         return self.is_quorum(replies.contributors | expected)
 
+    @property
+    def awaits_late_radio(self) -> bool:
+        """Whether it is a live frame with a quorum that awaits a radio which is far behind."""
+        if self.is_recovery or not (self.overdue and self.exchanges):
+            return False
+        return bool(self.overdue & self.replies.outcomes[Outcome.DELAYED])
+
     def get_solving_time_s(self, now: float) -> float:
         """Return the duration of the current attempt, or 0 until that has had a quorum."""
         has_quorum = self.exchanges and self.exchanges[0].quorum_at is not None

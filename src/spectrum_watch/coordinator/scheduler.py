@@ -199,10 +199,10 @@ class Scheduler:
 
     def _update_wait_budget(self) -> None:
         budget = self.solver.wait_budget
-        oldest = next((job for job in self._list_unfinished_jobs() if job.is_bulk), None)
-        if oldest is None:  # A radio that still sends nothing cannot help the next backlog either.
+        jobs = [job for job in self._list_unfinished_jobs() if job.is_bulk]
+        if not jobs:  # A radio that still sends nothing cannot help the next backlog either.
             budget.stragglers &= self._routing.connected & ~self._health.sending
-        elif oldest.overdue:
+        elif jobs[0].overdue or any(job.awaits_late_radio for job in jobs):
             budget.charge_tick()
 
     def _drop_future_jobs(self, limit_frame: int) -> None:
