@@ -227,6 +227,23 @@ def test_standby_that_fell_behind_leads_again_only_after_its_contention(
     assert cluster.get_leader() in standbys
 
 
+def test_backlog_with_idle_time_does_not_keep_a_distant_leader():
+    cluster = LogCluster()
+    proposer, standbys = cluster.get_leader().machine.proposer, cluster.list_standbys()
+    for process in cluster.coordinators:  # A leader is runnable for 63% of the time.
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 2.5)
+    for process in standbys:
+        set_round_trip(process, 0.2)
+    proposer._get_unsaved_age_s = lambda _: 1.0
+    cluster.world.run_for(7)
+    proposer.eligible = False
+    cluster.world.run_for(3)
+    assert cluster.get_leader() in standbys
+    proposer.eligible = True
+    cluster.world.run_for(3)
+    assert cluster.get_leader().machine.proposer is proposer
+
+
 def test_backlog_is_the_age_of_the_first_unsaved_frame():
     cluster = ScriptedCluster()
     backlog = cluster.world.processes[COORDINATOR].machine._proposer._backlog

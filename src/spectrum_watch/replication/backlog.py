@@ -5,7 +5,7 @@ The slowdown cannot show that: a leader without idle time handles larger batches
 
 from collections import deque
 
-from spectrum_watch.replication.contention import TOLERATED_SLOWDOWN
+from spectrum_watch.replication.contention import TOLERATED_SLOWDOWN, ContentionMonitor
 
 WINDOW_S = 3.0
 MIN_DRAIN_S = 0.1 * WINDOW_S
@@ -19,21 +19,23 @@ class BacklogMonitor:
         self.peak_s = 0.0
         """The highest `sustained_s` under contention, until the slowdown halves or is tolerated.
 
-        It does not decay with time, since each further term would build the same backlog.
+        It does not decay with time, since each further term would build the same backlog. A backlog
+        of a leader with idle time has another cause, such as slow links, and does not count.
         """
         self._peak_slowdown = 0.0
         self._samples: deque[tuple[float, float]] = deque()
 
-    def add_sample(self, age_s: float | None, slowdown: float, now: float) -> None:
-        """`age_s` is None for a standby. `slowdown` is `ContentionMonitor.peak_slowdown`."""
+    def add_sample(self, age_s: float | None, contention: ContentionMonitor, now: float) -> None:
+        """`age_s` is None for a standby."""
         if age_s is None:
             self._samples.clear()
         else:
             self._samples.append((now, age_s))
         self.sustained_s = self._compute_sustained_age(now)
+        slowdown = contention.peak_slowdown
         if slowdown <= max(TOLERATED_SLOWDOWN, self._peak_slowdown / 2):
             self.peak_s = self._peak_slowdown = 0.0
-        elif self.sustained_s > self.peak_s:
+        elif contention.is_saturated and self.sustained_s > self.peak_s:
             self.peak_s, self._peak_slowdown = self.sustained_s, slowdown
 
     def _compute_sustained_age(self, now: float) -> float:

@@ -263,7 +263,7 @@ class Proposer(StateMachine):
         cpu_s = self._read_cpu_time()
         self._contention.add_sample(stalls.runnable_s, cpu_s, now, is_leader=is_leader)
         age_s = self._get_unsaved_age_s(now) if is_leader else None
-        self._backlog.add_sample(age_s, self._contention.peak_slowdown, now)
+        self._backlog.add_sample(age_s, self._contention, now)
         if self._log is not None:
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
