@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from bisect import bisect_right
 
 import httpx
@@ -208,10 +209,12 @@ class MockCluster:
     """Append to `log` to save a map. Set `is_frozen` on one of `holders` to stop it."""
 
     def __init__(self, directory, **options):
-        sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
+        sockets = [socket.socket() for _ in range(6)]
+        for item in sockets:  # They admit a listener, but keep the kernel from reassigning a port.
+            item.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            item.bind(("127.0.0.1", 0))
+            weakref.finalize(self, item.close)
         configuration = create_configuration([item.getsockname()[1] for item in sockets], **options)
-        for item in sockets:
-            item.close()
         (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
         self.cluster = Cluster.load(directory)
         self._context = True

@@ -393,6 +393,7 @@ def test_stalled_downloads_leave_workers_free_and_are_limited(tmp_path):
     with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
         mock.log.append(status=Status.INSUFFICIENT, frame_count=10**9)
         mock.start_gateways(0)
+        wait_until(lambda: client.get("/v1/status").json()["last_indexed_frame"])
         short_export = f"/v1/exports/csv?to_frame={FIRST_FRAME + 9000}"
         with ExitStack() as stalled:
             for _ in range(3):
