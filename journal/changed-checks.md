@@ -113,3 +113,4 @@ Checked by a model that wrote none of them. Nobody else has checked its own repa
 | 912d4c2: the overload that stalls one aggregator's receivers now includes CPU contention | **Narrower, and necessary:** the old script was also that of a real cut, which must be handed over. The test still fails without the rule that it guards. With spare CPU at the aggregators, such a stall now demotes one |
 | aa2ba4b: `chaos` ends a recorded freeze when its node resumes | Sound. Faults and limits are unchanged. `late` is still false throughout a real freeze, and fewer `offline` exclusions are excused |
 | eefb967: the manual's radios get a leader's message first | Sound. The assertions are the same, and only that message now closes frames before `first_frame` |
+| bf2196e: a test of stalled downloads waits for the index, and mock clusters keep their ports bound | Sound. The assertions are the same, and an export before the index may get a 503 |
