@@ -23,7 +23,7 @@ from spectrum_watch.protocol.replication import Prepare
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.coordinator.test_scheduler import check_maps
 from tests.peers import COORDINATOR
-from tests.simulator.world import Process
+from tests.simulator.world import UNIX_OFFSET_S, Process
 
 FAST_BAND = replace(BAND, frame_period_ms=10)
 RECEIVER_COUNT = 20
@@ -454,6 +454,24 @@ def test_idle_radios_cause_only_one_long_timeout():
     records = cluster.run_for(3)
     assert {record.status for record in records} == {Status.INSUFFICIENT}
     assert max(map(cluster.get_latency_s, records)) < 1
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_long_frame_waits_for_the_whole_timeout(is_disconnected):
+    cluster = ScriptedCluster(RECEIVER_COUNT, band=replace(BAND, frame_period_ms=500))
+    cluster.run_for(2)
+    frame = cluster.current_frame + 1
+    cluster.run_for(
+        cluster.band.get_start_time(frame + 1) - UNIX_OFFSET_S - cluster.world.now - 0.05
+    )
+    if is_disconnected:
+        cluster.set_connected(range(10))
+    cluster.delays_s = dict.fromkeys(range(10, RECEIVER_COUNT), math.inf)
+    cluster.run_for(0.4)
+    cluster.set_connected(range(RECEIVER_COUNT))
+    cluster.delays_s = {}
+    cluster.run_for(1)
+    check_maps([item for item in cluster.observer.records if item.frame == frame], ((0, 19),))
 
 
 def test_maps_keep_pace_although_the_quorum_needs_a_slow_receiver():

@@ -71,8 +71,9 @@ class OutageTimer:
         self._timed_out = 0
 
     def note_quorum(self, job: Job) -> None:
-        """`job` is the oldest live one."""
-        self._quorum_tick = self.tick_count
+        """`job` is the oldest live one. The next quorum is due a frame period later."""
+        period_s = self._band.frame_period_ms / 1000
+        self._quorum_tick = self.tick_count + round(period_s / self._tick_period_s)
         self._timed_out &= ~job.replies.contributors
         if job.end_time is not None:  # The radios have confirmed the cluster's clock.
             self._clock_offset_s = self._band.get_start_time(job.end_frame) - job.end_time
