@@ -19,7 +19,11 @@ together saturate that machine, so a little steal by its host turns 0.2 s into s
 Four mechanisms made an overload worse, and are fixed: [false demotions](pause-demotes-aggregator.md),
 [old hints](backlog-aged-its-hints.md), [early planning](overload-kept-planning-early.md) and
 [starved simulated radios](simulated-radios-starved.md). The worst runs of 0.4.0 are better than those of 0.3.0, but none was as good
-as its best on `field` links, and 0.2.0 is faster than both. The runs are too few and too noisy to say why.
+as its best on `field` links, and 0.2.0 is faster than both. A later run on a host without steal gave 0.4.0 a p99 of 360 ms,
+against 633 ms for 0.2.0 with 0.9 cores of steal. That is one run each, and does not explain the slow runs with little steal.
+
+Restarting a third of the receivers delayed maps by 2.2 s, against 0.64 s on 0.2.0. A receiver's start now takes twice the CPU: 28 ms for the
+fingerprint that finds copied matrices, and 28 ms for the sketches of its columns' correlations. Both prevent wrong maps, so they stay.
 
 Never extending deadlines gave 435 and 942 ms in one run of 0.3.0, at the price of the match over the whole roster.
 
