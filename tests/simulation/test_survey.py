@@ -160,6 +160,7 @@ def test_quoted_or_padded_cells(tmp_path, quote, separator):
         (format_sweep(()).replace("33333.33", "0"), "line 1: invalid range"),
         (format_sweep((), floor="-inf"), "no row has a finite level"),
         (format_sweep((), floor="0.31623"), "could be linear or in dB"),
+        (format_sweep((), floor="100000000.31623"), "could be linear or in dB"),
     ],
 )
 def test_malformed_survey_names_the_cause(tmp_path, text, message):

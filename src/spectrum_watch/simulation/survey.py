@@ -254,7 +254,7 @@ def _detect_bins(rows: Sequence[_Row], threshold_db: float) -> _Sweep | None:
 def _convert_to_db(levels: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return a sweep's levels in dB. Levels in dB have two decimals, or are mostly negative."""
     finite = levels[np.isfinite(levels)]
-    if (finite < 0).any() or np.allclose(finite, finite.round(2), rtol=1e-9, atol=0):
+    if (finite < 0).any() or np.allclose(finite, finite.round(2), rtol=0, atol=1e-9):
         return levels
     if (median := np.median(finite)) >= MAX_LINEAR_MEDIAN:
         raise InputError(
