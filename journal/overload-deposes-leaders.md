@@ -29,7 +29,8 @@ Two of those six still bypassed an aggregator, as did one run at 800 receivers. 
 - The rule for [cut-off aggregators](aggregator-cut-off-from-receivers.md) ignored the overload, in which one aggregator's receivers can
   stall before the others'. During an overload it now needs [more polls](cut-off-aggregator-with-queueing-links.md), by the same factor.
 
-Afterwards, six overloads of 48 receivers and two of 300 demoted none. The run at 800 has not been repeated, so its expected failure stays.
+Afterwards, six overloads of 48 receivers, two of 300 and two of 800 demoted none. Those at 800 had a faster host than the failed run.
+The `overload` schedule remains the check at full size.
 
 **Cost.** On a host with a slowdown of S > 2, a frozen leader or aggregator is given up 75 ms × (S − 2) later, at
 most 2.25 s. A closed connection is still noticed at once.

@@ -392,6 +392,17 @@ def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(slowdo
     assert cluster.observer.status.slow_aggregators == expected
 
 
+@pytest.mark.xfail(strict=True, reason="journal/second-cut-off-aggregator.md")
+def test_cut_off_aggregator_hands_over_to_one_that_has_just_healed(cluster):
+    first, second = (cluster.world.processes[NodeId(Role.AGGREGATOR, n)].machine for n in (0, 1))
+    first.link_delay_s = math.inf
+    cluster.run_for(1)
+    first.link_delay_s = 0
+    cluster.run_for(1)
+    second.link_delay_s = math.inf
+    check_maps(cluster.run_for(3), ((0, 19),))
+
+
 def test_stalled_receivers_of_every_aggregator_demote_none(cluster):
     cluster.delays_s = dict.fromkeys(range(14), math.inf)
     cluster.run_for(2)
