@@ -392,7 +392,6 @@ def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(slowdo
     assert cluster.observer.status.slow_aggregators == expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/second-cut-off-aggregator.md")
 def test_cut_off_aggregator_hands_over_to_one_that_has_just_healed(cluster):
     first, second = (cluster.world.processes[NodeId(Role.AGGREGATOR, n)].machine for n in (0, 1))
     first.link_delay_s = math.inf
@@ -401,6 +400,16 @@ def test_cut_off_aggregator_hands_over_to_one_that_has_just_healed(cluster):
     cluster.run_for(1)
     second.link_delay_s = math.inf
     check_maps(cluster.run_for(3), ((0, 19),))
+
+
+def test_aggregator_that_is_still_cut_off_does_not_replace_a_second_one(cluster):
+    first, second = (cluster.world.processes[NodeId(Role.AGGREGATOR, n)].machine for n in (0, 1))
+    first.link_delay_s = math.inf
+    cluster.run_for(1)
+    second.link_delay_s = math.inf
+    for _ in range(20):
+        cluster.run_for(0.1)
+        assert cluster.observer.status.slow_aggregators == [0]
 
 
 def test_stalled_receivers_of_every_aggregator_demote_none(cluster):

@@ -67,6 +67,8 @@ class _AggregatorView:
     receiver_queueing_s: float | None = None
     timeout_factor: float = 1.0
     demoted_until: float | None = None
+    is_healed: bool = False
+    """It is still demoted, but was responsive and not slow at the latest poll."""
 
 
 class Routing:
@@ -136,6 +138,8 @@ class Routing:
             is_slow = view.cut_off_count >= RECURRENCE_COUNT or excess_s > contention_delay_s
             # Queues at the receivers or on their links do not single out one aggregator.
             is_cut_off = view.cut_off_count >= factor * RECURRENCE_COUNT
+            if is_cut_off and free_count <= 0 and view.demoted_until is None:
+                free_count += self._promote_healed_aggregator()
             may_demote = free_count > 0 and (is_cut_off or not is_overloaded)
             if is_slow and (may_demote or view.demoted_until is not None):
                 if view.demoted_until is None:
@@ -143,6 +147,7 @@ class Routing:
                 view.demoted_until = now + DEMOTION_S
             elif view.demoted_until is not None and now >= view.demoted_until:
                 view.demoted_until, self._is_stale = None, True
+            view.is_healed = view.demoted_until is not None and view.is_responsive and not is_slow
             view.unanswered_since = min(view.unanswered_since, now)
         samples_s = [v.receiver_queueing_s for v in self._views.values() if v.receiver_queueing_s]
         self.pacing.add_sample(median_low(samples_s or [0]), now)
@@ -214,13 +219,21 @@ class Routing:
         view.stalled_fraction = (view.stalled & receivers).bit_count() / max(
             receivers.bit_count(), 1
         )
-        busy = [item for node, item in self._views.items() if self.assignments.get(node)]
-        usual_fraction = median_low([item.stalled_fraction for item in busy] or [1])
+        peers = [v for node, v in self._views.items() if self.assignments.get(node) or v.is_healed]
+        usual_fraction = median_low([item.stalled_fraction for item in peers] or [1])
         is_cut_off = (
             view.stalled_fraction > MAX_STALLED_FRACTION
             and usual_fraction <= MAX_PEER_STALLED_FRACTION
         )
         view.cut_off_count = view.cut_off_count + 1 if is_cut_off else 0
+
+    def _promote_healed_aggregator(self) -> bool:
+        """End one healed aggregator's demotion early, and return whether there was one."""
+        for view in self._views.values():
+            if view.is_healed:
+                view.demoted_until, view.is_healed, self._is_stale = None, False, True
+                return True
+        return False
 
     def _lose_routes(self, aggregator: NodeId, receivers: int) -> None:
         self._lost_routes[aggregator] = self._lost_routes.get(aggregator, 0) | receivers
