@@ -26,8 +26,7 @@ one log epoch now counts as saved.
 **Cost.** Reading a stored block takes one more round trip between holders, and waits for a majority
 for [up to 1 s](slow-peers-delayed-block-reads.md). A holder without any peer serves old maps only once its scrub has ended.
 
-**Remaining.** A holder that has finished its scrub and reaches no other holder
-[notices only edits through SQLite](isolated-holder-served-edited-blocks.md). Records appended to one disk are still [adopted at a cold start](edited-backup-signed.md),
+**Remaining.** Records appended to one disk are still [adopted at a cold start](edited-backup-signed.md),
 unsigned: they displace nothing, and look like records that two other disks have lost.
 
 **Tests.** `tests/replication/test_edited_disks.py`.

@@ -14,9 +14,7 @@ scrub no longer counts and starts again. Without a valid scrub, only a majority 
 **Cost.** One more statement per block read. While no majority replies, a restarted holder serves old maps only after
 its scrub, even if one peer agrees.
 
-**Remaining.** Bytes that are written into the open file without SQLite do not change `data_version`. Such an edit is
-noticed by any peer that replies, and by the daily scrub. A digest of each block in memory would cover it, but would
-grow by 49 MB a year, and whoever can write that file as the holder's user can also replace the program.
+`data_version` missed [direct writes](isolated-holder-missed-direct-writes.md), and digests have replaced it.
 
 **Tests.** `test_holder_without_peers_verifies_its_blocks_again_after_an_edit` and
 `test_two_edited_holders_do_not_confirm_each_other_while_the_others_are_frozen`.

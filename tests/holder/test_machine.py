@@ -328,7 +328,7 @@ def test_holder_without_peers_verifies_its_blocks_again_after_an_edit(tmp_path, 
     ]
     with closing(SqliteStore(tmp_path / DATABASE_NAME, GENESIS)) as editor:
         editor.write(editor.load()[0], blocks, [])
-    assert driver.exchange(GATEWAY, read) == [Segment(1, b"", [])]
+    assert driver.exchange(GATEWAY, read) == ([Segment(1, b"", [])] if is_forged else expected)
     for _ in range(4):
         driver.exchange(LEADER)
     assert driver.holder.counters["corrupt_databases"] == is_forged

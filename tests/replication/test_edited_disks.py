@@ -137,6 +137,27 @@ def test_holder_without_peers_serves_blocks_only_after_its_scrub(
     assert bool(read_records(cluster, holder, cluster.configuration.first_frame)) == is_served
 
 
+def test_holder_without_peers_serves_no_block_that_changed_after_its_scrub(cluster, monkeypatch):
+    """`forge_blocks` changes the disk without a transaction, as a direct write to the file does."""
+    monkeypatch.setattr(checked_reader, "SCRUB_BLOCK_INTERVAL_S", 0.02)
+    holder, *peers = cluster.holders
+    cluster.inject_fault(holder, "crash", 0.01)
+    cluster.world.run_for(2)
+    for peer in peers:
+        peer.stop()
+    block = sorted(holder.store.image.blocks.values())[2]
+    assert read_records(cluster, holder, block.start.frame) == decode_block(block)
+    assert not read_records(cluster, holder, forge_blocks(holder))
+
+
+def test_holder_without_peers_serves_every_block_that_it_wrote_after_its_scrub(cluster):
+    holder, *peers = cluster.holders
+    for peer in peers:
+        peer.stop()
+    for block in holder.store.image.blocks.values():
+        assert read_records(cluster, holder, block.start.frame) == decode_block(block)
+
+
 def test_two_edited_holders_do_not_confirm_each_other_while_the_others_are_frozen(cluster):
     for holder in cluster.holders[:2]:
         cluster.inject_fault(holder, "crash", 0.01)

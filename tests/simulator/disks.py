@@ -57,8 +57,9 @@ class MemoryStore:
         self._check_integrity()
         return self.image.blocks[max(key for key in self.image.blocks if key <= frame)]
 
-    def count_external_writes(self):
-        return 0
+    def list_block_ends(self, frames):
+        self._check_integrity()
+        return [block.end for key, block in self.image.blocks.items() if key in frames]
 
     def quarantine_database(self):
         self.image, self.is_corrupt = self.empty_image, False

@@ -24,8 +24,8 @@ REPLY_TIMEOUT_S = 1.0
 class HeldSegment(NamedTuple):
     reader: NodeId
     segment: Segment
-    needs_match: bool
-    """If False, the segment is also sent without a majority, unless a peer contradicts it."""
+    is_verified: Callable[[], bool]
+    """Decides whether the segment is sent if it has neither a majority nor a contradiction."""
     deadline: float
     """From then on, a peer that has not replied counts as one that cannot tell."""
 
@@ -104,6 +104,6 @@ class BlockChecks:
             self.disputed = position
         elif has_majority and self.disputed == position:
             self.disputed = None
-        for reader, segment, needs_match, _ in check.segments:
-            is_declined = is_disputed or (needs_match and not has_majority)
+        for reader, segment, is_verified, _ in check.segments:
+            is_declined = is_disputed or not (has_majority or is_verified())
             self._send(reader, Segment(segment.request_id, b"", []) if is_declined else segment)

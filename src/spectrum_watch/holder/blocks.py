@@ -6,6 +6,7 @@ table per plane instead of one for the mixture.
 """
 
 from contextlib import suppress
+from functools import reduce
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -14,7 +15,7 @@ import numpy as np
 import zstandard
 from msgspec import Raw
 
-from spectrum_watch.protocol.records import extend_hash
+from spectrum_watch.protocol.records import decode_record, extend_hash
 from spectrum_watch.protocol.replication import Position
 
 BLOCK_RECORD_COUNT = 512
@@ -65,6 +66,13 @@ def count_block_records(records: list[bytes]) -> int:
     """Return how many of the first `records` fit in one block."""
     sizes = accumulate(map(len, records[:-1]))
     return min(len(records), 1 + sum(size <= MAX_BLOCK_BYTES for size in sizes))
+
+
+def compute_bounds(previous_hash: bytes, records: list[bytes]) -> tuple[Position, Position]:
+    """Return the start and end positions of consecutive `records`."""
+    start = Position(decode_record(records[0]).frame, previous_hash)
+    end_hash = reduce(extend_hash, records, previous_hash)
+    return start, Position(decode_record(records[-1]).end_frame, end_hash)
 
 
 def encode_block(start: Position, end: Position, records: list[bytes]) -> Block:

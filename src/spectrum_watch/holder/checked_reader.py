@@ -6,11 +6,11 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, DamagedBlockError
+from spectrum_watch.holder.block_digests import BlockDigests
+from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, DamagedBlockError, compute_bounds
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
-from spectrum_watch.holder.store import StoreError
-from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.holder.store import CorruptStoreError, StoreError
 from spectrum_watch.protocol.replication import Position
 
 SCRUB_BLOCK_INTERVAL_S = 0.02
@@ -26,12 +26,6 @@ class CheckedReader:
     def __init__(
         self, log: HolderLog, fetcher: Fetcher, first_frame: int, counters: Counter[str]
     ) -> None:
-        self.is_scrubbed = False
-        """A pass has shown that every block leads to the records in memory.
-
-        `read_saved` resets it after reading a block that another program may have edited since.
-        """
-        self._external_write_count = 0
         self._log = log
         self._fetcher = fetcher
         self._first_frame = first_frame
@@ -39,7 +33,11 @@ class CheckedReader:
         self._read_error: str | None = None
         self._scrub_error: str | None = None
         """The latest read error of the current or last pass."""
-        self._scrub_frame, self._scrub_time = first_frame, -math.inf
+        self._restart_verification()
+
+    def _restart_verification(self) -> None:
+        self._digests = BlockDigests(self._first_frame)
+        self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
 
     @property
     def error(self) -> str | None:
@@ -48,10 +46,7 @@ class CheckedReader:
     def read_saved(self, frame: int) -> tuple[bytes, list[bytes]]:
         if frame >= self._first_frame:
             with self._handle_errors():
-                result = self._log.read_saved(frame)
-                if self._log.is_in_block(frame):
-                    self._check_external_writes()
-                return result
+                return self._log.read_saved(frame)
         return b"", []
 
     def match_position(self, position: Position) -> bool | None:
@@ -67,28 +62,39 @@ class CheckedReader:
         self._scrub_time = now + SCRUB_BLOCK_INTERVAL_S
         if self._scrub_frame >= self._log.window.start.frame:
             self._counters["completed_scrubs"] += self._scrub_error is None
-            self.is_scrubbed |= self._scrub_error is None
             interval_s = SCRUB_RETRY_INTERVAL_S if self._scrub_error else SCRUB_PASS_INTERVAL_S
             self._scrub_frame, self._scrub_time = self._first_frame, now + interval_s
             return
         if self._scrub_frame == self._first_frame:
             self._scrub_error = None
-        records = self.read_saved(self._scrub_frame)[1]
-        if self._scrub_time == -math.inf:
-            return  # The pass has restarted.
+        previous_hash, records = self.read_saved(self._scrub_frame)
         if records:
-            self._scrub_frame = decode_record(records[-1]).end_frame
+            start, end = compute_bounds(previous_hash, records)
+            self.add_verified_block(start, end)
+            self._scrub_frame = end.frame
         elif self._read_error:  # The block's end is unknown.
             self._scrub_error = self._read_error
             self._scrub_frame += BLOCK_RECORD_COUNT
 
-    def _check_external_writes(self) -> None:
-        count = self._log.count_external_writes()
-        if count != self._external_write_count:
-            logger.warning("another program wrote to the database; verifying every block again")
-            self.is_scrubbed = False
-            self._scrub_frame, self._scrub_time = self._first_frame, -math.inf
-        self._external_write_count = count
+    def add_verified_block(self, start: Position, end: Position) -> None:
+        self._digests.add_block(start, end)
+
+    def is_verified_block(self, start: Position, end: Position) -> bool:
+        """Return whether this is a verified block, and those lead to the records in memory.
+
+        It raises nothing, and restarts the scrub if the file has changed since it was verified.
+        """
+        if self._digests.end != self._log.window.start:
+            return False
+        try:
+            ends = self._log.get_block_ends(self._digests.get_group_frames(start.frame))
+        except (StoreError, CorruptStoreError):
+            return False  # The next read or scrub of that header reports the fault.
+        if end in ends and self._digests.match_group(start.frame, ends):
+            return True
+        logger.warning("a block near frame %d has changed; verifying every block", start.frame)
+        self._restart_verification()
+        return False
 
     @contextmanager
     def _handle_errors(self) -> Iterator[None]:

@@ -92,8 +92,10 @@ class HolderLog:
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False
 
-    def count_external_writes(self) -> int:
-        return self._store.count_external_writes()
+    def get_block_ends(self, frames: range) -> set[Position]:
+        """Return the ends of the blocks that start in `frames`, including the unwritten ones."""
+        unwritten = {block.end for block in self._unwritten_blocks if block.start.frame in frames}
+        return unwritten.union(self._store.list_block_ends(frames))
 
     def is_in_block(self, frame: int) -> bool:
         return frame < self._stored_start_frame

@@ -14,7 +14,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable
-from functools import reduce
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.block_checks import REPLY_TIMEOUT_S, BlockChecks, HeldSegment
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT
+from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, compute_bounds
 from spectrum_watch.holder.checked_reader import CheckedReader
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
@@ -38,7 +38,6 @@ from spectrum_watch.protocol.reads import (
     Segment,
     Subscribe,
 )
-from spectrum_watch.protocol.records import decode_record, extend_hash
 from spectrum_watch.protocol.replication import (
     MAX_WRITE_DURATION_S,
     NO_EPOCH,
@@ -224,7 +223,7 @@ class Holder(StateMachine):
         if self.log.window.end != end:
             self.acceptor.computed_from_frame = None
         self._publish()
-        while self.log.compact(self._retained_count):
+        while self._compact_log():
             pass  # Before the write, so that fetched records are written only once.
 
     def advance(self, now: float) -> float:
@@ -291,13 +290,19 @@ class Holder(StateMachine):
 
     def _do_background_step(self, now: float) -> None:
         self._background_deadline = now + MAX_BACKGROUND_DELAY_S
-        if self._write_error is None and self.log.compact(self._retained_count):
+        if self._write_error is None and self._compact_log():
             return
         if self._reads:
             self._answer_read(*self._reads[0], now)
             self._reads.popleft()
         elif not self.recovering:
             self._reader.scrub_due_block(now)
+
+    def _compact_log(self) -> bool:
+        start = self.log.window.start
+        if is_compacted := self.log.compact(self._retained_count):
+            self._reader.add_verified_block(start, self.log.window.start)
+        return is_compacted
 
     # Coordinators.
 
@@ -396,10 +401,9 @@ class Holder(StateMachine):
         if is_holder or not (records and self.log.is_in_block(request.frame)):
             self.send(peer, segment)
             return
-        end_hash = reduce(extend_hash, records, previous_hash)
-        end = Position(decode_record(records[-1]).end_frame, end_hash)
-        held = HeldSegment(peer, segment, not reader.is_scrubbed, now + REPLY_TIMEOUT_S)
-        self._check_position(end, held)
+        start, end = compute_bounds(previous_hash, records)
+        is_verified = partial(reader.is_verified_block, start, end)
+        self._check_position(end, HeldSegment(peer, segment, is_verified, now + REPLY_TIMEOUT_S))
 
     def _check_position(self, position: Position, held: HeldSegment | None = None) -> None:
         peers = [peer for peer in self._peers if peer in self._connected]

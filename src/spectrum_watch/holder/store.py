@@ -97,8 +97,8 @@ class Store(Protocol):
     def read_block(self, frame: int) -> Block:
         """Return the block with `frame`, which precedes the stored `start`."""
 
-    def count_external_writes(self) -> int:
-        """Return a number that increases once another connection has written to the database."""
+    def list_block_ends(self, frames: range) -> list[Position]:
+        """Return the end positions in the headers of the blocks that start in `frames`."""
 
     def quarantine_database(self) -> None:
         """Move the database out of use, so that `load` starts an empty one."""
@@ -123,9 +123,6 @@ class SqliteStore:
         self._connection: sqlite3.Connection | None = None
         self._is_fallback = False
         """Whether `_connection` is from `_connect_without_writing`."""
-        self._data_version: int | None = None
-        """SQLite's counter of other connections' commits. An error can also change it."""
-        self._external_write_count = 0
         self._scan_descriptors: dict[Path, int] = {}
         """They stay open, because closing one would release SQLite's POSIX locks on its file."""
         self._unreadable_chunk: tuple[int, int] | None = None
@@ -134,7 +131,7 @@ class SqliteStore:
         """Release every descriptor. The next operation opens the database again."""
         if self._connection is not None:
             self._connection.close()
-            self._connection = self._data_version = None
+            self._connection = None
         for descriptor in self._scan_descriptors.values():
             os.close(descriptor)
         self._scan_descriptors, self._unreadable_chunk = {}, None
@@ -154,15 +151,11 @@ class SqliteStore:
         with self._translate_errors():
             return int(self._open_connection().execute("SELECT count(*) FROM blocks").fetchone()[0])
 
-    def count_external_writes(self) -> int:
-        self._run_operation(self._update_data_version)
-        return self._external_write_count
-
-    def _update_data_version(self) -> None:
+    def list_block_ends(self, frames: range) -> list[Position]:
+        query = "SELECT header FROM blocks WHERE frame >= ? AND frame < ?"
         with self._translate_errors():
-            (version,) = self._open_connection().execute("PRAGMA data_version").fetchone()
-        self._external_write_count += self._data_version not in (None, version)
-        self._data_version = version
+            rows = self._open_connection().execute(query, (frames.start, frames.stop)).fetchall()
+        return [_decode_block_header(header)[1] for (header,) in rows]
 
     def import_database(self, source: Path) -> None:
         """Fill this new database with one snapshot of the rows of `source`, and close it.
@@ -344,8 +337,6 @@ class SqliteStore:
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
             connection.execute("REPLACE INTO state VALUES (0, ?)", (self._encode_state(state),))
             connection.execute("REPLACE INTO seal VALUES (0, ?)", (state.seal,))
-            if self._data_version is None:
-                self._update_data_version()
         self._needs_upgrade = False
 
     def _read_block(self, frame: int) -> Block:
@@ -374,7 +365,7 @@ class SqliteStore:
 
     def quarantine_database(self) -> None:
         self.close()
-        self._needs_upgrade, self._external_write_count = True, 0
+        self._needs_upgrade = True
         with self._translate_errors():
             directory = Path(tempfile.mkdtemp(prefix=QUARANTINE_PREFIX, dir=self._path.parent))
             # The write-ahead log moves first: it must never meet a new database.
@@ -417,7 +408,6 @@ class SqliteStore:
                 sqlite3.SQLITE_ERROR,
                 sqlite3.SQLITE_CONSTRAINT,
             )
-            self._data_version = None
             if code in (sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CANTOPEN):
                 self.close()  # A connection that opened a file read-only never writes to it.
             raise (CorruptStoreError if is_corrupt else StoreError)(str(error)) from None
