@@ -368,6 +368,8 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
         ("Päättymispäivä", ["9999-12-31", ""]),
         ("Next inspection", ["2020-12-31", "2098-12-31"]),
         ("Fee due", ["2098-12-31"]),
+        ("Rollout date", ["2098-12-31"]),
+        ("Deleted", ["1900-01-01", "1899-12-30", "0001-01-01 00:00:00"]),
         ("Asiakas", ["20981231", "20981299x"]),
         ("Asiakas", [str(number) for number in range(20981200, 20981300)]),
         ("Customer ID", ["20981231"]),
@@ -379,6 +381,11 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
 )
 def test_unknown_column_that_ends_no_licence_is_ignored(name, texts):
     assert len(parse_licences(format_date_column(name, texts))) == len(texts)
+
+
+def test_holder_that_resembles_a_date_is_refused_with_both_remedies():
+    with pytest.raises(InputError, match=r"a date or a name.*'valid until' or 'holder'"):
+        parse_licences(b"id,f MHz,Licensed to\nA,1,3 Telecom 2000\n")
 
 
 def test_period_with_an_ambiguous_date_that_repeats_the_end_is_ignored():

@@ -96,6 +96,12 @@ def test_positive_levels_with_rounding_errors_are_in_db(tmp_path):
     assert list_channels(parse_survey(tmp_path, text)) == [[31]]
 
 
+@pytest.mark.parametrize("exponent", [-4, -12, -18, -30])
+def test_linear_levels_are_converted_at_any_scale(tmp_path, exponent):
+    text = format_sweep({31}, floor=f"1.25e{exponent}").replace("-15.00", f"125e{exponent}")
+    assert list_channels(parse_survey(tmp_path, text)) == [[31]]
+
+
 def test_interrupted_linear_capture_adds_no_signal(tmp_path):
     row = format_soapy_row(125, is_linear=True)
     for length in range(len(row) - 40, len(row)):

@@ -37,6 +37,8 @@ _PERIOD = re.compile(r".*(?:19|20)\d\d.*?(?: to | - |\N{EN DASH}|\.\.|-(?=\d{4}$
 _NEGATED_STATUS = re.compile(r"\b(not|no longer) (active|valid|current|in force)\b")
 _MIN_SHORT_YEARS = {"start": 1969, "end": 2000}
 """A start in `98` is 1998, but an end in `99` is the usual "never"."""
+_MAX_PLACEHOLDER_YEAR = 1900
+"""Databases and spreadsheets export an empty date as their epoch, such as 1900-01-01."""
 
 
 class RowReading(NamedTuple):
@@ -60,6 +62,10 @@ def _separate_words(column_name: str) -> str:
     return re.sub(r"[\W_]+|(?<=[a-z])(?=[A-Z])", " ", column_name).lower().strip()
 
 
+def _may_be_holder(column_name: str, text: str) -> bool:
+    return _separate_words(column_name).endswith("ed to") and has_non_date_word(text)
+
+
 @lru_cache(maxsize=65_536)
 def _list_dates(column_name: str, text: str) -> list[tuple[datetime, datetime]]:
     if (meaning := infer_meaning(column_name)) == "period" and (match := _PERIOD.fullmatch(text)):
@@ -67,10 +73,10 @@ def _list_dates(column_name: str, text: str) -> list[tuple[datetime, datetime]]:
     if meaning not in _MIN_SHORT_YEARS:
         return []
     words = _separate_words(column_name)
-    is_holder = words.endswith("ed to") and has_non_date_word(text)
-    is_holder = is_holder and not _WRITTEN_DATE.fullmatch(text)
+    is_holder = _may_be_holder(column_name, text) and not _WRITTEN_DATE.fullmatch(text)
     reads_numbers = not (is_holder or _NON_DATE_NAME.match(words))
-    return list_possible_dates(text, _MIN_SHORT_YEARS[meaning], reads_numbers)
+    dates = list_possible_dates(text, _MIN_SHORT_YEARS[meaning], reads_numbers)
+    return [item for item in dates if item[0].year > _MAX_PLACEHOLDER_YEAR]
 
 
 def describe_conflict(column_name: str, text: str, reading: RowReading) -> str | None:
@@ -92,6 +98,8 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
     ):
         field = "status"
     elif meaning != "start" and any(not reading.end or end < reading.end for _, end in dates):
+        if _may_be_holder(column_name, text):
+            return "could be a date or a name; rename the column to 'valid until' or 'holder'"
         field = "valid until"
     elif meaning == "start" and any(start > reading.start for start, _ in dates):
         field = "valid from"

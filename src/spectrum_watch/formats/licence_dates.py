@@ -18,7 +18,7 @@ _DIGIT = re.compile(r"\d")
 # Names of scheduled events that end no licence, and of numbers that can resemble a date.
 _OTHER_MEANING = re.compile(
     "next|due|deadline|review|inspect|audit|calibrat|maint|fee|pay|paid|invoice|bill|renew"
-    "|anniversary|remind|report|build|construct|plan|birth|phone|number|serial"
+    "|anniversary|remind|report|build|construct|plan|roll.?out|launch|birth|phone|number|serial"
     r"|(?<![^\W_])(id|no|nr|code|ref|reference|version)\.?$",
     re.IGNORECASE,
 )
@@ -66,5 +66,6 @@ class UnknownDateColumns:
                     cell = Cell(first_lines[text], self._names[position][:80], text, None)
                     raise cell.create_error(
                         "may limit the licence: its column is not recognized, and has dates in the "
-                        "future; rename the column to 'valid until', or delete it"
+                        "future; rename the column to 'valid until' if they end licences, and "
+                        "otherwise delete it"
                     )

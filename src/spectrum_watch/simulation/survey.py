@@ -254,12 +254,13 @@ def _detect_bins(rows: Sequence[_Row], threshold_db: float) -> _Sweep | None:
 def _convert_to_db(levels: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return a sweep's levels in dB. Levels in dB have two decimals, or are mostly negative."""
     finite = levels[np.isfinite(levels)]
-    if (finite < 0).any() or np.allclose(finite, finite.round(2), rtol=0, atol=1e-9):
+    tolerance = 1e-9 * min(finite.max(initial=0), 1)  # Linear levels can all be below 1e-9.
+    if (finite < 0).any() or np.allclose(finite, finite.round(2), rtol=0, atol=tolerance):
         return levels
     if (median := np.median(finite)) >= MAX_LINEAR_MEDIAN:
         raise InputError(
             f"a sweep's levels (median {median:g}) could be linear or in dB: none is negative, and "
-            "some have over two decimals; write them in dB, with two decimals"
+            "some have over two decimals; convert linear levels to dB, and round to two decimals"
         )
     with np.errstate(divide="ignore", invalid="ignore"):
         return 10 * np.log10(levels)
