@@ -354,6 +354,17 @@ def format_date_column(name, texts):
         ["20981231", "00000000", "99999999", "20980231"],
         ["2098-12-31T00:00:00Z"],
         ["31-Dec-20", "31-Dec-55"],
+        ["31.12.2020", "31.12.2098", "0", "0", "0"],
+        ["31.12.2020", "31.12.2098 (jatkettu)", "31.12.2098"],
+        ["31.12.2020 r.", "31.12.2098 r."],
+        ["2020. 12. 31.", "2098. 12. 31."],
+        ["2020年12月31日", "2098年12月31日"],
+        ["01.01.2010 - 31.12.2020", "01.01.2020-31.12.2098"],
+        ["2010-01-01 to 2020-12-31", "2020-01-01 to 2098-12-31"],
+        pytest.param(
+            ["31-12-20", "31-12-55"],
+            marks=pytest.mark.xfail(strict=True, reason="the year can be first or last"),
+        ),
     ],
 )
 def test_unknown_column_with_a_future_date_is_refused(texts):
@@ -376,6 +387,7 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
         ("SITE_CODE", ["20981231"]),
         ("File ref.", ["2098/01/02"]),
         ("Huomautus", ["Tarkastus 2098-12-31"]),
+        ("Huomautus", ["2098-12-31", "Masto 2", "2098-12-31 tarkastus"]),
         ("Tarkastus;valid until", ["2098-12-31;2099-12-31"]),
     ],
 )

@@ -4,16 +4,22 @@ The dates of past events, such as an issue or an amendment, are never in the fut
 """
 
 import re
+from collections import Counter
 from datetime import datetime, timedelta
 
 from spectrum_watch.formats.cells import Cell, list_possible_dates
 
-_DATE = re.compile(
-    r"(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d"
-    r"|(?:19|20|99|00)\d{6}|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4})"
-    r"\.?(?:,?[t ]\d\d?[:.]\d\d.*)?",
+_DATE = (
+    r"\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d"
+    r"|(?:19|20|99|00)\d{6}|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4}"
+)
+# A date, or the end of a period. An abbreviation for "year" or a time of day can follow it.
+_DATE_CELL = re.compile(
+    rf"(?:(?:{_DATE})(?: ?[-\u2013] ?| \w{{1,5}} ))?({_DATE})"
+    r"(?: ?[^\W\d]\.|\.?)(?:,?[t ]\d\d?[:.]\d\d.*)?",
     re.IGNORECASE,
 )
+_YEAR_FIRST = re.compile(r"(\d{4})(?:\. |[年년] ?)(\d\d?)(?:\. |[月월] ?)(\d\d?)[日일]?")
 _DIGIT = re.compile(r"\d")
 # Names of scheduled events that end no licence, and of numbers that can resemble a date.
 _OTHER_MEANING = re.compile(
@@ -29,7 +35,7 @@ _MIN_PERPETUAL_YEAR = 2999
 
 
 class UnknownDateColumns:
-    """Collects the ignored columns in which every cell that has a digit looks like a date."""
+    """Collects the ignored columns in which most cells that have a digit look like a date."""
 
     def __init__(self, names: dict[int, str]) -> None:
         """`names` are by position."""
@@ -37,13 +43,17 @@ class UnknownDateColumns:
         self._first_lines: dict[int, dict[str, int]] = {
             position: {} for position, name in names.items() if not _OTHER_MEANING.search(name)
         }
+        self._date_surpluses: Counter[int] = Counter()
+        """By position, the number of dates less that of other cells with a digit."""
 
     def add_row(self, line: int, row: list[str]) -> None:
         for position in [item for item in self._first_lines if _DIGIT.search(row[item])]:
-            if match := _DATE.fullmatch(row[position].strip()):
+            text = _YEAR_FIRST.sub(r"\1-\2-\3", row[position].strip())
+            if match := _DATE_CELL.fullmatch(text):
                 self._first_lines[position].setdefault(match[1], line)
-            else:
-                del self._first_lines[position]
+                self._date_surpluses[position] += 1
+            elif not _PLACEHOLDER.fullmatch(text):
+                self._date_surpluses[position] -= 1
 
     def check_end_dates(self, now: datetime) -> None:
         """Refuse a column that has a date after `now`, unless its only dates mean "never".
@@ -52,6 +62,8 @@ class UnknownDateColumns:
         """
         min_short_year = now.year + _MAX_SHORT_YEAR_LEAD - 99
         for position, first_lines in self._first_lines.items():
+            if self._date_surpluses[position] <= 0:
+                continue
             starts = {
                 text: min(dates)[0]
                 for text in first_lines
