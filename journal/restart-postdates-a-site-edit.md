@@ -1,18 +1,22 @@
-# A gateway's restart gives an earlier site edit a later time (open)
+# A gateway's restart gave an earlier site edit a later time
 
 **Found by.** A developer (a model), and reproduced by an independent tester (a model).
 
 **Symptom.** While no change could be saved, gateway 1's file moved receiver 0, gateway 0's file moved it elsewhere, and gateway 1's file
 moved receiver 1. Gateway 1 was then killed. After its restart, its earlier edit of receiver 0 won. Without the kill, it lost.
 
-**Cause.** The times of unsaved edits are only in memory. A start has one list, with the file's last modification time.
+**Cause.** The times of unsaved edits were only in memory. A start had one list, with the file's last modification time.
 
-**Why it is open.** Had gateway 1 made both edits at the later time, its file, that file's time and the log would be identical, and its
-edit would have to win. So no rule over them orders both cases correctly. For edits made while the gateway is stopped, nothing else exists.
-For a killed gateway, a queue of edits on its disk would do, but that is a new stored format and was not built. A queue that outlives
-its edits, as on a read-only or restored disk, would also revert sites.
+**Fix.** `site-edits.json` in the gateway's data directory has each edited entry and its time. The list at a start carries the times of
+the entries that `cluster.toml` still has (`entry_edit_frames`).
 
-**Repair.** Put the correct site into a running gateway's file.
+**Rejected.** A stored queue of whole lists would revert sites if it outlived its edits, as on a read-only or restored disk.
 
-**Test.** One case of `test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one` in `tests/gateway/test_site_edits.py` is
-expected to fail.
+**Cost.** Attachments have version 5. The file is not synced, so a power loss right after an edit can lose its time.
+
+**Open.** Edits made while the gateway is stopped share the file's last modification time. Had both been made at that time, the file and
+the log would be identical, and the edit would have to win. So no rule orders both cases correctly. To repair it, put the correct
+site into a running gateway's file.
+
+**Tests.** `test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one` and the two after it, in `tests/gateway/test_site_edits.py`.
+Its case with a stopped gateway is expected to fail.

@@ -206,7 +206,7 @@ def compute_codes(site, seed):
     return 200 - 70 * np.log10(np.hypot(*points_km.T)) + shadowing
 
 
-@pytest.mark.parametrize(("version", "is_ongoing"), [(3, True), (4, False)])
+@pytest.mark.parametrize(("version", "is_ongoing"), [(3, True), (4, False), (5, False)])
 @pytest.mark.parametrize("site", [(0, 0), (-1, -1)], ids=["near", "without_position"])
 def test_violation_ends_when_its_levels_are_gone(tmp_path, site, version, is_ongoing):
     """Logs of release 0.4.0, whose attachments have version 3, keep their incidents."""
@@ -235,7 +235,7 @@ def test_violation_continues_through_reports_without_a_position(tmp_path, change
 
 @pytest.mark.parametrize(
     "power_drop",
-    [0, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="it resembles a departure"))],
+    [0, 20, 40, pytest.param(70, marks=pytest.mark.xfail(strict=True, reason="it is inaudible"))],
 )
 def test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once(tmp_path, power_drop):
     log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
@@ -243,6 +243,28 @@ def test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once(tmp_
     for item in [codes, mixed, codes]:
         add_levels_window(log, item)
     assert len(list_alerts(build_index(log, tmp_path))) == 1
+
+
+def test_masked_violation_ends_when_the_violator_stops(tmp_path):
+    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
+    licensee = compute_codes(LICENSED_SITE, 2) - 20
+    for item in [codes, *[np.maximum(codes - 20, licensee)] * 12]:
+        add_levels_window(log, item)
+    stop_frame = log.end_frame
+    for _ in range(12):
+        add_levels_window(log, licensee)
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert not incident["ongoing"] and 0 <= incident["end_frame"] - stop_frame <= 101
+
+
+def test_log_of_release_0_5_0_keeps_the_second_alert_of_a_masked_violator(tmp_path):
+    log, codes = MemoryLog(locate_receivers(create_configuration())), compute_codes(OTHER_SITE, 1)
+    log.append(
+        attachments=[compress(msgspec.msgpack.encode(Attachment(4, b"masked", licences=[LOCAL])))]
+    )
+    for item in [codes, np.maximum(codes - 40, compute_codes(LICENSED_SITE, 2) - 20), codes]:
+        add_levels_window(log, item)
+    assert len(list_alerts(build_index(log, tmp_path))) == 2
 
 
 def test_covered_position_of_the_violator_itself_raises_no_second_alert(tmp_path):

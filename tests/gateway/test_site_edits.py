@@ -20,7 +20,8 @@ from spectrum_watch.gateway.history.changes import (
     encode_attachment,
 )
 from spectrum_watch.gateway.history.database import compress, open_snapshot
-from spectrum_watch.gateway.history.sites import read_site_history
+from spectrum_watch.gateway.history.sites import SiteChange, SiteHistory, read_site_history
+from spectrum_watch.gateway.site_edit_times import FILE_NAME, SiteEditTimes
 from spectrum_watch.gateway.site_publisher import SitePublisher
 from tests.gateway.mock_cluster import (
     BAND,
@@ -31,6 +32,8 @@ from tests.gateway.mock_cluster import (
     wait_until,
 )
 from tests.gateway.test_history import build_index
+
+START_TIME = BAND.get_start_time(FIRST_FRAME)
 
 
 def apply_edits(directory, edits, version=3):
@@ -70,8 +73,25 @@ def apply_edits(directory, edits, version=3):
         pytest.param([(0, "b", 10**9, False), (1, "c", 13, False)], "c", id="clock_ahead"),
     ],
 )
-def test_later_edit_wins(tmp_path, edits, expected):
-    assert apply_edits(tmp_path, edits) == expected
+@pytest.mark.parametrize("version", [3, 5])
+def test_later_edit_wins(tmp_path, edits, expected, version):
+    assert apply_edits(tmp_path, edits, version) == expected
+
+
+@pytest.mark.parametrize(("version", "expected"), [(4, "b"), (5, "c")])
+@pytest.mark.parametrize("is_from_start", [False, True])
+def test_edit_to_the_current_site_supersedes_an_earlier_one(
+    tmp_path, version, expected, is_from_start
+):
+    """Logs of release 0.5.0, whose attachments have version 4, keep their sites."""
+    edits = [(2, "a", 0, True), (0, "c", 1, False), (2, "c", 3, False), (1, "b", 2, is_from_start)]
+    assert apply_edits(tmp_path, edits, version) == expected
+
+
+def test_edit_to_the_current_site_is_no_change_of_sites():
+    site = Site(0, 0, "a", False)
+    history = SiteHistory([site], [SiteChange(7, {0: site}, 7), SiteChange(9, {}, 9, 1, (0,))])
+    assert history.find_change_frame(10) == 7
 
 
 def test_lists_of_release_0_3_0_keep_their_effect(tmp_path):
@@ -114,11 +134,15 @@ def test_list_at_start_has_the_modification_time_by_the_holders_clocks(tmp_path,
 
 
 @pytest.mark.parametrize(("modified_at", "expected"), [(110, 110), (50, 100), (500, 200)])
-def test_edit_during_a_pause_has_its_modification_time(monkeypatch, modified_at, expected):
+def test_edit_during_a_pause_has_its_modification_time(
+    monkeypatch, tmp_path, modified_at, expected
+):
     """The publisher checks the file at 100 s and at 200 s."""
     configuration, log = create_configuration(), AsyncMock()
     log.configuration, log.wait_for_clock_offset.return_value = configuration, 0
-    publisher = SitePublisher(0, log, lambda: configuration, lambda: modified_at)
+    publisher = SitePublisher(
+        0, log, lambda: configuration, lambda: modified_at, SiteEditTimes(tmp_path)
+    )
     for now in 100, 200:
         clock = Mock(**{"time.return_value": now, "monotonic.return_value": now})
         monkeypatch.setattr("spectrum_watch.gateway.site_publisher.time", clock)
@@ -130,40 +154,102 @@ def test_edit_during_a_pause_has_its_modification_time(monkeypatch, modified_at,
     assert (item.edit_frame, item.is_from_start) == (BAND.get_frame(expected), False)
 
 
+class EditedGateway:
+    """Gateway 1's publisher on a mock clock. Times are seconds after `FIRST_FRAME`."""
+
+    def __init__(self, monkeypatch, directory):
+        self.monkeypatch, self.directory = monkeypatch, directory
+        self.configuration, self.log, self.modified_at = create_configuration(), AsyncMock(), 0
+        self.log.configuration = self.configuration
+        self.restart_publisher()
+        self.publish_sites(0)
+
+    def restart_publisher(self):
+        self.publisher = SitePublisher(
+            1,
+            self.log,
+            lambda: self.configuration,
+            lambda: START_TIME + self.modified_at,
+            SiteEditTimes(self.directory),
+        )
+
+    def edit_region(self, number, region, now):
+        receivers = list(self.configuration.receivers)
+        receivers[number] = msgspec.structs.replace(receivers[number], region=region)
+        self.configuration = msgspec.structs.replace(self.configuration, receivers=tuple(receivers))
+        self.modified_at = now
+
+    def publish_sites(self, now, is_available=True):
+        clock = Mock(**{"time.return_value": START_TIME + now, "monotonic.return_value": now})
+        self.monkeypatch.setattr("spectrum_watch.gateway.site_publisher.time", clock)
+        self.log.wait_for_clock_offset.side_effect = [START_TIME] * 9 * is_available + [
+            UnavailableError("no holder is serving")
+        ]
+        with suppress(UnavailableError):
+            asyncio.run(self.publisher.publish_sites())
+
+    def list_regions(self, other_edited_at):
+        """Return the regions of receivers 0 and 1, after gateway 0 also edited both."""
+        first, *later = [call.args[0] for call in self.log.save_change.call_args_list]
+        sites, log = decode_attachment(first).site_list.sites, MemoryLog(create_configuration())
+        edited = [site._replace(region="other") for site in sites[:2]] + sites[2:]
+        other_lists = (
+            SiteList(0, sites, FIRST_FRAME),
+            SiteList(0, edited, BAND.get_frame(START_TIME + other_edited_at), False),
+        )
+        for _ in range(400):
+            log.append()
+        for data in [first, *(encode_attachment(site_list=item) for item in other_lists), *later]:
+            log.append(attachments=[data])
+        with open_snapshot(build_index(log, self.directory), log.end_frame) as database:
+            return [
+                site.region for site in read_site_history(database).list_sites(log.end_frame)[:2]
+            ]
+
+
 @pytest.mark.parametrize(
-    "is_restarted",
+    ("restart_count", "is_stopped"),
     [
-        False,
+        (0, False),
+        (1, False),
+        (2, False),
         pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="the edits' times are not stored")
+            1, True, marks=pytest.mark.xfail(strict=True, reason="nothing records the edits' times")
         ),
     ],
 )
-def test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one(monkeypatch, is_restarted):
-    """Receiver 0 is edited at 100 s and receiver 1 at 200 s. Both edits are saved at 300 s."""
-    configuration, log, modified_at = create_configuration(), AsyncMock(), 0
-    log.configuration = configuration
+def test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one(
+    monkeypatch, tmp_path, restart_count, is_stopped
+):
+    """Receiver 0 is edited at 1 s and receiver 1 at 2 s. Both edits are saved at 3 s."""
+    gateway = EditedGateway(monkeypatch, tmp_path)
+    for number, now in enumerate((1, 2)):
+        gateway.edit_region(number, "edited", now)
+        if not is_stopped:
+            gateway.publish_sites(now, is_available=False)
+    for _ in range(restart_count):
+        gateway.restart_publisher()
+        gateway.publish_sites(2.5, is_available=False)
+    gateway.publish_sites(3)
+    assert gateway.list_regions(other_edited_at=1.5) == ["other", "edited"]
 
-    def create_publisher():
-        return SitePublisher(0, log, lambda: configuration, lambda: modified_at)
 
-    def publish_sites(now, error=None):
-        clock = Mock(**{"time.return_value": now, "monotonic.return_value": now})
-        monkeypatch.setattr("spectrum_watch.gateway.site_publisher.time", clock)
-        log.wait_for_clock_offset.side_effect = [error] if error else lambda: 0
-        with suppress(UnavailableError):
-            asyncio.run(publisher.publish_sites())
+@pytest.mark.parametrize("data", [None, b"", b'{"0": [["\xff"', b"[1]"])
+def test_outdated_or_damaged_edit_times_do_not_date_a_later_edit(monkeypatch, tmp_path, data):
+    gateway = EditedGateway(monkeypatch, tmp_path)
+    gateway.edit_region(0, "first", 1)
+    gateway.publish_sites(1, is_available=False)
+    gateway.edit_region(0, "second", 2)
+    if data is not None:
+        (tmp_path / FILE_NAME).write_bytes(data)
+    gateway.restart_publisher()
+    gateway.publish_sites(3)
+    assert gateway.list_regions(other_edited_at=1.5) == ["second", "other"]
 
-    publisher = create_publisher()
-    publish_sites(0)
-    for number, modified_at in enumerate((100, 200)):
-        receivers = list(configuration.receivers)
-        receivers[number] = msgspec.structs.replace(receivers[number], region="edited")
-        configuration = msgspec.structs.replace(configuration, receivers=tuple(receivers))
-        publish_sites(modified_at, UnavailableError("no holder is serving"))
-    if is_restarted:
-        publisher = create_publisher()
-    publish_sites(300)
-    lists = [decode_attachment(*call.args).site_list for call in log.save_change.call_args_list]
-    edit_frame = next(item.edit_frame for item in lists if item.sites[0].region == "edited")
-    assert edit_frame == BAND.get_frame(100)
+
+def test_edit_is_saved_if_its_time_cannot_be_stored(monkeypatch, tmp_path):
+    (tmp_path / FILE_NAME).mkdir()
+    gateway = EditedGateway(monkeypatch, tmp_path)
+    gateway.edit_region(0, "edited", 2)
+    gateway.publish_sites(2)
+    assert gateway.list_regions(other_edited_at=1.5) == ["edited", "other"]

@@ -14,6 +14,7 @@ from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.revocation import TokenWatcher
+from spectrum_watch.gateway.site_edit_times import SiteEditTimes
 from spectrum_watch.gateway.site_publisher import SitePublisher
 from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.tasks import start_detached
@@ -40,7 +41,11 @@ class Gateway:
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
         self.site_publisher = SitePublisher(
-            node.number, self.log, self.load_configuration, lambda: self._modified_at_ns / 1e9
+            node.number,
+            self.log,
+            self.load_configuration,
+            lambda: self._modified_at_ns / 1e9,
+            SiteEditTimes(cluster.get_data_directory(node)),
         )
         self.token_watcher = TokenWatcher(cluster)
         self._configuration = cluster.configuration

@@ -1,4 +1,4 @@
-"""A holder's durable state, and its SQLite storage format (version 4).
+"""A holder's durable state, and its SQLite storage format (version 5).
 
 Opening reads the state row and the records after the last block, so its cost does not depend on
 the history's size. Blocks are checked when they are read.
@@ -30,7 +30,7 @@ from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);

@@ -1,8 +1,8 @@
-"""Administrative changes as attachments of log records (version 4).
+"""Administrative changes as attachments of log records (version 5).
 
 Version 2 adds `site_list`, and version 3 the time of its edit. The highest version so far is a
 record's rule version. It selects the rules for alerts and incidents, so issued ids stay valid.
-Version 4 changes only those rules.
+Version 4 changes only those rules. Version 5 also adds the times of single entries' edits.
 A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
@@ -39,12 +39,14 @@ class SiteList(msgspec.Struct, array_like=True):
     """The frame in which the file last changed, by the holders' clocks."""
     is_from_start: bool = True
     """Whether the gateway found it at its start, so that any entry can be older than that."""
+    entry_edit_frames: dict[int, int] = {}
+    """By receiver id, the frame of each edit that the gateway saw before it restarted."""
 
 
 class Attachment(msgspec.Struct, omit_defaults=True):
     """Stored as a zstd frame around its MessagePack map."""
 
-    version: Literal[1, 2, 3, 4]
+    version: Literal[1, 2, 3, 4, 5]
     id: bytes
     roster_change: api.RosterChange | None = None
     licences: list[Licence] | None = None
@@ -63,7 +65,7 @@ class Attachment(msgspec.Struct, omit_defaults=True):
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
-    attachment = Attachment(4, change_id or secrets.token_bytes(16), **fields)
+    attachment = Attachment(5, change_id or secrets.token_bytes(16), **fields)
     return compress(msgspec.msgpack.encode(attachment))
 
 
@@ -80,7 +82,7 @@ def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]
 
 
 def read_rule_version(database: sqlite3.Connection, frame: int) -> int:
-    """Return 1 for a record of releases up to 0.2.0, 2 for 0.3.0, 3 for 0.4.0, and otherwise 4."""
+    """Return 1 for a record of releases up to 0.2.0, 2 to 4 for 0.3.0 to 0.5.0, and otherwise 5."""
     query = "SELECT coalesce(max(version), 1) FROM attachment_versions WHERE first_frame <= ?"
     return int(database.execute(query, (frame,)).fetchone()[0])
 

@@ -9,6 +9,7 @@ import numpy as np
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import (
     Measured,
+    has_common_drop,
     has_emitter_left,
     is_heard_near_areas,
     locate_segment,
@@ -26,6 +27,8 @@ from spectrum_watch.protocol.records import MapRecord
 
 MAX_LOOKBACK_FRAMES = 6000
 """How far before the end of its measurement a violation can start."""
+_MIN_SPREAD_RATIO = 8
+"""To overrule a position. A near licensee changes levels little, so three can agree by chance."""
 
 
 class _Transmission(NamedTuple):
@@ -95,10 +98,15 @@ def index_levels(
         elif listings.listing_count and not is_legacy:
             continuations.append(item)
     for channel, licensee, measured in sorted(covered, key=lambda item: (item[0], *item[1][:2])):
-        end_frame = licensee.end_frame
-        has_left = rule_version >= 4 and _has_violator_left(reader, database, measured, end_frame)
+        has_left = is_present = False
+        if rule_version >= 4 and (
+            violator := _read_violator_levels(reader, database, channel, licensee.end_frame)
+        ):
+            has_left = has_emitter_left(violator, measured)
+            if rule_version >= 5 and has_common_drop(violator, measured):
+                has_left, is_present = False, has_common_drop(violator, measured, _MIN_SPREAD_RATIO)
         if licensee.area or has_left:
-            _note_licensee(database, record.frame, channel, licensee, has_left)
+            _note_licensee(database, record.frame, channel, licensee, has_left, is_present)
     if added:
         statement = "INSERT INTO area_violations VALUES (?, ?)"
         database.execute(statement, (record.frame, encode_blob(added)))
@@ -129,23 +137,22 @@ def _write_transmission(database: sqlite3.Connection, channel: int, item: _Trans
     database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?, ?, ?)", row)
 
 
-def _has_violator_left(
-    reader: LogReader, database: sqlite3.Connection, measured: Measured, end_frame: int
-) -> bool:
-    """Compare `measured`, which ends at `end_frame`, with its channel's latest violating levels."""
-    channel = measured.segment.channel
+def _read_violator_levels(
+    reader: LogReader, database: sqlite3.Connection, channel: int, end_frame: int
+) -> Measured | None:
+    """Return the latest levels of the channel's violation that end before `end_frame`."""
     if not ((known := _read_transmission(database, channel)) and known.is_violation):
-        return False
+        return None
     row = database.execute(
         "SELECT log_frame, number FROM level_segments WHERE channel = ? AND end_frame >= ? "
         "AND end_frame < ? AND start_frame = ? AND NOT is_licensed ORDER BY end_frame DESC LIMIT 1",
         (channel, end_frame - MAX_LOOKBACK_FRAMES, end_frame, known.start_frame),
     ).fetchone()
     if not row:
-        return False
+        return None
     (record,) = reader.iterate_records(row[0], row[0] + 1)
     report = decode_report(record.levels)
-    return has_emitter_left(Measured(report.segments[row[1]], report.responders), measured)
+    return Measured(report.segments[row[1]], report.responders)
 
 
 def _note_licensee(
@@ -154,13 +161,18 @@ def _note_licensee(
     channel: int,
     licensee: _Transmission,
     has_violator_left: bool,
+    is_violator_present: bool,
 ) -> None:
-    """Note a transmission that is not outside the areas. It can end the channel's violation."""
+    """Note a transmission that is not outside the areas. It can end the channel's violation.
+
+    The flags are what the levels show. The positions decide only if neither is set.
+    """
     known = _read_transmission(database, channel)
     if known and known.start_frame > licensee.start_frame:
         return
     if known and known.is_violation and known.area:
-        if has_violator_left or (licensee.area and _are_distinct(known.area, licensee.area)):
+        is_elsewhere = licensee.area and _are_distinct(known.area, licensee.area)
+        if has_violator_left or (is_elsewhere and not is_violator_present):
             statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
             database.execute(statement, (log_frame, channel))
         elif known.start_frame == licensee.start_frame:

@@ -14,6 +14,7 @@ import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -43,6 +44,8 @@ class SiteChange(NamedTuple):
     """The changed and added entries, by receiver id."""
     edit_frame: int
     gateway_number: int = -1
+    confirmed_ids: tuple[int, ...] = ()
+    """The entries that were edited to their current site. They still supersede earlier edits."""
 
 
 class SiteHistory(msgspec.Struct, array_like=True):
@@ -52,7 +55,8 @@ class SiteHistory(msgspec.Struct, array_like=True):
 
     def find_change_frame(self, frame: int) -> int:
         """Return the frame of the last change up to `frame`, or 0."""
-        return max((item.frame for item in self.changes if item.frame <= frame), default=0)
+        frames = (item.frame for item in self.changes if item.entries and item.frame <= frame)
+        return max(frames, default=0)
 
     def list_sites(self, frame: int) -> list[Site]:
         sites = dict(enumerate(self.initial_sites))
@@ -77,6 +81,7 @@ def read_region_history(reader: LogReader, end_frame: int) -> bytes:
     assignments = [
         api.RegionAssignment(frame, {number: site.region for number, site in entries.items()})
         for frame, entries, *_ in [initial, *history.changes]
+        if entries
     ]
     return encode_json(api.RegionHistory(assignments))
 
@@ -86,7 +91,8 @@ def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
     history = decode_blob(data, SiteHistory)
     regions = Regions([site.region for site in history.initial_sites])
     for frame, entries, *_ in history.changes:
-        regions.assign_receivers(frame, {number: site.region for number, site in entries.items()})
+        if assigned := {number: site.region for number, site in entries.items()}:
+            regions.assign_receivers(frame, assigned)
     return history, regions
 
 
@@ -124,23 +130,45 @@ def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> N
         change_count, data = lists.get(item.gateway_number, (0, None))
         previous = decode_blob(data, list[Site]) if data else []
         current = history.list_sites(FRAME_LIMIT)
-        entries = {
+        edited = {
             number: site
             for number, site in enumerate(item.sites)
-            if number >= len(current)
-            or (number < len(previous) and site not in (previous[number], current[number]))
+            if number >= len(current) or (number < len(previous) and site != previous[number])
         }
-        if version >= 3 and (numbers := _find_superseded(history, change_count, item, entries)):
-            entries = {number: site for number, site in entries.items() if number not in numbers}
-            message = "frame %d: ignored gateway-%d's superseded sites of receivers %s"
-            logger.warning(message, frame, item.gateway_number, sorted(numbers))
-        if entries:
-            change = SiteChange(frame, entries, min(item.edit_frame, frame), item.gateway_number)
-            history = SiteHistory(history.initial_sites, [*history.changes, change])
-            _write_history(database, history)
+        for part, entries in _split_by_edit_frame(item, edited):
+            unchanged = [
+                number for number, site in enumerate(current) if entries.get(number) == site
+            ]
+            entries = _omit_entries(entries, unchanged)
+            if version >= 3 and (numbers := _find_superseded(history, change_count, part, entries)):
+                entries = _omit_entries(entries, numbers)
+                message = "frame %d: ignored gateway-%d's superseded sites of receivers %s"
+                logger.warning(message, frame, item.gateway_number, sorted(numbers))
+            confirmed_ids = tuple(unchanged) if version >= 5 and not part.is_from_start else ()
+            if entries or confirmed_ids:
+                edit_frame = min(part.edit_frame, frame)
+                change = SiteChange(frame, entries, edit_frame, item.gateway_number, confirmed_ids)
+                history = SiteHistory(history.initial_sites, [*history.changes, change])
+                _write_history(database, history)
         data = encode_blob(item.sites + previous[len(item.sites) :])
         row = item.gateway_number, len(history.changes), data
         database.execute("REPLACE INTO site_lists VALUES (?, ?, ?)", row)
+
+
+def _split_by_edit_frame(
+    item: SiteList, entries: dict[int, Site]
+) -> Iterator[tuple[SiteList, dict[int, Site]]]:
+    """Yield each run of `entries` that shares an edit, with that edit's time and kind.
+
+    The runs are in id order, because added receivers must extend the list without a gap.
+    """
+    for edit_frame, numbers in groupby(entries, item.entry_edit_frames.get):
+        part = item if edit_frame is None else SiteList(item.gateway_number, [], edit_frame, False)
+        yield part, {number: entries[number] for number in numbers}
+
+
+def _omit_entries(entries: dict[int, Site], numbers: Iterable[int]) -> dict[int, Site]:
+    return {number: entries[number] for number in sorted(entries.keys() - numbers)}
 
 
 def _find_superseded(
@@ -156,7 +184,8 @@ def _find_superseded(
     for index, change in enumerate(history.changes):
         is_other = change.gateway_number != item.gateway_number
         can_be_later = index >= change_count if item.is_from_start else is_other
-        for number in change.entries.keys() & entries.keys() if can_be_later else ():
+        edited_ids = {*change.entries, *change.confirmed_ids}
+        for number in edited_ids.intersection(entries) if can_be_later else ():
             was_replaced = item.is_from_start and sites.get(number) == entries[number]
             if was_replaced or change.edit_frame > item.edit_frame:
                 numbers.add(number)
