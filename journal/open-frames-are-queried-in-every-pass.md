@@ -1,16 +1,19 @@
-# Frames that stay open are queried in every recovery pass (open)
+# Frames that stayed open were queried in every recovery pass
 
 **Found by** an independent tester (a model), and measured by another. Exactly a quorum of 32 receivers was running, and one radio
-skipped every other frame for 21 s. Afterwards the 1,052 open frames kept the receivers at 57% of a core instead of 25%. Live maps
-kept their latency, and a later outage was recovered in about 5 s. No map was lost or wrong.
+skipped every other frame for 21 s. Afterwards the 1,052 open frames kept the receivers at 57% of a core instead of 25%, and
+delayed a later outage's recovery by about 4 s. No map was lost or wrong.
 
-**Cause.** A pass forgets why it postponed a frame, and a single frame has no range query, so each try is a full first iteration.
-Passes run oldest first at 2.75 times real time. A later outage therefore waits about 4 s per 1,000 such frames of 10 ms.
-The load ends when the absent receivers return.
+**Cause.** A pass forgot why it had postponed a frame, and a single frame has no range query, so each try was a full first iteration.
 
-**Why it is open.** Skipping a frame until an absent receiver reconnects was designed, but not built. It would miss the other events that decide
-a frame: a radio's resend, a lost disk, and a retired receiver's quarantine or release. A missed event would withhold a map, which is worse
-than the load.
+**Fix.** A postponed job is blocked if only disconnected receivers and absent radios can decide it. Passes leave it out until one of
+those changes state, or a retired receiver's quarantine changes. No map depends on noticing that: each pass also retries the five
+oldest ranges that have been blocked for 10 s. A job that a connected receiver could still decide is retried in every pass, as before.
 
-**Test.** `test_open_frames_are_not_queried_again_while_their_missing_receivers_are_absent` in
-`tests/coordinator/test_lasting_defects.py` is an expected failure.
+A bounded share for all retries, without the events, lost: after most outages the frames have been postponed at least once, and would
+be recovered at that share's rate.
+
+**Cost.** If a radio's return goes unnoticed, its frames wait 10 s, plus 1 s for every five blocked ranges. A new coordinator queries every
+open range once.
+
+**Tests.** `test_open_frames_are_not_queried_again_while_their_missing_receivers_are_absent`, and `tests/coordinator/test_blocked_ranges.py`.

@@ -609,7 +609,6 @@ def test_uneven_polls_demote_no_aggregator_while_all_answers_queue(cluster):
     assert cluster.observer.status.slow_aggregators == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/open-frames-are-queried-in-every-pass.md")
 def test_open_frames_are_not_queried_again_while_their_missing_receivers_are_absent(cluster):
     cluster.set_connected(range(12))
     frames, queried = range(cluster.current_frame + 1, cluster.current_frame + 100, 2), set()

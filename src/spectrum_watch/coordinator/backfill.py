@@ -15,6 +15,7 @@ from collections.abc import Container, Sequence
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
+from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers, BlockedRanges
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.log_scan import LogScan
@@ -78,6 +79,9 @@ class Backfill:
         self._queue: list[tuple[int, int]] = []
         """A heap of the ranges that the current pass has yet to try."""
         self._pass_time = -math.inf
+        self._blocked = BlockedRanges()
+        self._unblocked = FrameSet()
+        """The frames of `_by_roster` that are not in `_blocked`."""
         self._maps: list[MapRecord] = []
         self._closing = FrameSet()
         """The frames that can get no map, until a record says so."""
@@ -131,15 +135,28 @@ class Backfill:
         return Roster(roster.members, quarantined & roster.members)
 
     def start_pass(self, saved_end_frame: int, now: float) -> None:
-        """Queue every unrecovered range again, if the previous pass is over. No job is open."""
+        """Queue the unblocked ranges and a few others, if the last pass is over. No job is open."""
         is_idle = not (self._queue or self._maps or self._closing.range_count)
         if self._scan.is_complete and is_idle and now >= self._pass_time:
             self._pass_time = now + STABILITY_PERIOD_S
+            unblocked = self._unblocked.intersect_range(0, saved_end_frame)
             self._queue = sorted(
                 item
                 for frames in self._by_roster.values()
-                for item in frames.intersect_range(0, saved_end_frame).list_ranges()
+                for item in frames.list_common_ranges(unblocked)
             )
+            for bounds in self._blocked.take_retries(now):
+                self._unblocked.add_range(*bounds)
+                self.queue_range(*bounds)
+
+    def block_range(self, bounds: tuple[int, int], awaited: AwaitedReceivers, now: float) -> None:
+        """Leave a postponed job's frames out of the next passes."""
+        self._blocked.add_range(bounds, awaited, now)
+        self._unblocked.remove_range(*bounds)
+
+    def unblock_ranges(self, connected: int, sending: int) -> None:
+        for bounds in self._blocked.take_unblocked(connected, sending):
+            self._unblocked.add_range(*bounds)
 
     def take_range(self) -> tuple[int, int] | None:
         """Return the oldest queued range, unless enough maps already wait for a live record."""
@@ -166,6 +183,7 @@ class Backfill:
         if record.retired_quarantined != self._retired_quarantined:
             self._retired_quarantined = record.retired_quarantined
             self._maps, self._closing = [], FrameSet()  # The next pass uses the new rosters.
+            self._blocked, self._unblocked = BlockedRanges(), self._unrecovered.copy()
         closed = self._closing.list_ranges(MAX_UNRECOVERED_RANGE_COUNT - 1)
         for bounds in closed:
             self._closing.remove_range(*bounds)
@@ -179,6 +197,7 @@ class Backfill:
         if is_recoverable:
             self._unrecovered.add_range(record.frame, record.end_frame)
             self._by_roster[Roster.from_record(record)].add_range(record.frame, record.end_frame)
+            self._unblocked.add_range(record.frame, record.end_frame)
             self.unrecovered_count += record.frame_count
         elif record.status is Status.INSUFFICIENT:
             closed = *closed, (record.frame, record.end_frame)
@@ -233,6 +252,7 @@ class Backfill:
             frames = self._unrecovered.intersect_range(record.frame, record.end_frame)
             for bounds in frames.list_ranges():
                 self._by_roster[Roster.from_record(record)].add_range(*bounds)
+                self._unblocked.add_range(*bounds)
         else:
             self._remove_range(0 if self._unlisted else record.frame, record.end_frame)
         for item in record.recovered:
@@ -248,6 +268,7 @@ class Backfill:
 
     def _remove_range(self, frame: int, end_frame: int) -> None:
         self._unrecovered.remove_range(frame, end_frame)
+        self._unblocked.remove_range(frame, end_frame)
         for roster, frames in list(self._by_roster.items()):
             frames.remove_range(frame, end_frame)
             if not frames.range_count:

@@ -5,6 +5,7 @@ from enum import Enum, auto
 
 from spectrum_watch.aggregation.deadline import LIMIT_FRACTION, is_bulk_frame
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.protocol.fusion import Outcome
 
@@ -30,6 +31,18 @@ def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
     if not job.is_quorum(possible) and job.is_quorum(possible | unasked):
         return Shortfall.RESTART
     return Shortfall.UNDECIDED
+
+
+def find_awaited_receivers(job: Job, connected: int, sending: int) -> AwaitedReceivers | None:
+    """Return the absent receivers, unless the others' answers could still decide `job`."""
+    replies = job.replies
+    possible = job.roster.enabled & ~replies.lacking & ~job.proven_duplicates
+    undecided = possible & ~replies.holding
+    without_radio = undecided & connected & replies.outcomes[Outcome.WAITING] & ~sending
+    absent = undecided & ~connected | without_radio
+    if job.is_quorum(possible & ~absent) or not job.is_quorum(replies.holding | absent):
+        return None
+    return AwaitedReceivers(undecided & ~connected, without_radio)
 
 
 def get_confirmed_end_frame(job: Job) -> int:

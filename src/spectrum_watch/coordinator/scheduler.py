@@ -20,6 +20,7 @@ from spectrum_watch.coordinator.outage_policy import (
     OutageTimer,
     Shortfall,
     classify_shortfall,
+    find_awaited_receivers,
     get_confirmed_end_frame,
 )
 from spectrum_watch.coordinator.recovery_window import RecoveryWindow
@@ -243,6 +244,7 @@ class Scheduler:
             self.next_frame = job.end_frame
 
     def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
+        self.backfill.unblock_ranges(self._routing.connected, self._health.sending)
         current = self._changes.get_roster(self.next_frame)
         if (
             self.next_frame < end_frame
@@ -291,7 +293,7 @@ class Scheduler:
             if job.is_recovery or now >= deadline or not solver.get_awaited_receivers(job):
                 self._close_job(job, is_recoverable=False)
         elif job.is_recovery:
-            self._wait_for_recovery_quorum(job, now >= deadline + 2 * self._link_timeout_s)
+            self._wait_for_recovery_quorum(job, now >= deadline + 2 * self._link_timeout_s, now)
         elif not routing.assignments:
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
         elif is_oldest and now >= deadline:
@@ -306,7 +308,7 @@ class Scheduler:
             return deadlines.get_backlog_time(*times)
         return deadlines.get_limit_time(job.end_time, *times)
 
-    def _wait_for_recovery_quorum(self, job: Job, is_timed_out: bool) -> None:
+    def _wait_for_recovery_quorum(self, job: Job, is_timed_out: bool, now: float) -> None:
         budget, replies = self.solver.wait_budget, job.replies
         if is_timed_out:
             budget.stragglers |= replies.pending
@@ -315,6 +317,9 @@ class Scheduler:
         may_reach_quorum = job.is_quorum(replies.holding | pending)
         may_be_proven = not job.is_quorum(possible & ~pending)
         if is_timed_out or not (may_reach_quorum or may_be_proven):
+            awaited = find_awaited_receivers(job, self._routing.connected, self._health.sending)
+            if awaited and job.roster == self.backfill.get_roster(job.frame):
+                self.backfill.block_range((job.frame, job.end_frame), awaited, now)
             self._postpone_recovery(job)
 
     def _expire_job(self, job: Job, now: float) -> None:

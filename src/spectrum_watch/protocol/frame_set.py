@@ -27,6 +27,17 @@ class FrameSet:
         bounds = self._bounds if max_count is None else self._bounds[: 2 * max_count]
         return tuple(zip(bounds[::2], bounds[1::2], strict=True))
 
+    def copy(self) -> "FrameSet":
+        result = FrameSet()
+        result._bounds = self._bounds.copy()
+        return result
+
+    def list_common_ranges(self, other: "FrameSet") -> list[tuple[int, int]]:
+        """The time is proportional to the smaller set's range count, plus the result's."""
+        smaller, larger = sorted((self, other), key=lambda frames: frames.range_count)
+        parts = (larger.intersect_range(*bounds) for bounds in smaller.list_ranges())
+        return [bounds for frames in parts for bounds in frames.list_ranges()]
+
     def intersect_range(self, frame: int, end_frame: int) -> "FrameSet":
         result = FrameSet()
         if frame < end_frame:
