@@ -9,7 +9,7 @@ receiver that no map would use its answer.
 **Fix.** `OpenFrames` also says that the answers to earlier tasks are obsolete, except in the range that is being recovered. "Earlier" is
 by the log's saved end, which each request carries, so the statement stays true if it is delayed or overtaken.
 
-**Cost.** Two more fields in that message. It lists 256 ranges every 0.5 s, so with over about 500 open ranges some answers still take over
+**Cost.** Two more fields in that message. It lists 256 ranges every 0.5 s, so with over about 500 open ranges some answers still took over
 2 s (`acknowledgement-waits-for-announcement.md`).
 
 **Tests.** `test_measurement_is_acknowledged_once_its_frames_recovery_is_postponed` and

@@ -13,8 +13,6 @@ a frame that would get a map.
 | List every silent radio as `late` | Maps, the fleet view and a receiver's history could no longer tell a dead radio from a slow link |
 | A new refusal, "undecided" | Released radios close the link on an unknown reason, and drop what is refused |
 
-With very many open ranges an answer can also wait for its turn in `OpenFrames` (`acknowledgement-waits-for-announcement.md`).
-
 The radio keeps an unanswered measurement, and the receiver uses it from memory, so the wait loses nothing. Other frames are
 acknowledged in time.
 

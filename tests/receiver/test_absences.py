@@ -116,3 +116,21 @@ def test_measurement_that_was_reported_absent_is_answered_in_time_while_maps_sta
     replies = driver.send_frames(5) + driver.commit() + driver.commit()
     driver.deliver(AGGREGATOR, OpenFrames(0, 6, () if has_map else ((5, 6),)))
     assert replies == [Refusal(5, "frame_closed") if has_map else Acknowledgement([5])]
+
+
+def test_receiver_requests_the_absent_frames_from_its_radios_return_until_they_are_announced():
+    driver = create_silent_driver()
+    ask_frames(driver, [5, 7], is_live=False)
+    driver.finish_writes()
+    driver.commit()
+
+    def get_requested_frames():
+        (health,) = driver.machine._aggregators.values()
+        return health.requested_frames
+
+    assert get_requested_frames() == (0, 0)
+    driver.send_frames(5)
+    assert get_requested_frames() == (5, 8)
+    driver.deliver(AGGREGATOR, OpenFrames(5, 8, ((5, 8),), CLOCK_FRAME + 100, is_requested=True))
+    assert driver.commit() == [Acknowledgement([5])]
+    assert get_requested_frames() == (0, 0)

@@ -10,11 +10,12 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
+from spectrum_watch.coordinator.announcement import Announcement
 from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers, BlockedRanges
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
 from spectrum_watch.coordinator.job import Job
@@ -22,7 +23,7 @@ from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.frame_set import FrameSet
-from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
+from spectrum_watch.protocol.fusion import OpenFrames
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import (
     MAX_RECOVERED_COUNT,
@@ -87,8 +88,7 @@ class Backfill:
         """The frames that can get no map, until a record says so."""
         self._closed_end_frame = 0
         self._unsaved: deque[MapRecord] = deque([record] if record and not self._unlisted else [])
-        self._announcement: tuple[int, OpenFrames] | None = None
-        """The frame up to which the log must be saved first, and the receivers' next message."""
+        self._announcement: Announcement | None = None
         self._announcement_time = -math.inf
         self._is_announcement_due = False
         self._unannounced_frame = self._saved_end_frame = 0
@@ -205,18 +205,28 @@ class Backfill:
             record = self._list_unrecovered_frames(replace(record, closed=closed))
         self._unsaved.append(record)
         if self._is_announcement_due and record.unrecovered and self._announcement is None:
-            message = self._describe_open_frames(record.end_frame, recovery_jobs)
-            self._announcement = record.end_frame, message
+            self._announcement = self._create_announcement(record.end_frame, recovery_jobs)
         return record
 
-    def take_announcement(self, saved_end_frame: int, now: float) -> OpenFrames | None:
-        """Return a message for every receiver, periodically while any frame is unrecovered."""
-        message, self._saved_end_frame = None, saved_end_frame
-        if self._announcement and self._announcement[0] <= saved_end_frame:
-            message, self._announcement = self._announcement[1], None
-            self._announcement_time = now + ANNOUNCEMENT_PERIOD_S
+    def take_announcement(
+        self, saved_end_frame: int, now: float, get_requested: Callable[[], FrameSet] = FrameSet
+    ) -> list[OpenFrames]:
+        """Return the receivers' messages, periodically while any frame is unrecovered.
+
+        The first is for every receiver, and cycles through the ranges if it cannot hold them all.
+        """
+        pages, announcement, self._saved_end_frame = [], self._announcement, saved_end_frame
+        if announcement and announcement.end_frame <= saved_end_frame:
+            self._announcement, self._announcement_time = None, now + ANNOUNCEMENT_PERIOD_S
+            page = announcement.create_page(self._unannounced_frame, announcement.end_frame)
+            self._unannounced_frame = (
+                page.end_frame if page.end_frame < announcement.end_frame else 0
+            )
+            pages.append(page)
+            if page.start_frame or self._unannounced_frame:
+                pages += announcement.list_requested_pages(get_requested())
         self._is_announcement_due = now >= self._announcement_time
-        return message
+        return pages
 
     def get_closed_end_frame(self, saved_end_frame: int) -> int:
         """Return the frame before which receivers may discard. Only saved records count."""
@@ -274,21 +284,16 @@ class Backfill:
             if not frames.range_count:
                 del self._by_roster[roster]
 
-    def _describe_open_frames(self, end_frame: int, recovery_jobs: Sequence[Job]) -> OpenFrames:
-        """Successive calls cycle through the ranges, if one message cannot hold them all."""
-        start_frame, self._unannounced_frame = self._unannounced_frame, 0
-        frames = self._unrecovered.intersect_range(start_frame, end_frame)
-        ranges = frames.list_ranges(MAX_OPEN_RANGE_COUNT)
-        if len(ranges) < frames.range_count:
-            end_frame = self._unannounced_frame = ranges[-1][1]
-        if self._merged_frame is not None:  # Some of `ranges` may have maps.
-            return OpenFrames(start_frame, end_frame, ranges)
+    def _create_announcement(self, end_frame: int, recovery_jobs: Sequence[Job]) -> Announcement:
+        frames = self._unrecovered.intersect_range(0, end_frame)
+        if self._merged_frame is not None:  # Some of `frames` may have maps.
+            return Announcement(frames, end_frame)
         pending: list[Job | MapRecord] = [*recovery_jobs, *self._maps]
         recovering = (
             min((item.frame for item in pending), default=0),
             max((item.end_frame for item in pending), default=0),
         )
-        return OpenFrames(start_frame, end_frame, ranges, self._saved_end_frame, recovering)
+        return Announcement(frames, end_frame, self._saved_end_frame, recovering)
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
         ranges = self._unrecovered.list_ranges(MAX_LISTED_RANGE_COUNT)

@@ -11,6 +11,7 @@ from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_fault
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.versions import VersionGroups, group_versions
@@ -108,6 +109,13 @@ class FleetHealth:
         )
         if self.is_membership_stable and enabled.bit_count() >= roster.quorum:
             self.is_startup_complete = True
+
+    def get_requested_frames(self, connected: int) -> FrameSet:
+        frames = FrameSet()
+        for receiver_id, health in self._receivers.items():
+            if health.requested_frames[1] and connected >> receiver_id & 1:
+                frames.add_range(*health.requested_frames)
+        return frames
 
     def count_late_receivers(self, records: list[MapRecord]) -> None:
         for record in records:

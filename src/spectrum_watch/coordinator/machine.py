@@ -6,6 +6,7 @@ from the end of the log that it adopted, and appends the finished maps through i
 
 import math
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from spectrum_watch.aggregation.clocks import ClockMedian
@@ -220,8 +221,9 @@ class Coordinator(StateMachine):
         phase_time = cluster_time - self._configuration.timing.ingest_delay_ms / 1000 + margin_s
         self._tick_time = now + period_s - phase_time % period_s + margin_s
         saved_end_frame = self._proposer.saved_end_frame
-        if open_frames := scheduler.backfill.take_announcement(saved_end_frame, now):
-            self.outbox += [(aggregator, open_frames) for aggregator in routing.assignments]
+        get_requested = partial(self._health.get_requested_frames, routing.connected)
+        for page in scheduler.backfill.take_announcement(saved_end_frame, now, get_requested):
+            self.outbox += [(aggregator, page) for aggregator in routing.assignments]
         tasks: list[tuple[Task, bytes]] = []
         if not self._health.is_starting:
             end_frame = self._configuration.band.get_frame(phase_time + routing.deadlines.lead_s)

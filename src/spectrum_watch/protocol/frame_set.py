@@ -17,6 +17,10 @@ class FrameSet:
         return len(self._bounds) // 2
 
     @property
+    def start_frame(self) -> int:
+        return self._bounds[0] if self._bounds else 0
+
+    @property
     def end_frame(self) -> int:
         return self._bounds[-1] if self._bounds else 0
 
@@ -26,6 +30,12 @@ class FrameSet:
     def list_ranges(self, max_count: int | None = None) -> FrameRanges:
         bounds = self._bounds if max_count is None else self._bounds[: 2 * max_count]
         return tuple(zip(bounds[::2], bounds[1::2], strict=True))
+
+    def list_ranges_within(self, frame: int, end_frame: int, max_count: int) -> FrameRanges:
+        """Equals `intersect_range(...).list_ranges(max_count)`, but copies no further ranges."""
+        if (index := bisect_right(self._bounds, frame) + 2 * max_count) < len(self._bounds):
+            end_frame = min(end_frame, self._bounds[index])
+        return self.intersect_range(frame, end_frame).list_ranges(max_count)
 
     def copy(self) -> "FrameSet":
         result = FrameSet()

@@ -140,6 +140,8 @@ class Health(Message, frozen=True, tag=24):
     unix_time: Seconds | None = None
     """The later of the wall clock and the newest measurement's end. Aggregators remove it."""
     is_radio_connected: bool = False
+    requested_frames: tuple[Frame, Frame] = (0, 0)
+    """A half-open range for which the receiver needs every page of `OpenFrames`."""
 
 
 class Poll(Message, frozen=True, tag=25):
@@ -185,6 +187,8 @@ class OpenFrames(Message, frozen=True, tag=27):
     `Progress.saved_end_frame` was lower than this."""
     recovering: tuple[Frame, Frame] = (0, 0)
     """A half-open range that covers the recovery jobs and results which were pending."""
+    is_requested: bool = False
+    """Whether it is meant only for the receivers whose `Health.requested_frames` overlap it."""
 
 
 class ClockProbe(Message, frozen=True, tag=28):

@@ -43,6 +43,12 @@ class Absences:
     def end_frame(self) -> int:
         return max(self._live.end_frame, self._recovery.end_frame)
 
+    @property
+    def bounds(self) -> tuple[int, int]:
+        """The smallest half-open range that covers them."""
+        starts = [item.start_frame for item in (self._live, self._recovery) if item.range_count]
+        return min(starts, default=0), self.end_frame
+
     def add_frame(self, frame: int, saved_end_frame: int, *, is_live: bool) -> None:
         (self._live if is_live else self._recovery).add_range(frame, frame + 1)
         if not is_live:

@@ -170,7 +170,7 @@ class Receiver(StateMachine):
             self._is_radio_connected = True
         else:
             self._aggregators[peer] = None
-        self._report_health()
+        self._report_health(now)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self.stop_express(now)
@@ -222,7 +222,7 @@ class Receiver(StateMachine):
         elif type(message) is Matrix:
             self._clear_stale_levels()
             self._send_setup(now)
-            self._report_health()
+            self._report_health(now)
 
     def start_express(self, now: float) -> NodeId | None:
         """Return the aggregator that `express` serves, if the radio is in step with it."""
@@ -306,7 +306,7 @@ class Receiver(StateMachine):
             self.send(self._requester, ClockProbe(self.radio.number, now - self.slew_s))
         if self._is_radio_sending != (now < self._sending_until):
             self._is_radio_sending = not self._is_radio_sending
-            self._report_health()
+            self._report_health(now)
         if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
             self._send_setup(now)
         self.is_waiting_for_radio = (
@@ -340,7 +340,7 @@ class Receiver(StateMachine):
         if now >= self._clock_report_time:
             self._clock_report_time = now + CLOCK_REPORT_PERIOD_S
             self._aggregators = dict.fromkeys(self._aggregators)
-        self._report_health()
+        self._report_health(now)
 
     def _predict_absences(self, now: float) -> range:
         """A radio stops sending a commit period or more before it is reported absent."""
@@ -352,9 +352,9 @@ class Receiver(StateMachine):
 
     def _is_radio_absent(self, now: float) -> bool:
         """A radio's first message is its matrix, so one without a matrix is not resending."""
-        assert self._radio_active_at is not None
+        active_at = now if self._radio_active_at is None else self._radio_active_at
         timeout_s = max(self._link_timeout_s, self._sending_timeout_s)
-        return self.ingest.pursuit is None or now >= self._radio_active_at + timeout_s
+        return self.ingest.pursuit is None or now >= active_at + timeout_s
 
     def _report_absences(self, now: float) -> None:
         """Answer the held tasks again whose frames are awaited although the radio is absent."""
@@ -453,7 +453,7 @@ class Receiver(StateMachine):
         is_near = frame - self._newest_frame <= self._imminent_frame_count
         return Outcome.IMMINENT if is_near else Outcome.DELAYED
 
-    def _report_health(self) -> None:
+    def _report_health(self, now: float) -> None:
         ingest, problem = self.ingest, self.ingest.problem
         if self._is_write_stalled:
             problem = f"a write to the measurement log has taken over {STALLED_WRITE_S:.0f} s"
@@ -466,6 +466,8 @@ class Receiver(StateMachine):
             ingest.radio_condition,
             previous_fingerprints=ingest.list_previous_fingerprints(),
             is_radio_connected=self._is_radio_connected,
+            # The radio's measurements of these frames get no answers until they are announced.
+            requested_frames=(0, 0) if self._is_radio_absent(now) else ingest.absences.bounds,
         )
         for aggregator, reported in self._aggregators.items():
             if reported != health:
