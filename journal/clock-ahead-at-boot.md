@@ -28,6 +28,9 @@ no other node saw either. Excluding both would lose the frames of every outage w
 The same holds for a reboot that sets the clock ahead: a correct machine then stores and observes what one does that was ahead in both
 boots. A radio with its own clock is no proof either, since a step of its clock explains the same observations as a step of the wall clock.
 
+Storing the confirmed offset would spare a process that restarts within one boot. It was not built: it changes the state file, the
+monotonic clock may have been suspended meanwhile, and two reboots, the usual form of a repeated power failure, would remain.
+
 **Tests.** `test_frames_admitted_by_a_wrong_wall_clock_are_invalid_and_skip_nothing`,
 `test_backlog_of_a_radio_that_is_ahead_is_invalid_too`, `test_wall_clock_times_the_frames_of_another_boot`,
 `test_unconfirmed_early_frames_are_invalid_after_a_reboot_that_outlasts_the_offset`. Expected to fail:

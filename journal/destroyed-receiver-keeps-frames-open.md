@@ -20,6 +20,11 @@ measurements (`full-log-eviction.md`).
 **Open.** If the operator was wrong, and the receiver returns with its disk, the frames that needed it stay closed. No fix exists
 that also frees the logs: until it returns, the cluster sees the same as if it were destroyed, and freeing the logs deletes the
 other measurements of those frames. With a stolen key, its answers cannot be told from the thief's either.
+The two tests below have the same events until the return, and a saved record's `closed` is final, so both cannot pass.
+
+Closing the frames only once the logs need their space would save some of them. But until then they would count as awaiting recovery,
+which may be for good, and [retention](../docs/upgrade.md) waits for that count to reach zero. Operators would need a further command that
+closes them at once, with the same risk. An operator who expects the receiver back already gets the deferral, by retiring it only.
 
 **Tests.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`,
 `test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine`.

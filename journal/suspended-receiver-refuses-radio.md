@@ -14,11 +14,23 @@ passed for a step of the radio's clock.
 
 **Cost.** A radio's first `future_frame` takes a round trip to the coordinator, or `link_timeout_ms`
 and a commit period without one. During an outage, a radio that is ahead and shows one of those signs is
-acknowledged and later `invalid`. A radio that drops every frame during a suspension that also stops the wall
-clock, and keeps its link, sends exactly what a stepped clock sends, and is refused until the cluster returns. No rule
-can accept it and refuse the stepped clock. Accepting both would tell a radio with a wrong clock nothing during an
-outage, and its early frames would make the correct ones `conflict`.
+acknowledged and later `invalid`.
+
+**A suspension without any sign.** A radio that drops every frame during a suspension that also stops the wall clock, and keeps its
+link, sends exactly what a stepped clock sends. It was refused until the cluster returned, and those frames were lost. The receiver now
+keeps the measurements that it refuses without a probe, and stores those that the cluster's clock confirms before it answers any task.
+They take up to 16 MiB of values, about twice that in memory, and only while a radio seems ahead during an outage.
+
+**Open.** The radio is still told `future_frame`, so a restart of the receiver, or an outage beyond those 16 MiB, loses the frames. No
+answer is right in both histories:
+
+| Option | Why it lost |
+|---|---|
+| Acknowledge both | A radio with a wrong clock learns nothing during the outage, and once it is corrected, its early frames make the right ones `conflict` |
+| Answer neither until the cluster returns | Every answer is late, and the wrong clock's frames fill the radio's buffer |
+| Write the refused frames to the log | They occupy the slots of the corrected radio's frames. Replacing a slot is not atomic, and a second log is a new stored format |
 
 **Tests.** `test_suspended_receiver_keeps_its_radios_backlog`,
-`test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster`. Expected to fail:
+`test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_cluster`,
+`test_frames_refused_without_the_cluster_are_used_only_if_they_were_not_early`. Expected to fail:
 `test_radio_is_accepted_after_a_suspension_that_drops_frames_and_stops_the_wall_clock`.

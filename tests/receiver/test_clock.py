@@ -3,9 +3,9 @@
 import pytest
 
 from spectrum_watch.protocol.fusion import Answer, ClockProbe, ClockReply, Outcome
-from spectrum_watch.protocol.ingest import Skip
+from spectrum_watch.protocol.ingest import Matrix, Skip
 from spectrum_watch.receiver.machine import Receiver
-from tests.peers import AGGREGATOR, BAND, RADIO
+from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix
 from tests.receiver.driver import create_measurement, create_request
 from tests.receiver.ingest_driver import IngestDriver
 
@@ -359,6 +359,41 @@ def test_radio_is_accepted_after_a_suspension_that_drops_frames_and_stops_the_wa
     run_radio(driver, 2)
     driver.suspended_s, driver.wall_clock_error_s = 5, -5
     assert run_radio(driver, 4, request_delay_s=None) == 0
+
+
+def refuse_frames_without_the_cluster(*, is_suspension):
+    """The receiver sees the same, whether it was suspended for 5 s or its radio's clock stepped."""
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    driver.complete_probe()
+    run_radio(driver, 2)
+    if is_suspension:
+        driver.suspended_s, driver.wall_clock_error_s = 5, -5
+    radio_offset_s = 0 if is_suspension else 5
+    first_frame = BAND.get_frame(driver.get_time() + radio_offset_s + 0.005)
+    run_radio(driver, 4, radio_offset_s, request_delay_s=None)
+    assert driver.counters["refused_future_frame"] == 400
+    return driver, range(first_frame, first_frame + 400)
+
+
+@pytest.mark.parametrize("is_suspension", [False, True])
+def test_frames_refused_without_the_cluster_are_used_only_if_they_were_not_early(is_suspension):
+    driver, frames = refuse_frames_without_the_cluster(is_suspension=is_suspension)
+    driver.now += 20
+    driver.observe_cluster(delay_s=0.005)
+    assert {driver.has_frames(frame) for frame in frames} == {is_suspension}
+    driver.complete_probe()
+    assert driver.commit() + driver.commit() == []
+    driver.restart()
+    assert {driver.has_frames(frame) for frame in frames} == {is_suspension}
+
+
+def test_refused_frames_are_not_used_with_another_matrix():
+    driver, frames = refuse_frames_without_the_cluster(is_suspension=True)
+    driver.ingest.saved_end_frame = frames.start
+    driver.send_messages(Matrix(generate_matrix(1).tobytes()))
+    driver.complete_probe()
+    assert driver.ingest.classify_span(frames.start, frames.stop) is Outcome.WAITING
 
 
 def test_frame_that_awaits_the_recheck_is_not_reported_as_skipped():

@@ -5,6 +5,7 @@ An "offset" here is a frame's start in Unix time minus its monotonic arrival tim
 
 import itertools
 import math
+from collections import deque
 from typing import NamedTuple
 
 from spectrum_watch.configuration import Configuration
@@ -13,6 +14,8 @@ from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver.arrivals import MAX_CLOCK_JUMP_S, Arrivals
 from spectrum_watch.receiver.clock import ReceiverClock
+
+MAX_RETAINED_BYTES = 16 << 20
 
 
 class Arrival(NamedTuple):
@@ -39,6 +42,13 @@ class ClockCheck:
         self._future_refused_at = -math.inf
         self._is_link_probed = False
         """Whether the radio's link was open at the last probe's reply."""
+        self._bound_assumed_at = math.inf
+        """Since when refusals rest on `_has_radio_stepped`, rather than on a probe."""
+        self.retained: deque[Arrival] = deque(
+            maxlen=MAX_RETAINED_BYTES // (4 * self._band.projection_count)
+        )
+        """Those refused measurements. They were not early if this machine had been suspended."""
+        self._min_retained_offset_s = math.inf
 
     def start_link(self) -> None:
         self._deferred, self._is_link_probed, self._future_refused_at = [], False, -math.inf
@@ -47,6 +57,22 @@ class ClockCheck:
     def observe_reply(self, reply: ClockReply, now: float) -> None:
         self._clock.observe_reply(reply.clock_time_ms / 1000, reply.probe.sent_at, now)
         self._is_link_probed |= self._clock.has_upper_bound
+
+    def take_confirmed_refusals(self, now: float, probe_sent_at: float) -> list[Measurement]:
+        """Return those of `retained` that were not early. An answered probe discards the rest."""
+        confirmed, max_offset_s = [], self.get_max_offset(now)
+        if self._min_retained_offset_s <= max_offset_s:
+            arrivals, self._min_retained_offset_s = list(self.retained), math.inf
+            self.retained.clear()
+            for arrival in arrivals:
+                if self._get_offset(arrival) <= max_offset_s:
+                    confirmed.append(arrival.measurement)
+                else:
+                    self._retain_arrival(arrival)
+        if self._bound_assumed_at <= probe_sent_at <= now:
+            self._bound_assumed_at = self._min_retained_offset_s = math.inf
+            self.retained.clear()
+        return confirmed
 
     def observe_frames(self, first_frame: int, end_frame: int, offset_s: float) -> int:
         """Return the result of `Arrivals.track_resend`. `offset_s` is these frames' largest."""
@@ -95,8 +121,10 @@ class ClockCheck:
         jump_s = frame * self._frame_period_s - max(wall_time, newest_time)
         return abs(newest_time - wall_time) <= MAX_CLOCK_JUMP_S < jump_s - self._frame_period_s
 
-    def note_future_refusal(self, now: float) -> None:
+    def note_future_refusal(self, arrival: Arrival, now: float) -> None:
         self._future_refused_at = now
+        if self._bound_assumed_at <= now:
+            self._retain_arrival(arrival)
 
     def get_max_offset(self, now: float) -> float:
         return self._clock.get_max_offset(now) + self._tolerance_s
@@ -125,8 +153,14 @@ class ClockCheck:
         started_at = self._clock.recheck_started_at
         if started_at is None or now - started_at <= self._link_timeout_s:
             return False
-        self._clock.cancel_recheck(is_bound_valid=self._has_radio_stepped(previous_frame, now))
+        if has_stepped := self._has_radio_stepped(previous_frame, now):
+            self._bound_assumed_at = now
+        self._clock.cancel_recheck(is_bound_valid=has_stepped)
         return True
+
+    def _retain_arrival(self, arrival: Arrival) -> None:
+        self.retained.append(arrival)
+        self._min_retained_offset_s = min(self._min_retained_offset_s, self._get_offset(arrival))
 
     def _get_offset(self, arrival: Arrival) -> float:
         return arrival.measurement.frame * self._frame_period_s - arrival.arrived_at

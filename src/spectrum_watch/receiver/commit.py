@@ -40,7 +40,7 @@ class GroupCommit:
         self._deferred_frames: set[int] = set()
         """Those that the last commit left unanswered. The next one answers them."""
         self._previous_link_frames: set[int] = set()
-        """Unwritten frames that the radio's current link has not sent. They get no answer."""
+        """Unwritten frames that the radio's current link has not sent, or had answered already."""
 
     @property
     def is_batch_full(self) -> bool:
@@ -49,6 +49,9 @@ class GroupCommit:
     def start_link(self) -> None:
         generations = self._store.generations
         self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
+
+    def suppress_answer(self, frame: int) -> None:
+        self._previous_link_frames.add(frame)
 
     def get_free_count(self, current: Generation) -> int:
         free_count = max(self._capacity - self._store.written_count, 0)

@@ -6,6 +6,7 @@ until its frame is closed: it has a map, live or recovered, or can have none.
 
 import hashlib
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -186,6 +187,8 @@ class Ingest:
             self._closed.add_range(0, closed_end_frame)
         if saved_end_frame > self.saved_end_frame:
             self.saved_end_frame = saved_end_frame
+        if self._clock_check.retained:
+            self._store_confirmed_refusals(now, -math.inf)
         if self._arrivals.runs or not self.clock.has_upper_bound:
             self._process_deferred(now)
             self._check_arrivals(now)
@@ -202,6 +205,7 @@ class Ingest:
         self._clock_check.observe_reply(reply, now)
         if self._restart_frame == FRAME_LIMIT:
             self._restart_frame = self._clock_check.get_future_frame(now)
+        self._store_confirmed_refusals(now, reply.probe.sent_at)
         self._process_deferred(now)
         self._check_arrivals(now)
 
@@ -230,10 +234,20 @@ class Ingest:
         for arrival in self._clock_check.take_decided_arrivals(now):
             self._process_arrival(arrival, now)
 
+    def _store_confirmed_refusals(self, now: float, probe_sent_at: float) -> None:
+        for item in self._clock_check.take_confirmed_refusals(now, probe_sent_at):
+            frame, current = item.frame, self._store.current
+            is_open = frame not in self._closed and frame >= self._reported_skip_end_frame
+            is_new = not self._store.find_measurement(frame, valid_only=False)
+            if is_open and is_new and current and self._commit.get_free_count(current) > 0:
+                self._arrivals.remove_frames(frame, frame + 1)
+                self._store_measurements(frame, [item.values])
+                self._commit.suppress_answer(frame)
+
     def _process_arrival(self, arrival: Arrival, now: float) -> None:
         measurement, arrived_at, backlog_frame, is_confirmed = arrival
         frame, values = measurement.frame, measurement.values
-        if self._admit_measurement(frame, values, is_confirmed, now):
+        if self._admit_measurement(arrival, now):
             if is_confirmed:
                 self._arrivals.remove_frames(frame, frame + 1)
             else:
@@ -345,8 +359,10 @@ class Ingest:
             self._is_configuration_confirmed, self.closed_end_frame = True, self._first_frame
             self._closed.add_range(0, self._first_frame)
 
-    def _admit_measurement(self, frame: int, values: bytes, is_confirmed: bool, now: float) -> bool:
+    def _admit_measurement(self, arrival: Arrival, now: float) -> bool:
         """Return whether the measurement is new and is to be stored. Otherwise answer it."""
+        measurement, _, _, is_confirmed = arrival
+        frame, values = measurement.frame, measurement.values
         if (current := self._store.current) is None:
             raise ProtocolError("a measurement arrived before the matrix")
         if frame in self._closed:
@@ -360,7 +376,7 @@ class Ingest:
             reason = RefusalReason.FRAME_CLOSED
         elif not is_confirmed and self._clock_check.is_future_frame(frame, self.newest_frame, now):
             reason = RefusalReason.FUTURE_FRAME
-            self._clock_check.note_future_refusal(now)
+            self._clock_check.note_future_refusal(arrival, now)
             self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
         elif self._commit.get_free_count(current) <= 0:
             reason = RefusalReason.LOG_FULL
@@ -434,6 +450,7 @@ class Ingest:
         except InputError as error:
             raise ProtocolError(str(error)) from None
         self._uninspected = {}
+        self._clock_check.retained.clear()
         if self._is_matrix_assumed:  # A log cannot be read while its matrix's file is damaged.
             self._sequence = RadioSequence(self._store)
         self._is_matrix_assumed = False
