@@ -28,9 +28,19 @@ false reports a day, for 800 receivers with 20 channels each and one test per 25
 | 50 (500 ms) | 4e-8, or 2 | 9e-6, or 500 |
 | 80 | 5e-12 | 5e-9, or 0.3 |
 
-At one false report a day, that test still misses 0.6% of these spurs with 250 ms frames, and 0.01% with 200 ms (100,000 simulated
-spurs each, beside 20 fitted channels). The receiver misses more because it knows neither the level nor the start, and so tests
-every 2 s. That gap is not shown to be unavoidable.
+A receiver does not know its gain, so its best test is the most powerful scale-invariant one. Even if that is told the channel, the
+start and the signal-to-noise ratio, it misses spurs at one false report a day. These are 10,000 simulated spurs per row, beside 20 fitted
+channels, with the false alarm probabilities from importance sampling:
+
+| Frames in 25 s | Missed, testing once at 25 s | Missed, testing every 2 s |
+|---|---|---|
+| 50 (500 ms) | 64% | 80% |
+| 100 (250 ms) | 1.1% | 4% |
+| 125 (200 ms) | 0.1% | 0.3% |
+
+So the limit cannot be removed, only narrowed. The receiver's window is 22 s, to leave time for the stride and the report, and there the
+same test misses 11% at 250 ms and 1.5% at 200 ms. Lowering the receiver's threshold from 18 to about 16 comes within one point of that. It was left at 18:
+the lower one has about eight times the false reports, which leaves no margin for traffic that is not Gaussian, and a missed spur is only named later.
 
 With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
 
