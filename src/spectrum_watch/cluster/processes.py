@@ -1,6 +1,5 @@
 """Child processes that cannot outlive their parent."""
 
-import ctypes
 import logging
 import os
 import signal
@@ -11,13 +10,12 @@ from contextlib import suppress
 from typing import NoReturn
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.parent_death import exit_with_parent
 
 INPUT_ERROR_STATUS = 2
-_PR_SET_PDEATHSIG = 1
 _STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
 logger = logging.getLogger(__name__)
-_libc = ctypes.CDLL(None)
 
 
 def fork_child(target: Callable[[], object]) -> int:
@@ -37,14 +35,13 @@ def fork_child(target: Callable[[], object]) -> int:
 def _run_child(target: Callable[[], object], parent: int, mask: Iterable[int]) -> NoReturn:
     status = 1
     try:
-        _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        exit_with_parent(parent)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C stops.
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         with open(os.devnull, "w") as null:  # noqa: PTH123
             os.dup2(null.fileno(), 1)
-        if os.getppid() == parent:
-            target()
+        target()
         status = 0
     except KeyboardInterrupt:
         status = 0

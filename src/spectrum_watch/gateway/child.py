@@ -11,7 +11,6 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
@@ -33,13 +32,15 @@ class ChildProcess:
         self._writer: asyncio.StreamWriter | None = None
         self._is_awaited, self._stalled_count = False, 0
         program = (
+            "from spectrum_watch.parent_death import exit_with_parent; "
+            f"exit_with_parent({os.getpid()}); "
             f"from {__name__} import run_child; from {serve.__module__} import {serve.__name__}; "
             f"run_child({serve.__name__}, {child_socket.fileno()})"
         )
         with child_socket:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", program],
-                stdin=subprocess.PIPE,
+                stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[child_socket.fileno(), *inherited_descriptors],
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
@@ -94,7 +95,7 @@ class ChildProcess:
         self._watchdog.cancel()
         self._process.kill()
         (self._writer or self._socket).close()
-        asyncio.get_running_loop().run_in_executor(None, self._process.communicate)
+        asyncio.get_running_loop().run_in_executor(None, self._process.wait)
 
 
 def _read_activity(pid: int) -> tuple[bool, int]:
@@ -106,7 +107,6 @@ def _read_activity(pid: int) -> tuple[bool, int]:
 
 def run_child(serve: Callable[[Connection], None], descriptor: int) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
     try:
         serve(Connection(descriptor))
     except (EOFError, ConnectionError):
@@ -114,8 +114,3 @@ def run_child(serve: Callable[[Connection], None], descriptor: int) -> None:
     except Exception:
         logging.exception("%s failed", serve.__name__)
         sys.exit(1)
-
-
-def _exit_with_parent() -> None:
-    os.read(0, 1)  # The parent holds the pipe's other end and never writes.
-    os._exit(0)
