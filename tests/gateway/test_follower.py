@@ -3,7 +3,7 @@ import random
 import msgspec
 import pytest
 
-from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.configuration import NodeId, Role, Timing
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.change_requests import ChangeRequest
 from spectrum_watch.gateway.errors import UnavailableError
@@ -222,6 +222,17 @@ def test_change_is_recognized_by_its_id_in_another_encoding():
     report_cluster(follower, log, 0)
     assert not take_messages(follower, 0)
     assert follower.results == [(request_id, ChangeResult(request_id, record.frame))]
+
+
+def test_change_waits_for_a_frame_that_awaits_its_quorum():
+    timing = Timing(insufficient_timeout_ms=7000)
+    configuration = msgspec.structs.replace(create_configuration(), timing=timing)
+    follower = Follower(configuration, 0, random.Random(0))
+    follower.request_change(b"x", None, (), 0)
+    follower.advance(16)
+    assert not follower.results
+    follower.advance(18)
+    assert [type(result) for _, result in follower.results] == [UnavailableError]
 
 
 def test_change_waits_for_two_long_frames():

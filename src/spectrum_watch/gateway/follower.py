@@ -49,7 +49,8 @@ READ_TIMEOUT_S = 2.0
 """Both count only the time in which no part of an answer arrives."""
 CHANGE_RETRY_S = 1.0
 CHANGE_TIMEOUT_S = 10.0
-"""In addition to two frame periods: a change is saved once the next frame has ended."""
+"""In addition to two frame periods and `insufficient_timeout_ms`: a change is saved once the next
+frame has ended, and that frame may wait for a quorum."""
 DISK_SAMPLE_INTERVAL_S = 10.0
 DISK_SAMPLE_COUNT = 360
 
@@ -112,7 +113,9 @@ class Follower(StateMachine):
         self._gap_request_id = 0
         self._preferred_holder = ~gateway_number % len(self.holders)
         self._get_transfer_time = get_transfer_time
-        self._frame_period_s = configuration.band.frame_period_ms / 1000
+        band, timing = configuration.band, configuration.timing
+        record_delay_ms = 2 * band.frame_period_ms + timing.insufficient_timeout_ms
+        self._change_timeout_s = CHANGE_TIMEOUT_S + record_delay_ms / 1000
         self._connected_holders: list[NodeId] = []
         self._end_query_time = self._transferred_at = -math.inf
 
@@ -167,7 +170,7 @@ class Follower(StateMachine):
         """Without a `client`, the change must commute with all others."""
         request_id = next(self._request_ids)
         change = Change(request_id, attachment, self.saved_end_frame, action, ids)
-        request = _Request(change, now + CHANGE_TIMEOUT_S + 2 * self._frame_period_s)
+        request = _Request(change, now + self._change_timeout_s)
         if client is not None:
             request.is_abandoned = client.is_abandoned
             request.message = replace(
