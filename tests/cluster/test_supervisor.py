@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from spectrum_watch.cluster.supervisor import Supervisor
 from tests.live_cluster import run_command, start_command, stop_command, wait_until
 from tests.peers import RECEIVER, create_tiny_cluster, get_address, is_listening
 
@@ -169,6 +170,12 @@ def test_node_that_crashes_during_startup_is_restarted(cluster, fault, message):
     assert not list((cluster.directory / "run").iterdir())
 
 
+def test_temporary_pid_file_of_an_interrupted_monitor_is_removed(cluster):
+    with Supervisor(cluster, []):
+        (cluster.directory / "run/.holder-0.pid.7769").touch()
+    assert not list((cluster.directory / "run").iterdir())
+
+
 SUPERVISE_ON_READ_ONLY_DISK = """
 import errno, pathlib, sys, time
 from spectrum_watch.cluster.supervisor import Supervisor
@@ -191,6 +198,31 @@ def test_nodes_start_although_the_run_files_cannot_be_removed(cluster):
     result = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert result.returncode == 0, result.stderr
     assert "holder-0.pid, which is outdated" in result.stderr
+
+
+SUPERVISE_WITHOUT_RUN_DIRECTORY = """
+import errno, pathlib, sys, time
+from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Cluster, NodeId, Role
+
+def fail_creation(*_, **__):
+    raise OSError(errno.EROFS, "read-only")
+
+cluster, node = Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.HOLDER, 0)
+cluster.get_data_directory(node).mkdir(parents=True, exist_ok=True)
+pathlib.Path.mkdir = fail_creation
+with Supervisor(cluster, [node]) as supervisor:
+    while not any(cluster.get_data_directory(node).iterdir()):
+        supervisor.check_health()
+        time.sleep(0.05)
+"""
+
+
+def test_nodes_start_although_the_run_directory_cannot_be_created(cluster):
+    command = [sys.executable, "-c", SUPERVISE_WITHOUT_RUN_DIRECTORY, cluster.directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+    assert not (cluster.directory / "run").exists()
 
 
 STOP_DURING_FORK = """

@@ -58,6 +58,7 @@ class Supervisor:
         self._cluster = cluster
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
+        self._lock: int | None = None
         self._monitors: dict[int, Sequence[NodeId]] = {}
         self._next_restart_time = 0.0
         self._loaded_data: bytes | None = None
@@ -68,7 +69,10 @@ class Supervisor:
         receiver_bytes = MIN_PROCESS_BYTES + 4 * band.projection_count * band.channel_count
         receiver_count = sum(node.role is Role.RECEIVER for node in self._nodes)
         require_memory(receiver_count * receiver_bytes, f"{receiver_count} receivers")
-        self._lock = lock_directory(self._cluster.directory / "run")
+        try:
+            self._lock = lock_directory(self._cluster.directory / "run")
+        except OSError as error:  # A full or read-only disk. Each node still locks its own data.
+            logger.error("starting without a lock on the run directory: %s", error)
         try:
             self._remove_run_files()  # After a SIGKILL, their pids may name other processes.
             for role in list(Role)[::-1]:
@@ -88,7 +92,7 @@ class Supervisor:
     def __exit__(self, *_: object) -> None:
         stop_children(self._monitors, 2 * STOP_TIMEOUT_S)
         self._remove_run_files()
-        os.close(self._lock)
+        self._close_lock()
 
     def check_health(self) -> None:
         """Replace the monitors that have exited, or raise with `requires_all_nodes`."""
@@ -110,18 +114,24 @@ class Supervisor:
                 del self._monitors[pid]
                 os.waitpid(pid, 0)
 
+    def _close_lock(self) -> None:
+        if self._lock is not None:
+            os.close(self._lock)
+
     def _start_monitor(self, nodes: Sequence[NodeId]) -> None:
         self._monitors[fork_child(partial(self._monitor, nodes))] = nodes
 
     def _remove_run_files(self) -> None:
-        for path in (self._url_path, *map(self._cluster.get_pid_path, self._nodes)):
+        temporary_paths = self._url_path.parent.glob(".*.pid.*")  # A signal can end `write_file`.
+        pid_paths = map(self._cluster.get_pid_path, self._nodes)
+        for path in (self._url_path, *pid_paths, *temporary_paths):
             try:
                 path.unlink(missing_ok=True)
             except OSError as error:  # A cold start also needs the holder on a read-only disk.
                 logger.error("cannot remove %s, which is outdated: %s", path, error)
 
     def _monitor(self, nodes: Sequence[NodeId]) -> None:
-        os.close(self._lock)
+        self._close_lock()
         run = load_role(nodes[0].role)
         gc.freeze()  # Otherwise each child's collector would copy every shared page.
         running: dict[int, NodeId] = {}
