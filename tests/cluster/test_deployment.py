@@ -190,6 +190,16 @@ def test_provision_keeps_comments(directory, is_inline):
     assert path.read_text("utf-8").count("# Mast.") == 12
 
 
+@pytest.mark.parametrize("suffix", ["", " # Mast.", "\n# End."])
+def test_provision_appends_to_a_file_without_a_final_newline(directory, suffix):
+    path = directory / "cluster.toml"
+    document = tomlkit.parse(path.read_text())
+    sites = tomlkit.dumps({"receivers": document.pop("receivers").unwrap()})
+    path.write_text(document.as_string() + sites.rstrip() + suffix)
+    extended = add_receiver(Cluster.load(directory), "127.0.0.1", (1.5, 2.5, "east"))
+    assert Cluster.load(directory) == extended
+
+
 def test_backup_without_a_local_holder_says_where_to_run_it(directory, tmp_path):
     with pytest.raises(InputError, match="run this on its machine"):
         back_up_log(directory, tmp_path / "maps.backup")

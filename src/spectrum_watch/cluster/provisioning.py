@@ -90,7 +90,8 @@ def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
     configuration = _validate(replace(configuration, receivers=(*configuration.receivers, site)))
     extended = Cluster(cluster.directory, configuration)
-    document: Any = tomlkit.parse((cluster.directory / "cluster.toml").read_text("utf-8-sig"))
+    text = (cluster.directory / "cluster.toml").read_text("utf-8-sig")
+    document: Any = tomlkit.parse(text.removesuffix("\n") + "\n")  # tomlkit adds no line break.
     document["receivers"].append(msgspec.to_builtins(site))
     if configuration.tls:
         if not cluster.authority_path.exists():  # A new authority would split the cluster.
