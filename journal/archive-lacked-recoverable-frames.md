@@ -8,4 +8,5 @@ adjacent to it, and merge with it.
 
 **Fix.** The guide also waits until every receiver is connected and the range's start no longer moves.
 
-**Test.** None: only the guide changed.
+**Test.** `test_archive_has_the_frames_that_awaited_disconnected_receivers` follows the guide on real processes. It waits for the
+range's final start instead of a minute.

@@ -67,6 +67,18 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
         assert read_all(store) == expected
 
 
+@pytest.mark.parametrize("receiver_count", [798, 800])
+def test_receivers_that_the_configuration_lacks_are_named(directory, capsys, receiver_count):
+    site = CONFIGURATION.receivers[0]
+    sites = tuple(msgspec.structs.replace(site, port=10_000 + n) for n in range(receiver_count))
+    configuration = msgspec.structs.replace(CONFIGURATION, receivers=sites)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    back_up_log(directory, directory / "maps.backup", 0)
+    restore_log(directory, directory / "maps.backup", 2)
+    output, expected_count = capsys.readouterr().out, 2 * (receiver_count < 800)
+    assert output.count("outdated") == output.count("lacks receivers 798-799") == expected_count
+
+
 def test_nothing_is_overwritten(directory):
     path = directory / "maps.backup"
     back_up_log(directory, path, 0)

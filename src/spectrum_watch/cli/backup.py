@@ -170,4 +170,10 @@ def _run_copy(
         f"{configuration.band.format_time(frame)}; chain hash {chain_hash.hex()}",
         soft_wrap=True,
     )
+    roster = log_end.last_saved_record.get_roster() if log_end.last_saved_record else 0
+    if unlisted := [n for n in iterate_bits(roster) if n >= len(configuration.receivers)]:
+        print(
+            f"The cluster.toml here is outdated: it lacks receivers {format_ids(unlisted)} of this "
+            "log. Keep the administrator's file with the backup."
+        )
     return log_end

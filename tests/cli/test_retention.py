@@ -1,0 +1,104 @@
+"""The first step of the retention procedure in docs/upgrade.md, and a query of its archive."""
+
+import json
+import os
+import signal
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from spectrum_watch.api import RecoveredMapPage
+from spectrum_watch.client.radio import Radio
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.configuration import Cluster, Endpoint, NodeId, Role
+from tests.live_cluster import (
+    RECEIVER_COUNT,
+    SMALL_CLUSTER,
+    run_command,
+    start_command,
+    stop_command,
+    wait_until,
+)
+from tests.ports import reserve_ports
+
+GUIDE = (Path(__file__).parents[2] / "docs/upgrade.md").read_text().partition("## Retention")[2]
+FRAME_COUNT = 20
+"""The radios of `EARLY_IDS` stop after the first half."""
+EARLY_IDS, CUT_OFF_IDS = range(13), range(35, 40)
+"""The second half has 27 measurements. Its quorum of 24 needs the receivers that are cut off."""
+
+
+@contextmanager
+def run_cluster(cluster):
+    process = start_command("up", cluster.directory)
+    try:
+        with Subscriber(cluster.get_api_urls(), retry_timeout_s=120) as subscriber:
+            wait_until(lambda: subscriber.get_status().last_saved_frame)
+            yield subscriber
+    finally:
+        stop_command(process)
+
+
+def restart_receivers(cluster, configuration):
+    """Restart `CUT_OFF_IDS` with `configuration`."""
+    (cluster.directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    paths = [cluster.get_pid_path(NodeId(Role.RECEIVER, number)) for number in CUT_OFF_IDS]
+    pids = {path: path.read_text() for path in paths}
+    for pid in pids.values():
+        os.kill(int(pid), signal.SIGTERM)
+    wait_until(lambda: all(path.read_text() != pid for path, pid in pids.items()))
+
+
+def send_measurements(cluster, frames):
+    band, generator = cluster.configuration.band, np.random.default_rng(0)
+    with ExitStack() as stack:
+        radios = []
+        for number in range(RECEIVER_COUNT):
+            matrix = generator.standard_normal((band.projection_count, band.channel_count))
+            radios.append(stack.enter_context(Radio(cluster, number, matrix)))
+            for frame in frames[: FRAME_COUNT // 2] if number in EARLY_IDS else frames:
+                radios[-1].send(frame, generator.standard_normal(band.projection_count))
+
+        def count_unacknowledged():
+            for radio in radios:
+                radio.poll()
+            return sum(radio.unacknowledged_count for radio in radios)
+
+        wait_until(lambda: count_unacknowledged() == 0)
+
+
+def read_status(cluster):
+    """Return the starts of the ranges that await recovery, and whether a receiver is missing."""
+    status = json.loads(run_command("status", "--json", "-C", cluster.directory).stdout)
+    starts = [start for start, _ in status["awaiting_recovery"]]
+    return starts, any("not connected" in problem for problem in status["problems"])
+
+
+def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
+    assert '"not connected"' in GUIDE and "`awaiting_recovery`" in GUIDE
+    run_command("init", tmp_path / "cluster", *SMALL_CLUSTER, "--base-port", reserve_ports())
+    cluster, backup_path = Cluster.load(tmp_path / "cluster"), tmp_path / "maps.backup"
+    configuration = cluster.configuration
+    frames = range(configuration.first_frame, configuration.first_frame + FRAME_COUNT)
+    unreachable = tuple(Endpoint("127.0.0.2", item.port) for item in configuration.aggregators)
+    with run_cluster(cluster) as subscriber:
+        wait_until(lambda: subscriber.get_status().connected_receiver_count == RECEIVER_COUNT)
+        wait_until(lambda: subscriber.get_status().last_saved_frame > frames.stop)
+        restart_receivers(cluster, msgspec.structs.replace(configuration, aggregators=unreachable))
+        send_measurements(cluster, frames)
+        # The acknowledged second half has merged with the range of the stopped radios.
+        wait_until(lambda: read_status(cluster) == ([frames[FRAME_COUNT // 2]], True))
+        restart_receivers(cluster, configuration)
+        wait_until(lambda: read_status(cluster) == ([frames.stop], False))
+        run_command("backup", cluster.directory, backup_path)
+
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    for number in range(len(configuration.holders)):
+        run_command("restore", tmp_path / "archive", backup_path, "--holder", number)
+    with run_cluster(Cluster.load(tmp_path / "archive")) as subscriber:
+        interval = {"from_frame": frames.start, "to_frame": frames.stop}
+        maps = subscriber.get_object("/v1/recovered-maps", RecoveredMapPage, interval).maps
+        assert sorted((item.frame, item.status) for item in maps) == [(n, "ok") for n in frames]
