@@ -89,10 +89,10 @@ def run_in_thread(server):
 class Peer:
     """`received_bytes` holds everything that has arrived."""
 
-    def __init__(self, cluster, connection):
+    def __init__(self, cluster, connection, remote_role=Role.RECEIVER):
         connection.settimeout(TIMEOUT_S)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.cluster, self.connection = cluster, connection
+        self.cluster, self.connection, self._remote_role = cluster, connection, remote_role
         self.received_bytes = b""
         self._file = connection.makefile("rb")
 
@@ -102,7 +102,7 @@ class Peer:
         if certificate_path:
             context = tls.create_context(cluster.authority_path, certificate_path, server=False)
             connection = context.wrap_socket(connection, server_hostname=str(node))
-        return cls(cluster, connection)
+        return cls(cluster, connection, node.role)
 
     def __enter__(self):
         return self
@@ -111,7 +111,8 @@ class Peer:
         self._file.close()
         self.connection.close()
 
-    def send_hello(self, node, instance=1, peer_role=Role.RECEIVER):
+    def send_hello(self, node, instance=1, peer_role=None):
+        peer_role = peer_role or self._remote_role
         self.send(create_hello(self.cluster.configuration, node, instance, peer_role))
 
     def open_session(self, node, instance=1):

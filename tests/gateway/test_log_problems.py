@@ -1,3 +1,5 @@
+from msgspec.structs import replace
+
 from spectrum_watch.gateway.follower import HolderView
 from spectrum_watch.gateway.log_problems import list_log_problems
 from spectrum_watch.protocol.reads import EndReport, HolderStatus
@@ -19,6 +21,13 @@ def list_problems(holders):
 def test_shortened_holder_list_is_reported():
     (problem,) = list_problems([create_view()] * 3)
     assert "has 5 holders, but this gateway's cluster.toml lists 3" in problem
+
+
+def test_holder_with_another_holder_list_is_named():
+    holders = [create_view(recovering=number == 1) for number in range(5)]
+    holders[1].status = replace(holders[1].status, holder_count=6, signs_checkpoints=False)
+    (problem,) = list_problems(holders)
+    assert problem.startswith("holder-1: its cluster.toml lists 6 holders instead of 5")
 
 
 def test_clock_step_is_reported():

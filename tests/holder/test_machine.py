@@ -214,6 +214,14 @@ def test_coordinator_with_another_holder_count_is_ignored_and_reported(tmp_path)
     assert "coordinator-0, whose cluster.toml lists 5 holders instead of 3" in driver.status.problem
 
 
+def test_holder_count_that_no_coordinator_shared_can_be_corrected(tmp_path):
+    driver = Driver(tmp_path, create_configuration(holder_count=6, coordinator_count=1))
+    driver.holder.log.flush()
+    driver = Driver(tmp_path)
+    driver.synchronize()
+    assert not driver.holder.recovering and driver.store.load()[0].holder_count == 3
+
+
 def test_holder_refuses_to_start_with_another_holder_count(tmp_path):
     Driver(tmp_path, create_configuration(holder_count=5, coordinator_count=1)).exchange(
         LEADER, Prepare(EPOCH, 1, 0, 0.15, False, 5)

@@ -160,6 +160,16 @@ def test_nodes_that_disagree_on_a_fixed_key_refuse_each_other(cluster, start_ser
     assert listener.events == dialer.events == []
 
 
+@pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
+def test_aggregator_refuses_a_node_with_another_number_of_holders(cluster, start_server, node):
+    configuration = replace(cluster.configuration, holders=cluster.configuration.holders[:1])
+    listener = start_server(cluster).machine
+    start_server(Cluster(cluster.directory, configuration), node, dial=[AGGREGATOR])
+    wait_until(lambda: listener.peer_refusals or listener.events)
+    assert f"holders is 1 in the cluster.toml of {node}" in listener.peer_refusals[node]
+    assert listener.events == []
+
+
 def test_extra_elements_of_a_radio_hello_are_ignored(cluster, start_server):
     class ExtendedHello(IngestHello, frozen=True, tag=0):
         extension: int

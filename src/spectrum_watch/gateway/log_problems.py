@@ -26,10 +26,20 @@ def list_log_problems(
 ) -> list[str]:
     """`blocked` are the ids of the holders that are connected, but in a slow write."""
     problems, unsigned_names = [], []
+    is_count_confirmed = any(
+        holder.status and holder.is_reachable(now) and holder.status.holder_count == len(holders)
+        for holder in holders
+    )
     for number, holder in enumerate(holders):
         if (status := holder.status) is None or not holder.is_reachable(now):
             continue
         if status.holder_count not in (None, len(holders)):
+            if is_count_confirmed:
+                problems.append(
+                    f"holder-{number}: its cluster.toml lists {status.holder_count} holders "
+                    f"instead of {len(holders)}; correct the file and restart that machine's nodes"
+                )
+                continue
             problems.append(
                 f"the map log has {status.holder_count} holders, but this gateway's cluster.toml "
                 f"lists {len(holders)}; correct the file and restart the gateway"

@@ -116,7 +116,8 @@ class Holder(StateMachine):
 
     def _load(self) -> None:
         self.log = HolderLog(self._store, BLOCK_RECORD_COUNT)
-        if self.log.holder_count not in (None, len(self._holders)):
+        is_count_confirmed = self.log.promise != NO_EPOCH  # By a coordinator with the same count.
+        if is_count_confirmed and self.log.holder_count not in (None, len(self._holders)):
             raise InputError(
                 f"cluster.toml lists {len(self._holders)} holders, but the map log of {self._node} "
                 f"was created with {self.log.holder_count}; the number of holders cannot change"

@@ -54,7 +54,7 @@ class Hello(IngestHello, frozen=True, tag=0):
     package_version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{0,64}\Z")] = ""
     """Absent on a radio's link, and from nodes of version 0.1.0."""
     fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
-    """The sender's `Configuration.get_fixed_keys`."""
+    """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -95,7 +95,11 @@ def create_hello(
     identity = configuration.cluster_id, *node, instance
     if Role.RADIO in (node.role, peer_role):
         return IngestHello(INGEST_PROTOCOL_VERSION, *identity)
-    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, configuration.get_fixed_keys())
+    fixed_keys = configuration.get_fixed_keys()
+    if Role.AGGREGATOR in (node.role, peer_role):
+        # Other holders can elect a second leader, whose records would close the receivers' frames.
+        fixed_keys["the number of holders"] = len(configuration.holders)
+    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys)
 
 
 def create_reader() -> MessageReader:
