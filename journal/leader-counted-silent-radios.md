@@ -7,7 +7,7 @@
 
 **Fix.** Only receivers whose radios are sending count.
 
-**Cost.** None. A radio that sends only invalid values still counts.
+**Cost.** None. [Invalid radios](leader-counted-invalid-radios.md) were left out later.
 
 **Test.** In `tests/coordinator/test_lasting_defects.py`:
 `test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -120,6 +121,16 @@ def test_replay_loops_in_the_same_directory_with_other_matrices_and_a_killed_nod
     assert time.time() * 100 > maps[-1]["frame"]
     check_maps(maps, dataset)
     assert not any(Path(f"/proc/{pid}").exists() for pid in pids.values())
+
+
+def test_replay_does_not_wait_for_a_receiver_outside_the_roster(replayed, tmp_path):
+    directory, dataset = shutil.copytree(replayed / "cluster", tmp_path / "cluster"), tmp_path / "d"
+    run_command("provision", directory, "--latitude", 50, "--longitude", 10, "--region", "north")
+    shape = "--receivers", RECEIVER_COUNT + 1, "--projections", 32, "--channels", 256
+    run_command("dataset", dataset, *shape, "--frames", 5)
+    lines = run_command("replay", dataset, "--cluster-directory", directory).stdout.splitlines()
+    assert len(lines) == 5
+    assert all(RECEIVER_COUNT not in expand_ranges(json.loads(x)["contributors"]) for x in lines)
 
 
 def test_replay_refuses_a_dataset_of_another_shape_and_a_missing_one(replayed, tmp_path):

@@ -418,9 +418,10 @@ def test_stalled_receivers_of_every_aggregator_demote_none(cluster):
     assert cluster.observer.status.slow_aggregators == []
 
 
-def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster):
+@pytest.mark.parametrize("changes", [{"is_radio_sending": False}, {"is_radio_invalid": True}])
+def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster, changes):
     for number in range(9):
-        cluster.healths[number] = replace(cluster.healths[number], is_radio_sending=False)
+        cluster.healths[number] = replace(cluster.healths[number], **changes)
     prepares = []
     cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))
     cluster.run_for(1)

@@ -211,6 +211,19 @@ def test_health_reports_the_radios_link():
     assert take_health(driver).is_radio_connected
 
 
+def test_health_reports_whether_the_latest_commit_had_only_invalid_measurements():
+    driver = Driver()
+    for measurements, expected in [
+        ([create_constant(5, np.nan)], True),
+        ([create_constant(6, 0.0), create_measurement(7)], False),
+        ([create_measurement(8, seed=7)], True),
+    ]:
+        driver.deliver(RADIO, *measurements)
+        driver.commit()
+        driver.commit()
+        assert take_health(driver).is_radio_invalid == expected
+
+
 def test_each_frame_is_answered_with_the_matrix_that_measured_it():
     driver, other, matrix = Driver(), Driver(), Matrix(generate_matrix(1).tobytes())
     driver.send_frames(5, 6)

@@ -49,8 +49,10 @@ class FleetHealth:
         self._with_matrix = 0
         self.sending = 0
         """The receivers whose radios were sending at their last report."""
+        self.sending_valid = 0
+        """Those of them whose latest measurements were not all invalid."""
         self.with_radio = 0
-        """Those, and the receivers whose radios were connected and may start at any frame."""
+        """`sending`, and the receivers whose radios were connected and may start at any frame."""
         self.duplicates = 0
         """Receivers with the matrix of a lower id. Their terms would break the null law."""
         self.is_membership_stable = False
@@ -77,6 +79,9 @@ class FleetHealth:
                 self._receiver_counters[f"receiver_{name}"] += change
             self.sending &= ~(1 << receiver_id)
             self.sending |= health.is_radio_sending << receiver_id
+            is_valid = health.is_radio_sending and not health.is_radio_invalid
+            self.sending_valid &= ~(1 << receiver_id)
+            self.sending_valid |= is_valid << receiver_id
             self.with_radio &= ~(1 << receiver_id)
             self.with_radio |= (health.is_radio_sending or health.is_radio_connected) << receiver_id
             if (

@@ -142,6 +142,8 @@ class Health(Message, frozen=True, tag=24):
     is_radio_connected: bool = False
     requested_frames: tuple[Frame, Frame] = (0, 0)
     """A half-open range for which the receiver needs every page of `OpenFrames`."""
+    is_radio_invalid: bool = False
+    """None of the measurements in the latest group commit that had any was valid."""
 
 
 class Poll(Message, frozen=True, tag=25):

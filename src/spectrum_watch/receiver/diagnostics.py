@@ -239,6 +239,8 @@ class RadioDiagnostics:
         self._latest: str | None = None
         self._event: RadioCondition | None = None
         self._event_time = 0.0
+        self.is_invalid = False
+        """Whether the latest batch with any measurement had no valid one."""
 
     @property
     def condition(self) -> str | None:
@@ -255,6 +257,8 @@ class RadioDiagnostics:
         if now > self._event_time + EVENT_REPORT_S:
             self._event = None
         measurements = [values for frame, values in batch.items() if frame in valid]
+        if batch:
+            self.is_invalid = not measurements
         if len(measurements) < len(batch):
             values = next(values for frame, values in batch.items() if frame not in valid)
             is_repeated = is_valid_measurement(values)

@@ -158,6 +158,10 @@ class Ingest:
         return self._diagnostics.condition
 
     @property
+    def is_radio_invalid(self) -> bool:
+        return self._diagnostics.is_invalid
+
+    @property
     def end_frame(self) -> int:
         """The first frame of which the radio has said nothing."""
         return max(self.newest_frame + 1, self._skipped_end_frame)

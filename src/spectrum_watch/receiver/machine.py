@@ -468,6 +468,7 @@ class Receiver(StateMachine):
             is_radio_connected=self._is_radio_connected,
             # The radio's measurements of these frames get no answers until they are announced.
             requested_frames=(0, 0) if self._is_radio_absent(now) else ingest.absences.bounds,
+            is_radio_invalid=ingest.is_radio_invalid,
         )
         for aggregator, reported in self._aggregators.items():
             if reported != health:

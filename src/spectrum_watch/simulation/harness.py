@@ -103,7 +103,7 @@ class SimulatedCluster:
                 backlog_s = time.time() - configuration.band.get_start_time(next_frame + 1)
                 if (
                     are_radios_ready
-                    and status.connected_receiver_count == len(configuration.receivers)
+                    and status.connected_receiver_count == status.roster_size
                     and status.connected_aggregator_count == len(configuration.aggregators)
                     and all(holder.state == "serving" for holder in status.holders)
                     and backlog_s < START_DELAY_S + idle_latency_s
