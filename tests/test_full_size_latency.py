@@ -9,7 +9,9 @@ import pytest
 
 from tests.live_cluster import run_command
 
-pytestmark = pytest.mark.xfail(run=False, reason="a busy machine misses the limits on latency")
+pytestmark = pytest.mark.xfail(
+    run=False, reason="a busy machine misses the limits on latency and overload"
+)
 
 
 @pytest.mark.parametrize("scenario", ["mixed", "co-sited", "overlapping"])
@@ -21,4 +23,9 @@ def test_healthy_cluster_publishes_within_200_ms(tmp_path, scenario):
 
 def test_fault_suite_meets_its_latency_limits():
     result = run_command("chaos", "--fault", "pauses,pauses-and-churn", check=False, timeout=1800)
+    assert result.returncode == 0, result.stdout
+
+
+def test_overload_moves_no_receivers():
+    result = run_command("chaos", "--fault", "overload", check=False, timeout=1800)
     assert result.returncode == 0, result.stdout
