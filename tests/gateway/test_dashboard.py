@@ -111,6 +111,36 @@ def test_wheel_zooms_around_the_pointer(page):
     wait_until(lambda: find_signal(page).sum(axis=1).max() >= 8)
 
 
+def test_inspector_links_to_the_exact_centre_of_a_channel(page):
+    page.goto("/")
+    page.locator("canvas").click(position=wait_until(lambda: find_burst(page)))
+    page.locator("aside").get_by_role("link", name="488.525").click()
+    centre_hz = BAND.start_hz + (BURST_CHANNEL + 0.5) * BAND.channel_width_hz
+    expect(page.get_by_label("Frequency")).to_have_value(f"{centre_hz} Hz")
+
+
+@pytest.mark.parametrize("button", ["right", "left"])
+def test_press_that_opens_a_context_menu_starts_no_lasting_drag(page, button):
+    """The menu takes the release, and the page loses the capture. macOS opens it on Ctrl+click."""
+    page.goto("/")
+    page.locator("canvas").hover(position=wait_until(lambda: find_burst(page)))
+    page.locator("canvas").press("+")
+    page.mouse.down(button=button)
+    page.locator("canvas").dispatch_event("lostpointercapture", {"pointerId": 1})
+    page.mouse.move(900, 400, steps=4)
+    page.locator("canvas").press("+")
+    low_mhz = (BAND.start_hz + BAND.width_hz * 3 / 8) / 1e6
+    expect(page.locator("input[name=low]")).to_have_value(f"{low_mhz:g} MHz")
+
+
+def test_bracket_typed_with_the_option_key_zooms_time(page):
+    page.goto("/")
+    wait_until(lambda: find_burst(page))
+    span = page.get_by_label("Time span").input_value()
+    page.locator("canvas").press("Alt+]")
+    expect(page.get_by_label("Time span")).not_to_have_value(span)
+
+
 def test_go_to_time(page):
     page.goto("/")
     field = page.get_by_label("Go to time (UTC)")

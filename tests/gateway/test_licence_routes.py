@@ -1,9 +1,16 @@
 """Loading and searching a licence table through a real gateway."""
 
-import httpx
+import json
 
-from spectrum_watch.gateway.history.licences import PART_BYTES
-from tests.gateway.mock_cluster import MockCluster, wait_until
+import httpx
+import pytest
+
+from spectrum_watch.api import Licence
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.licences import PART_BYTES, LicenceQuery, read_licences
+from tests.gateway.mock_cluster import MemoryLog, MockCluster, create_configuration, wait_until
+from tests.gateway.test_history import build_index
 
 HEADER = "id,holder,frequency (Hz),site\n"
 
@@ -38,3 +45,15 @@ def test_large_table_is_saved_in_parts_searched_and_cleared(tmp_path):
         assert "allow_empty" in client.put("/v1/licences", content=HEADER).json()["detail"]
         client.put("/v1/licences?allow_empty=true", content=HEADER).raise_for_status()
         assert get_json("/v1/licences")["licences"] == []
+
+
+@pytest.mark.parametrize("edge_hz", [118.1e6, 136.975e6, 140e6])
+def test_search_at_a_channel_edge_lists_the_licences_above_it(tmp_path, edge_hz):
+    log = MemoryLog(create_configuration(band=Band(118e6, 19e6, 2280)))
+    licences = [
+        Licence(name, "", edge_hz + offset_hz, edge_hz + offset_hz + 5e3, None, None)
+        for name, offset_hz in (("below", -5e3), ("above", 0))
+    ]
+    log.append(attachments=[encode_attachment(licences=licences)])
+    answer = read_licences(build_index(log, tmp_path), log.end_frame, LicenceQuery("", edge_hz))
+    assert [item["id"] for item in json.loads(answer)["licences"]] == ["above"]

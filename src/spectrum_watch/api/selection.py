@@ -58,8 +58,17 @@ class ChannelRange(Struct):
 @cache
 def compute_edges_hz(band: Band) -> Sequence[float]:
     """Return each channel's lower edge, then the band's upper edge."""
-    count = band.channel_count  # Dividing last keeps an edge of whole Hz exact.
-    return [band.start_hz + edge * band.width_hz / count for edge in range(count + 1)]
+    return [compute_edge_hz(band, channel) for channel in range(band.channel_count + 1)]
+
+
+def compute_edge_hz(band: Band, channel: float) -> float:
+    """Return the lower edge of `channel`. Dividing last keeps an edge of whole Hz exact."""
+    return band.start_hz + channel * band.width_hz / band.channel_count
+
+
+def compute_fractional_channel(band: Band, frequency_hz: float) -> float:
+    """Rounding keeps a channel edge that this API printed from selecting the channel below."""
+    return round((frequency_hz - band.start_hz) / band.channel_width_hz, 9)
 
 
 def describe_channels(band: Band, channels: range) -> ChannelRange:

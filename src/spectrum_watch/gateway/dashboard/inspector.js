@@ -56,9 +56,9 @@ export function renderMap({ band, regions }, map, selectedChannel) {
 
 function renderChannels(band, map, selectedChannel, isComplete) {
   const rows = (map.channels ?? []).map((channel, index) => {
-    const frequency = band.formatCentre(channel);
+    const frequency = `${band.getFrequency(channel + 0.5)} Hz`;
     return [
-      createLink("activity", { frequency: `${frequency} MHz`, time: map.time }, frequency),
+      createLink("activity", { frequency, time: map.time }, band.formatCentre(channel)),
       channel === selectedChannel ? createBadge("active", String(channel)) : channel,
       map.scores[index].toFixed(1),
       map.supporter_counts[index],

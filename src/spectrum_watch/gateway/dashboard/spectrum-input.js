@@ -34,7 +34,9 @@ function listenToKeys(spectrum) {
     ArrowDown: () => spectrum.panTime(-PAN_SHARE),
   };
   spectrum.canvas.onkeydown = (event) => {
-    if (!actions[event.key] || event.metaKey || event.ctrlKey !== event.altKey) return; // AltGr sets both.
+    // Some layouts type a bracket with AltGr, which sets both modifiers, or with Option alone.
+    const isShortcut = event.ctrlKey ? !event.altKey : event.altKey && !"[]".includes(event.key);
+    if (!actions[event.key] || event.metaKey || isShortcut) return;
     event.preventDefault();
     actions[event.key]();
   };
@@ -47,6 +49,7 @@ function listenToPointers(spectrum) {
     Math.max(Math.max(...pointerXs.values()) - Math.min(...pointerXs.values()), 10);
   let drag = null;
   canvas.onpointerdown = (event) => {
+    if (event.button !== 0) return;
     const position = plot.locatePointer(event);
     pointerXs.set(event.pointerId, event.clientX);
     canvas.setPointerCapture(event.pointerId);
@@ -70,7 +73,8 @@ function listenToPointers(spectrum) {
     if (!view.isLive || y < -PAUSE_DISTANCE_PX)
       spectrum.scrollTo(endFrame + y * plot.framesPerPixel);
   };
-  canvas.onpointerup = canvas.onpointercancel = (event) => {
+  // A context menu ends the capture without a `pointerup` or `pointercancel`.
+  canvas.onpointerup = canvas.onlostpointercapture = (event) => {
     if (event.type === "pointerup" && drag && !drag.hasMoved) spectrum.selectNear(drag.position);
     pointerXs.delete(event.pointerId);
     drag = null;

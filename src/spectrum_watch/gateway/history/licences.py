@@ -14,6 +14,7 @@ from cachetools import LRUCache, cached
 
 from spectrum_watch import api
 from spectrum_watch.api import Licence
+from spectrum_watch.api.selection import compute_edge_hz, compute_fractional_channel
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.licence_table import LicenceTable
 from spectrum_watch.formats.licences import parse_register
@@ -138,8 +139,8 @@ def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> byt
         return encode_json(api.LicenceList(None, [], 0))
     licences = licensing.licences
     if query.frequency_hz is not None:
-        low_hz = query.frequency_hz - (query.frequency_hz - band.start_hz) % band.channel_width_hz
-        high_hz = low_hz + band.channel_width_hz
+        channel = compute_fractional_channel(band, query.frequency_hz) // 1
+        low_hz, high_hz = compute_edge_hz(band, channel), compute_edge_hz(band, channel + 1)
         licences = [item for item in licences if item.low_hz < high_hz and item.high_hz > low_hz]
     for word in query.search.casefold().split():
         licences = [item for item in licences if word in f"{item.id} {item.holder}".casefold()]

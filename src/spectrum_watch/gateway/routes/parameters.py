@@ -10,6 +10,7 @@ from fastapi import HTTPException, Query, Request
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 from spectrum_watch.api import convert_to_frame
+from spectrum_watch.api.selection import compute_fractional_channel
 from spectrum_watch.configuration import UNIX_EPOCH, Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.log import MapLog
@@ -121,8 +122,7 @@ class SpectrumParameters(IntervalParameters):
 
 def convert_to_channels(band: Band, low_hz: float, high_hz: float) -> range:
     """Return the channels that overlap `[low_hz, high_hz)`, or hold `low_hz` if they are equal."""
-    # Rounding keeps a channel edge that this API printed from selecting its neighbour too.
-    low, high = (round((hz - band.start_hz) / band.channel_width_hz, 9) for hz in (low_hz, high_hz))
+    low, high = (compute_fractional_channel(band, hz) for hz in (low_hz, high_hz))
     end = math.floor(low) + 1 if low == high else math.ceil(high)
     channels = range(max(math.floor(low), 0), min(end, band.channel_count))
     if low_hz > high_hz or not channels:
