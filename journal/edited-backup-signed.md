@@ -14,8 +14,16 @@ but they stay unsigned.
 On real processes, ten cold starts followed an edit of one or two logs' ends (cut or rewritten, with a later log epoch
 or commit index). No published map changed, and one adopted an edited last record that had not been published.
 
-Ignoring the extra records of a log without a valid seal was rejected. A holder also has none while it catches up and
-after its key is renewed, so together with one old disk that would lose saved maps.
+With two holders down before the cold start, one edited disk with a later log epoch replaced a published map: the last record, which
+only three disks had and no stored commit index covered. A gateway that had served it then reported those holders as unreachable.
 
-**Tests.** `test_records_appended_to_one_disk_are_never_signed`, and
-`test_record_appended_to_one_disk_is_not_adopted_at_a_cold_start`, which is expected to fail.
+**Failed attempt.** The candidate ignored logs without a valid seal if a majority had one. In the simulator, no appended or replaced record
+was then adopted. But a holder also has no valid seal after its key is renewed, and while it catches up. With one renewed key and two old
+disks, which the failure model allows, the rule lost saved maps (`test_only_copy_of_saved_records_is_adopted_after_its_key_was_renewed`).
+
+**No fix exists** against someone who can write a holder's files. Each edited state also arises without an edit: a majority saved that
+record, and two of its disks were replaced by old ones. The record must then be adopted. Only a proof that the editor cannot produce would tell the two apart,
+and the holder's key is in the same directory as its database, as is a coordinator's on three of five servers.
+
+**Tests.** `test_records_appended_to_one_disk_are_never_signed`. `test_record_appended_to_one_disk_is_not_adopted_at_a_cold_start` and
+`test_edited_disks_replace_no_last_record_that_only_three_disks_have` are expected to fail.

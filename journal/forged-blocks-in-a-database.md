@@ -27,6 +27,6 @@ one log epoch now counts as saved.
 for [up to 1 s](slow-peers-delayed-block-reads.md). A holder without any peer serves old maps only once its scrub has ended.
 
 **Remaining.** Records appended to one disk are still [adopted at a cold start](edited-backup-signed.md),
-unsigned: they displace nothing, and look like records that two other disks have lost.
+unsigned, since they look like records that two other disks have lost. So is an edit of a last record that only three disks had.
 
 **Tests.** `tests/replication/test_edited_disks.py`.
