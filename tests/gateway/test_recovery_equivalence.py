@@ -124,9 +124,46 @@ def test_call_that_is_idle_when_an_outage_starts_gets_an_incident(tmp_path, outa
     assert (incident["start_frame"], incident["end_frame"]) == (FIRST_FRAME + 41, FIRST_FRAME + 80)
 
 
-@pytest.mark.xfail(strict=True, reason="the live pass takes a lone first slot for a hop")
-def test_first_slot_before_an_outage_is_not_counted_as_a_hop(tmp_path):
-    incidents = list_call_incidents(tmp_path, 2, 42)
+@pytest.mark.parametrize("outage_index", [42, 44])
+def test_first_slot_before_an_outage_is_not_counted_as_a_hop(tmp_path, outage_index):
+    incidents = list_call_incidents(tmp_path, 2, outage_index)
+    assert [item["hop_channel_count"] for item in incidents] == [0]
+    assert incidents[0]["active_frame_count"] == 20
+
+
+@pytest.mark.parametrize("outage_count", [1, 30])
+@pytest.mark.parametrize("closing_delay", [0, 5, 200])
+def test_hop_before_an_unrecovered_outage_is_counted(tmp_path, outage_count, closing_delay):
+    log = RecoveringLog()
+    add_hops(log, range(40))
+    add_frames(log, 1)
+    add_frames(log, outage_count, is_outage=True)
+    add_frames(log, closing_delay)
+    log.awaited.clear()
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [item["alert_count"] for item in incidents] == [1] * 8 + [12]
+    assert (incidents[-1]["active_frame_count"], incidents[-1]["hop_channel_count"]) == (24, 12)
+
+
+def list_recovered_call_incidents(directory, call_indexes):
+    """Channel 60 is listed at `call_indexes`, beside a hopper. The outage is from 30 to 70."""
+    log = RecoveringLog()
+    for index in range(90):
+        add_hops(log, [index], [60] * (index in call_indexes), is_outage=30 <= index < 70)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    return list_incidents(build_index(log, directory), channels=range(60, 61))
+
+
+def test_recovered_call_beside_a_hopper_has_one_incident(tmp_path):
+    incidents = list_recovered_call_incidents(tmp_path, range(40, 90, 2))
+    assert [(item["hop_channel_count"], item["alert_count"]) for item in incidents] == [(0, 25)]
+
+
+@pytest.mark.xfail(strict=True, reason="the live pass takes a lone last slot for a hop")
+def test_last_slot_after_an_outage_is_not_counted_as_a_hop(tmp_path):
+    incidents = list_recovered_call_incidents(tmp_path, range(41, 72, 2))
     assert [item["hop_channel_count"] for item in incidents] == [0]
 
 

@@ -111,6 +111,8 @@ class AlertIndexer:
             hops = self._incidents.copy_hop_state(self._live_hops)
             state = ReplayState(self._live.encode_checkpoint(), hops)
             self._replays.start_outage(record.frame, state)
+            if self._keys.rule_version >= 5 and self._live_hops.move_undecided(record.frame, hops):
+                self._replays.add_waiting_replay(record.frame, state)
             if previous and self._keys.is_legacy:
                 row = previous.frame, compress(encode_record(_remove_payloads(previous)))
                 self._database.execute("INSERT INTO maps_before_outages VALUES (?, ?)", row)

@@ -6,11 +6,12 @@ is over by then is a hop. See journal/hopping-incidents.md.
 
 import sqlite3
 from bisect import insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from math import ceil
 from operator import attrgetter
 
 import msgspec
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key
@@ -33,7 +34,7 @@ class Transmission(msgspec.Struct, array_like=True, gc=False):
     alerted_end_frame: int
     """One past the last frame in which it was listed or unobservable."""
     is_copy: bool = False
-    """An earlier pass held it when unobserved frames began, and has its alerts and listings."""
+    """An earlier pass held it when unobserved frames began. `span` omits what that pass counted."""
     earlier_alert_count: int = 0
     """The alerts that earlier passes have."""
 
@@ -85,6 +86,23 @@ class HopFilter:
         held = [item.copy_extent() for item in self.state.held]
         return HopState(self.state.end_frame, dict(self.state.recent_frames), held)
 
+    def move_undecided(self, frame: int, state: HopState) -> bool:
+        """Move to `state` what is idle before an outage at `frame`, but can have a slot in it.
+
+        `state` is from `copy_state`. Return whether anything was moved.
+        """
+        moved = {
+            item.key: replace(item, is_copy=True)
+            for item in self.state.held
+            if item.alerted_end_frame < frame <= item.alerted_end_frame + self._gap_frames
+            and item.span.alert_count
+            and not item.span.is_outside_area
+        }
+        state.held = [moved.get(item.key, item) for item in state.held]
+        self.state.held = [item for item in self.state.held if item.key not in moved]
+        self._latest = {key: item for key, item in self._latest.items() if item.key not in moved}
+        return bool(moved)
+
     def find_held(self, channel: int, frame: int) -> Transmission | None:
         item = self._latest.get(channel)
         return item if item and frame <= item.alerted_end_frame + self._gap_frames else None
@@ -99,6 +117,11 @@ class HopFilter:
         """Note that what is held on `channels` in `frame` lasts until `end_frame`."""
         for item in filter(None, (self.find_held(channel, frame) for channel in channels)):
             item.alerted_end_frame = end_frame
+
+    def extend_listed(self, channels: Iterable[int], frame: int) -> None:
+        """Note that a map lists what is held on `channels`, so that its end is not unobserved."""
+        for item in filter(None, (self.find_held(channel, frame) for channel in channels)):
+            item.span.end_frame = max(item.span.end_frame, frame + 1)
 
     def adopt_held(self, item: Transmission) -> bool:
         """Hold another pass's transmission, unless one of its channels is held. Return whether."""

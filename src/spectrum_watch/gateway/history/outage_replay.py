@@ -165,6 +165,9 @@ class OutageReplay:
             self._count_listing(item, record, is_new)
             if self._context.keys.rule_version >= 3:  # It can be the next slot of a held call.
                 hops.extend_held(item.violation.unlicensed_channels, record.frame, record.end_frame)
+            if self._context.keys.rule_version >= 5:
+                listed = set(item.violation.unlicensed_channels).intersection(record.channels)
+                hops.extend_listed(listed, record.frame)
             for span in item.spans[-1:] if is_final else ():
                 span.hold_end_frame = self._incidents.hold.compute_end_frame(record.end_frame)
         channels = self.get_alerted_channels()

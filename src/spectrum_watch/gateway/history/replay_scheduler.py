@@ -6,8 +6,10 @@ stays blocked for `REORDER_TIMEOUT_S`, it skips the frames, and leaves a copy to
 All times are log positions, so the result is the same on every gateway.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterator
 from math import ceil
+from operator import itemgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -42,6 +44,16 @@ class ReplayScheduler:
     def start_outage(self, frame: int, state: ReplayState) -> None:
         row = frame, FRAME_LIMIT, encode_blob(_Task(state))
         self._database.execute("INSERT INTO outages VALUES (?, ?, ?)", row)
+
+    def add_waiting_replay(self, frame: int, state: ReplayState) -> None:
+        """Replay from `frame` even if it gets no map, since no other pass has `state`'s hops."""
+        if task := self._remove_task(frame):  # It has caught up with the live pass.
+            replay = OutageReplay(self._context, task.state)
+            replay.absorb_state(state)
+            task.state = replay.get_state()
+            self._store_task(frame, task, frame)
+        else:
+            self._store_task(frame, _Task(state), None, is_blocked=True)
 
     def end_outage(self, end_frame: int) -> None:
         statement = (
@@ -219,4 +231,5 @@ class _LogCursor:
 
 
 def _is_listed(head: MapRecord, frame: int) -> bool:
-    return any(start <= frame < stop for start, stop in head.unrecovered)
+    index = bisect_right(head.unrecovered, frame, key=itemgetter(0))
+    return index > 0 and frame < head.unrecovered[index - 1][1]
