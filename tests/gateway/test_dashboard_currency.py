@@ -147,6 +147,20 @@ def test_paused_long_waterfall_is_reloaded_while_it_has_insufficient_frames(page
     expect(page.get_by_role("button", name="Go live")).to_be_visible()
 
 
+def test_live_waterfall_is_reloaded_before_its_newest_row_ends(page):
+    urls = []
+
+    def lengthen_rows(route):
+        urls.append(route.request.url)
+        route.fulfill(json=route.fetch().json() | {"row_duration_ms": 5 * 3_600_000})
+
+    page.route("**/v1/waterfall*", lengthen_rows)
+    page.goto("/#spectrum?span=2592000")
+    wait_until(lambda: page.title() and len(urls) > len(set(urls)), timeout_s=60)
+    expect(page.get_by_role("button", name="Pause")).to_be_visible()
+    page.unroute_all(behavior="ignoreErrors")
+
+
 @pytest.mark.parametrize("view", ["emissions", "alerts", "incidents"])
 def test_region_filter_marks_items_without_levels(page, mock, view):
     frame = mock.log.append([56]).frame

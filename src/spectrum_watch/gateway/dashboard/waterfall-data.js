@@ -3,13 +3,15 @@
 // of `ROW_SHARES`. A cell's level runs from 1 to 255.
 
 import { getJson } from "./api.js";
+import { clamp } from "./format.js";
 
 export const ROW_SHARES = ["saturated", "insufficient", "partial", "recovered"];
 export const MAX_SCORE = 1000;
 export const MIN_SCORE = 5;
 const MAX_MAP_SPAN_FRAMES = 3000;
 const MAX_CACHED_MAP_COUNT = 4 * MAX_MAP_SPAN_FRAMES;
-const GRID_REFRESH_MS = 2000;
+const MIN_GRID_REFRESH_MS = 2000;
+const MAX_GRID_REFRESH_MS = 10_000; // The newest row is incomplete, however long it is.
 const RECOVERY_REFRESH_MS = 2000;
 const RETRY_DELAY_MS = 1000;
 const REQUEST_OPTIONS = { timeoutMs: 30_000 };
@@ -183,7 +185,8 @@ export class WaterfallData {
     Object.assign(parameters, { from_frame: fromFrame, to_frame: toFrame });
     const grid = await getJson("v1/waterfall", parameters, REQUEST_OPTIONS);
     [this.#grid, this.#gridKey] = [{ ...grid, cells: atob(grid.cells) }, key];
-    this.#gridExpiresAt = performance.now() + Math.max(GRID_REFRESH_MS, grid.row_duration_ms);
+    const refreshMs = clamp(grid.row_duration_ms, MIN_GRID_REFRESH_MS, MAX_GRID_REFRESH_MS);
+    this.#gridExpiresAt = performance.now() + refreshMs;
     return true;
   }
 }
