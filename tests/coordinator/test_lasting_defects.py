@@ -13,7 +13,7 @@ from spectrum_watch.configuration import NodeId, Role, Timing
 from spectrum_watch.coordinator import solver
 from spectrum_watch.coordinator.job import Exchange, Job
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.coordinator.routing import DEMOTION_S
+from spectrum_watch.coordinator.routing import DEMOTION_S, LOSS_WINDOW_S
 from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import RosterAction
@@ -410,6 +410,32 @@ def test_aggregator_that_is_still_cut_off_does_not_replace_a_second_one(cluster)
     for _ in range(20):
         cluster.run_for(0.1)
         assert cluster.observer.status.slow_aggregators == [0]
+
+
+@pytest.mark.parametrize("fault", ["disconnect", "pause"])
+def test_flapping_aggregator_does_not_restart_long_frames_forever(monkeypatch, cluster, fault):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 0)]
+    require_iterations(monkeypatch, 12)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.08)
+    for _ in range(8):
+        aggregator.pause(0.3) if fault == "pause" else aggregator.cut_link(COORDINATOR, 0)
+        cluster.run_for(0.9)
+    assert get_backlog_s(cluster) < 3
+    assert cluster.observer.status.slow_aggregators == [0]
+    monkeypatch.undo()
+    cluster.run_for(LOSS_WINDOW_S + DEMOTION_S + 1)
+    assert cluster.observer.status.slow_aggregators == []
+
+
+@pytest.mark.parametrize(("numbers", "loss_count"), [((0,), 1), ((0, 1), 4)])
+def test_single_or_shared_disconnects_demote_none(monkeypatch, cluster, numbers, loss_count):
+    require_iterations(monkeypatch, 12)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.08)
+    for _ in range(loss_count):
+        for number in numbers:
+            cluster.world.processes[NodeId(Role.AGGREGATOR, number)].cut_link(COORDINATOR, 0)
+        cluster.run_for(1)
+        assert cluster.observer.status.slow_aggregators == []
 
 
 def test_stalled_receivers_of_every_aggregator_demote_none(cluster):

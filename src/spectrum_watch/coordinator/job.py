@@ -74,6 +74,8 @@ class Job:
     """Receivers that measured this frame with the matrix with which a lower id measured it."""
     waiting_tick: int | None = None
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
+    is_restarted: bool = False
+    """Whether an earlier attempt lost its quorum."""
     is_extended: bool = False
     """Whether it awaits every healthy receiver past its deadline, because the map may change."""
     overdue: int = 0

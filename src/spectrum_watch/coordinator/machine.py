@@ -91,7 +91,7 @@ class Coordinator(StateMachine):
             self._proposer.handle_disconnect(peer, now)
             self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
-            self._routing.remove_aggregator(peer)
+            self._routing.remove_aggregator(peer, now)
             self._clocks.remove_peer(peer)
             self._proposer.round_trips.remove_peer(peer)
         else:

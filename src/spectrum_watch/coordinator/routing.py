@@ -11,7 +11,7 @@ from statistics import median_low
 
 from spectrum_watch.aggregation.deadline import Deadlines
 from spectrum_watch.aggregation.pacing import FleetPacing
-from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
 from spectrum_watch.protocol.fusion import Membership
 
@@ -34,6 +34,9 @@ MAX_DEMOTED_FRACTION = 1 / 4
 """Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
 """Receivers return to an aggregator once it has not been slow for this long."""
+LOSS_WINDOW_S, FLAPPING_LOSS_COUNT = 10.0, 2
+"""An aggregator is flapping if a frame restarts twice after it has disconnected or timed out that
+many more times than its peers in that window, and until it has no more losses than they do."""
 MAX_STALLED_FRACTION = 0.4
 FLEET_STALL_PERIOD_S = 2.0
 """For this long after a larger share was stalled at once, a stall singles no receiver out."""
@@ -79,6 +82,11 @@ class Routing:
         self._timeout_s = configuration.timing.election_timeout_ms / 1000
         self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._views: dict[NodeId, _AggregatorView] = {}
+        self._loss_times: dict[NodeId, deque[float]] = {
+            node: deque() for node in configuration.list_nodes(Role.AGGREGATOR)
+        }
+        """When each aggregator last disconnected or timed out. It outlasts the connection."""
+        self._flapping: set[NodeId] = set()
         self._is_stale = self._has_new_round_trips = False
         self._lost_routes: dict[NodeId, int] = {}
         self.assignments: dict[NodeId, int] = {}
@@ -98,8 +106,9 @@ class Routing:
     def add_aggregator(self, aggregator: NodeId) -> None:
         self._views[aggregator] = _AggregatorView()
 
-    def remove_aggregator(self, aggregator: NodeId) -> None:
-        self._lose_routes(aggregator, self._views.pop(aggregator).members)
+    def remove_aggregator(self, aggregator: NodeId, now: float) -> None:
+        self._mark_unresponsive(aggregator, now)
+        del self._views[aggregator]
 
     def list_slow_aggregators(self) -> list[NodeId]:
         return [node for node, view in self._views.items() if view.demoted_until is not None]
@@ -132,12 +141,17 @@ class Routing:
         free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:
-                view.is_responsive = False
-                self._lose_routes(node, view.members)
+                self._mark_unresponsive(node, now)
+        loss_counts = self._count_excess_losses(now)
+        self._flapping = {node for node in self._flapping if loss_counts[node] > 0}
+        for node, view in self._views.items():
             excess_s = max(view.recurrent_delay_s - limit_s, view.path_delay_s - path_limit_s)
             is_slow = view.cut_off_count >= RECURRENCE_COUNT or excess_s > contention_delay_s
             # Queues at the receivers or on their links do not single out one aggregator.
             is_cut_off = view.cut_off_count >= factor * RECURRENCE_COUNT
+            if node in self._flapping:
+                is_slow = True
+                is_cut_off |= loss_counts[node] >= factor * FLAPPING_LOSS_COUNT
             if is_cut_off and free_count <= 0 and view.demoted_until is None:
                 free_count += self._promote_healed_aggregator()
             may_demote = free_count > 0 and (is_cut_off or not is_overloaded)
@@ -158,6 +172,11 @@ class Routing:
                 {key: value_ms for key, value_ms in round_trips_ms if enabled >> key & 1}
             )
         return list(self._views)
+
+    def note_repeated_restart(self, now: float) -> None:
+        """A frame that outlasts the interval between an aggregator's losses would never finish."""
+        loss_counts = self._count_excess_losses(now).items()
+        self._flapping |= {node for node, count in loss_counts if count >= FLAPPING_LOSS_COUNT}
 
     def note_answer(self, aggregator: NodeId) -> None:
         """Any answer counts: under load, that to a poll queues behind the sums."""
@@ -226,6 +245,21 @@ class Routing:
             and usual_fraction <= MAX_PEER_STALLED_FRACTION
         )
         view.cut_off_count = view.cut_off_count + 1 if is_cut_off else 0
+
+    def _mark_unresponsive(self, aggregator: NodeId, now: float) -> None:
+        view = self._views[aggregator]
+        if view.is_responsive:
+            self._loss_times[aggregator].append(now)
+        view.is_responsive = False
+        self._lose_routes(aggregator, view.members)
+
+    def _count_excess_losses(self, now: float) -> dict[NodeId, int]:
+        """Losses that most aggregators share come from this coordinator's own link or pauses."""
+        for times in self._loss_times.values():
+            while times and times[0] <= now - LOSS_WINDOW_S:
+                times.popleft()
+        usual_count = median_low(map(len, self._loss_times.values()))
+        return {node: len(times) - usual_count for node, times in self._loss_times.items()}
 
     def _promote_healed_aggregator(self) -> bool:
         """End one healed aggregator's demotion early, and return whether there was one."""

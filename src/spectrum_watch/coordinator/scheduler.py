@@ -285,6 +285,9 @@ class Scheduler:
         deadline = self._get_quorum_deadline(job)
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
+            if job.is_restarted:
+                routing.note_repeated_restart(now)
+            job.is_restarted = True
             solver.abandon_attempt(job)
             job.end_time = job.latency_origin = None
         elif shortfall is Shortfall.SPLIT:
