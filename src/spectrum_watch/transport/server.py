@@ -7,7 +7,6 @@ behind handles larger batches. A peer's error closes only that peer's link.
 import logging
 import secrets
 import select
-import signal
 import socket
 import ssl
 import time
@@ -25,6 +24,7 @@ from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerR
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
 from spectrum_watch.transport.link import Link, TlsLink
+from spectrum_watch.transport.stop_signals import StopSignals
 
 MAX_EVENT_COUNT = 256
 MAX_HANDSHAKE_COUNT = 1024
@@ -79,15 +79,12 @@ class Server:
         return self._epoll.fileno()
 
     def run(self) -> None:
-        """Serve until SIGTERM or SIGINT."""
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
-        deadline = 0.0
-        try:
-            while True:
-                timeout_s = deadline - time.monotonic()
-                deadline = self.step(timeout_s if timeout_s > 0 else 0)
-        except KeyboardInterrupt:
-            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        """Serve until SIGTERM, SIGINT or SIGHUP."""
+        signals, deadline = StopSignals(), 0.0
+        self._epoll.register(signals.descriptor, select.EPOLLIN)
+        while not signals.is_received:
+            timeout_s = deadline - time.monotonic()
+            deadline = self.step(timeout_s if timeout_s > 0 else 0)
         for link in self._links.values():
             self._record_traffic(link)
         fields = {"traffic": self._traffic, "counters": self.machine.counters}

@@ -1,0 +1,26 @@
+"""Defers the signals that stop a node until its current step has ended.
+
+`KeyboardInterrupt` crashes the process if it is raised while Numba converts a kernel's result.
+"""
+
+import os
+import signal
+
+
+class StopSignals:
+    """Takes over SIGTERM, and SIGINT and SIGHUP unless they are ignored, until the process exits.
+
+    `descriptor` becomes readable when `is_received` is set.
+    """
+
+    def __init__(self) -> None:
+        self.is_received = False
+        self.descriptor = os.eventfd(0)
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+            if number == signal.SIGTERM or signal.getsignal(number) != signal.SIG_IGN:
+                signal.signal(number, self._handle_signal)
+
+    def _handle_signal(self, *_: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The interpreter's exit resets a handler.
+        self.is_received = True
+        os.eventfd_write(self.descriptor, 1)
