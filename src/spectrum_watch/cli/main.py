@@ -10,6 +10,8 @@ from pathlib import Path
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
+INTERRUPT_RETRY_DELAY_S = 0.01
+
 
 def main() -> None:
     # Hundreds of processes share the cores, and a process with threads must not fork.
@@ -17,6 +19,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:  # Under nohup it stays ignored.
         signal.signal(signal.SIGHUP, signal.default_int_handler)
+    sys.unraisablehook = _repeat_discarded_interrupt
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")  # JSON and CSV are UTF-8 in every locale.
     configure_logging("spectrum-watch")
@@ -31,6 +34,18 @@ def main() -> None:
     except (InputError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)
+
+
+def _repeat_discarded_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
+    """Python discards an exception in a finalizer or a C callback, such as the kernel compiler's.
+
+    The signal is repeated from a timer, since an exception in this hook would be discarded too.
+    """
+    if unraisable.exc_type is KeyboardInterrupt:
+        signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGTERM))
+        signal.setitimer(signal.ITIMER_REAL, INTERRUPT_RETRY_DELAY_S)
+    else:
+        sys.__unraisablehook__(unraisable)
 
 
 def _run_command(arguments: list[str]) -> None:
