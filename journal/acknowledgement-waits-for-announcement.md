@@ -1,18 +1,20 @@
-# An answer to a late measurement waits for its turn in `OpenFrames`
+# An answer to a late measurement waited for its turn in `OpenFrames`
 
-**Found by** a developer (a model), as the remainder of `acknowledgement-waited-for-recovery.md`. **Open.** If a radio was reported absent
-for a frame and then sends it, the answer takes over 2 s while over about 500 ranges of frames await recovery. Nothing is lost: the radio
-keeps the measurement, and the receiver uses it from memory.
+**Found by** a developer (a model), as the remainder of `acknowledgement-waited-for-recovery.md`. If a radio was reported absent
+for a frame and then sent it, the answer took over 2 s while over about 500 ranges of frames awaited recovery. On real processes with
+2,245 ranges, 12,914 acknowledgements took over 2 s, and up to 4.8 s.
 
-**Cause.** The receiver must first hear that the frame has no map. `OpenFrames` lists 256 ranges every 0.5 s, so the wait is up to 1 s for
-each 512 open ranges, plus one commit period.
+**Cause.** The receiver must first hear that the frame has no map. `OpenFrames` listed 256 ranges every 0.5 s.
 
-It can be fixed, but none of these was built:
+**Fix.** While its radio is active, a receiver's `Health` has the span of its remaining absences. Each announcement adds the pages that cover
+those spans, and aggregators forward them only to those receivers. `Health` is state, so the request survives a change of aggregator
+or coordinator, and the announcement period limits its rate. The same run's slowest acknowledgement then took 1.4 s.
 
-| Option | Why not |
-|---|---|
-| Announce every range in each period | Every receiver's traffic and CPU time grow with the number of ranges, just when recovery needs the CPU |
-| Larger or more frequent messages | It only moves the limit |
-| A receiver asks for the ranges that it awaits | The right fix. It needs a new request through the aggregators, with a rate limit, and there was no time left to test one |
+Announcing every range to every receiver lost, because their traffic and CPU time would grow with the ranges for as long as those stay open.
 
-**Test.** Expected to fail with 2,000 ranges: `test_announcements_clear_every_postponed_absence_within_one_commit_period`.
+**Cost.** A field in each of the two messages. With 2,000 ranges, a returning radio's receiver gets 38 kB in each of a few periods. One period
+has at most 32,768 requested ranges, so that it cannot stall a node. That is more than the client's buffer can span; further ones take further periods.
+
+**Tests.** `test_announcements_clear_every_postponed_absence_within_one_commit_period`,
+`test_receiver_requests_the_absent_frames_from_its_radios_return_until_they_are_announced` and
+`test_only_a_requesting_receiver_gets_every_open_range_in_each_announcement`.

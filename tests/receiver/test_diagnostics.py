@@ -62,6 +62,18 @@ def test_traffic_that_fills_eight_projections_is_not_noise(name, expected_count)
     assert conditions.count("noise_only") == expected_count
 
 
+@pytest.mark.xfail(strict=True, reason="journal/busy-radio-was-noise-only.md")
+def test_deaf_radio_is_named_if_traffic_fills_eight_projections():
+    radios = RadioArray(Scenario("mixed", 0, 8, 128), range(RECEIVER_COUNT))
+    frames = np.array([radios.generate_measurements(4 * n) for n in range(SAMPLE_FRAME_COUNT)])
+    frames[:, 5] = NOISE[:, :8]
+    conditions = {
+        number: classify_measurements(prepare_matrix(matrix), frames[:, number])
+        for number, matrix in enumerate(radios.matrices)
+    }
+    assert find_radio_faults(SITES, conditions).keys() == {5}
+
+
 def test_burst_is_no_tone():
     assert compute_tone_evidence(np.append(NOISE[:99, 0] / 20, 3)) < 0
 
