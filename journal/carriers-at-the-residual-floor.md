@@ -17,4 +17,5 @@ with each other, as in 2 of the lead's 300 frames.
 **Cost.** None unless residuals are about 95 to 115 dB under the measurement. A receiver cannot tell such noise from a carrier, so with 300
 receivers those frames take about 5 iterations instead of 1 or 2, with 6 kB per receiver and 6 ms of the coordinator's time.
 
-**Test.** `test_carriers_at_the_residual_floor_match_the_reference` in `tests/recovery/test_bound_premises.py`.
+**Test.** `test_carriers_at_the_residual_floor_match_the_reference` in `tests/recovery/test_bound_premises.py`. The cost has the expected failure
+`test_noise_at_the_residual_floor_takes_at_most_one_more_iteration` there: 8.1 iterations instead of 2.1, with 100 receivers and 20 hopping carriers.

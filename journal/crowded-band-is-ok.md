@@ -28,6 +28,16 @@ evidence. With 32 receivers the best possible test of one frame flags 38%, and w
 Frames of 0.5 s or more do not wait. The expected failure is
 `test_three_crowded_frames_alone_are_saturated_in_a_small_roster` in `tests/recovery/test_crowding.py`.
 
+A lower allowance for the dispersion was tried with 20 contributors, on three seeds. It also flags ordinary bands more often, so it was not kept:
+
+| Allowance | 2 (kept) | 1.5 | 1 |
+|---|---|---|---|
+| `saturated` of 1,200 `crowded` frames, in bursts of 20 | 175 | 825 | 1,172 |
+| Of 1,500 consecutive ones | 1,059 | 1,493 | 1,500 |
+| Of 4,500 `mixed`, `limit-20` and `channel-noise` frames | 70 | 127 | 434 |
+
+No other fix is known: the evidence of a dozen channels just under the threshold overlaps a crowded band's.
+
 **Open: very many scattered channels of equal power.** Each raises its score by less as their count grows, and in the limit
 they equal noise in every channel, which must be `ok`. Only the residual level shows them. A tester (a model) saw 350 of 350
 `ok` maps with 200 of 32,768 channels, 32 receivers and sparse matrices. The expected failure is
@@ -41,12 +51,14 @@ in standard errors:
 | 0.0 | 9.0 | 5.3 | 0.0 | 7.9 | 9.9 |
 
 Ordinary bands score higher than 600 channels, so it was not kept. Correlating two halves of the fleet removed the offsets (0.4), but not the
-weak channels (6.0 against 3.8).
+weak channels (6.0 against 3.8). A limit on the residual level would flag
+noise in every channel of the same power too. No other statistic is left to try.
 
 **Open: an over-full map lists other occupied channels than SOMP.** The exact search does end there, and was tried
 with 800 receivers. `crowded` took 15.5 iterations, 1,400 µs per receiver and 27 ms of the coordinator per frame,
 instead of 3, 104 and 2; `over-full` took 7.5, 406 and 16. Maps would fall behind without bound for as long as the band
 stays full, so the early ending was kept. A second attempt tried the exact search with three planner budgets: today's, the cheap
 stage in every iteration, and few samples with 6,000 B of states. All matched 24 of 24 frames, but `over-full` with 200 and 400
-receivers still took 8 to 10 iterations, 17 to 23 KB and 15 to 18 ms of the coordinator, against 3, 2 KB and 3 ms. The expected failure is `test_overfull_band_equals_the_reference` in
+receivers still took 8 to 10 iterations, 17 to 23 KB and 15 to 18 ms of the coordinator, against 3, 2 KB and 3 ms.
+At those costs a 10 ms period has room for the exact search in at most about half of the frames, so no planner budget is left to try. The expected failure is `test_overfull_band_equals_the_reference` in
 `tests/recovery/test_fusion.py`.

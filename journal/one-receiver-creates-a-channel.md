@@ -29,17 +29,23 @@ So the promised 95% leaves over half of the false channels. A lasting spur can b
 frames, and `status` names it for quarantine. Excluding it automatically with 20 of 32 contributors would turn every map
 into `insufficient`, to avoid 0.7% with a false channel.
 
-**A rule over many frames was not built.** The same experiment bounds one that withholds a channel whose tone has lasted, at
-20 contributors and a 99% match:
+**Failed attempt: rules over many frames.** `experiments/diagnosed_spur_filter.py` runs the product's fusion and its spur diagnosis, and withholds a channel that
+`status` names as a spur. Three narrower rules withhold it only if it has at most two supporters, only if SOMP listed it in under 9 of the last 1,000 frames,
+or in at most 9 of any 1,000 maps. Each tone is strong at one receiver; an emitter also reaches the others, at the given amplitude over the noise.
+A cell holds the maps of 5,000 that list a channel, and the match with SOMP, which is 100% without a rule.
 
-| Earlier frames | 0 | 1 | 10 | 100 |
-|---|---|---|---|---|
-| 64 × 4,096 | 6.1e-3 | 4.0e-3 | 9.0e-4 | 1.9e-5 |
-| 64 × 256 | 4.1e-2 without a rule | 3.3e-2 | 3.1e-2 | 3.1e-2 |
+| Contributors, channels | Tones | No rule | Diagnosed | Few supporters | Rarely listed | Rate limit |
+|---|---|---|---|---|---|---|
+| 20, 4,096 | One spur | 47 | 3, 99.1% | 3, 99.1% | 35, 99.8% | 21, 99.5% |
+| 20, 256 | One spur | 201 | 14, **96.3%** | 14, **96.3%** | 201, 100% | 156, 99.1% |
+| 32, 4,096 | One spur | 3 | 0, 99.9% | 0, 99.9% | 0, 99.9% | 0, 99.9% |
+| 20, 4,096 | One emitter, 0.3 | 68 | 5, **98.7%** | 5, **98.7%** | 60, 99.8% | 30, 99.2% |
+| 32, 4,096 | Three emitters, 0.5 | 245 | 36, **95.8%** | 52, **96.1%** | 208, 99.3% | 200, 99.1% |
+| 32, 4,096 | One emitter, 1 | 2,282 | 172, **57.8%** | 1,094, **76.2%** | 2,282, 100% | 2,237, 99.1% |
 
-So it could work at 4,096 channels. But every withheld channel is a map that differs from SOMP, and one weak emitter beside a
-receiver then uses the whole 1%. Two break the promised match in a healthy fleet. Where SOMP lists the spur in over 1% of the frames, as at
-256 channels, no history is enough.
+The first two rules remove 93% of the false channels; the rest come in the 7.6 s before the diagnosis. But they hide real emitters in a healthy fleet, and break
+the promised match of 99%. The last two keep that match. With 20 contributors they leave 45% or more of one spur's false channels, and still hide real emitters.
+None was kept. Where SOMP lists the spur in over 1% of the frames, as at 256 channels, no rule can both remove it and match SOMP.
 
 **Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`; the
 expected failure `test_one_spur_creates_no_channel_among_20_contributors` in `tests/recovery/test_fusion.py`.

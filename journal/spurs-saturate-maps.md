@@ -1,30 +1,44 @@
-# Several spurs in many radios make complete maps `saturated` (open)
+# Several spurs in many radios make complete maps `saturated` (partly fixed)
 
 **Found by** a tester (a model) on running clusters of 48 receivers, from another tester's (a model) offline lead. The channels equal SOMP's.
 
-| Band at 64 × 512 | `saturated` in 88467e7 | Now | Pooled reference | Now, without spurs |
+| Band at 64 × 512 | `saturated` in 88467e7 | Before this fix | Now | Pooled reference |
 |---|---|---|---|---|
-| Noise; 12 receivers have five spurs each, 10 to 40 dB above it | 82 of 100 | 75 | 0 | 0 |
-| No noise; about a fifth of the receivers have five spurs each | 59 and 64 of 200 | 173 and 174 | 1 | 0 |
+| Noise; 12 receivers have five spurs each, 10 to 40 dB above it | 82 of 100 | 75 | 85 | 0 |
+| No noise; about a fifth of the receivers have five spurs each | 59 and 64 of 200 | 173 and 174 | 8 | 1 |
 
-So the bug is old, but the fixes for [noiseless receivers](noiseless-receivers-changed-maps.md) and
-[the residual floor](carriers-at-the-residual-floor.md) made it more frequent without noise. The second row is the largest rise among 40 such
-worlds offline; 32 of them have no `saturated` map in either version.
+Without spurs, both have none. The first row varies between runs. The second row rose with the fixes for [noiseless receivers](noiseless-receivers-changed-maps.md) and
+[the residual floor](carriers-at-the-residual-floor.md). Its band also has about six local carriers that SOMP does not list. The scan used to
+fit them, and now leaves them in the residual, as the reference does.
 
 **Cause.** The crowding test reads votes, and the reference reads exact scores. They differ in two ways.
 
-- A local step removes one spur, and the next gets a weight as if it were alone. Without steps, the first row has no `saturated` map offline.
+- A local step removes one spur, and the next gets a weight as if it were alone.
 - The votes' idle variance is estimated from their mean. A receiver with an exact fit casts no vote, so the others' spurs stand out more.
   The reference divides by the σ of all contributors.
 
-**Attempts**, offline. Each removed nearly all of the second row's `saturated` maps, but also made crowded bands `ok`, which is worse.
+**Fix.** Sums already hold the squared weights, which give the variance that single receivers add. If it is over twice an idle band's, and the
+frame looks crowded only without allowing for it, an audit repeats the scan without local steps (`recovery/assessment.py`). If single weights still
+dominate, the votes are divided by the σ of all contributors.
+
+**Cost.** One more iteration in those frames, and 0.03 ms of the coordinator's 1.3 ms per `mixed` frame at 800 receivers. Offline, in 560 random worlds of 24 frames
+with 32 to 200 receivers, a third of them without noise:
+
+| `saturated` frames | Before | Now | Pooled reference |
+|---|---|---|---|
+| 272 worlds with only spurs and six carriers | 2,819 | 2,290 | 614 |
+| 288 crowded worlds, about half of them with spurs | 5,624 | 5,620 | 4,917 |
+
+**Open.** The first row remains, as do most such bands at 1,024 or 4,096 channels, where spurs add less to the variance. A spur equals an emitter that one
+receiver hears, and each wider rule made crowded bands `ok`, which is the worse error:
 
 | Attempt | Result |
 |---|---|
-| Take the variance from the receivers' own squared weights, as for dependent terms | It also discounts local emitters. With 100 channels that each reach a fifth of the receivers, and 5 receivers with an exact fit, `saturated` maps fell from 20 of 20 to 0 |
-| After an exact fit, scale the votes to the σ of all contributors | With 120 channels at 43 of 48 receivers and an exact fit at the others, they fell from 20 to 0 |
+| Audit from 1.5 times the idle variance | It fixed the first row (1 of 100), and left about 1,900 of the 2,819. But 60 channels that each reach about 2 of 32 receivers fell from 24 `saturated` frames to 12; the reference has 19 |
+| Audit from 1.2 times | 300 channels with spurs at an eighth of the receivers fell from 24 to 4; the reference has 24 |
+| Audit at any variance, with a wider scan and the reference's limits | Crowded worlds lost 273 frames, and several that the reference flags lost all of theirs |
+| No audit; take the variance from the receivers' own squared weights | With 100 channels that each reach a fifth of the receivers, and 5 receivers with an exact fit, `saturated` maps fell from 20 of 20 to 0 |
+| No audit; after an exact fit, scale the votes to the σ of all contributors | With 120 channels at 43 of 48 receivers and an exact fit at the others, they fell from 20 to 0 |
 
-The reference also reports those two crowded bands as `ok`. Not tried: confirming each crowded frame by a scan without steps. It would add an
-iteration to those frames and remove only the first cause.
-
-**Test.** `test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs` in `tests/recovery/test_crowding.py` is an expected failure.
+**Tests.** In `tests/recovery/test_crowding.py`: `test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs`, of which two cases are expected failures,
+`test_crowded_band_is_saturated_if_12_of_48_receivers_have_an_exact_fit` and `test_spur_audit_is_not_used_once_the_contributors_have_dependent_terms`.

@@ -1,5 +1,7 @@
 """Frames that break a premise of the verifier's floors: repeated columns, and no noise."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -33,7 +35,8 @@ def test_strong_carrier_is_listed_with_8_rows_of_signs():
 def test_local_step_keeps_the_proposals_of_the_removed_columns_copies():
     matrices = create_matrices(1, 64, 1024)
     matrices[0, :, [500, 900]] = -matrices[0, :, 10]
-    measurement = 100 * matrices[0, :, 10] + matrices[0, :, 20]
+    noise = np.random.default_rng(0).standard_normal(64, np.float32)
+    measurement = 100 * matrices[0, :, 10] + noise
     votes = Fleet(matrices).collect(SCAN, {0: measurement.tobytes()}).votes
     assert votes[10] == votes[500] == votes[900] > 50
 
@@ -73,3 +76,16 @@ def test_carriers_at_the_residual_floor_match_the_reference(weak_count, weak_db)
     amplitudes = gains * generator.choice([-1, 1], (40, 32, len(gains)))
     frames = np.einsum("lmk,flk->flm", matrices[:, :, : 20 * len(gains) : 20], amplitudes)
     assert count_mismatches(matrices, frames.astype(np.float32)) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/carriers-at-the-residual-floor.md"
+)
+def test_noise_at_the_residual_floor_takes_at_most_one_more_iteration():
+    """The noise is 102 dB under the total of the 20 carriers, and 60 dB in the control."""
+    world = World(0, 100, wide_area_count=20, hop_period=1, channel_count=1024)
+    control, at_floor = (
+        compare_world(replace(world, wide_area_db=(db, db)), 8).mean_iteration_count
+        for db in (65, 107)
+    )
+    assert at_floor <= control + 1

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.fusion import Fleet
-from benchmarks.worlds import World, compare_world
+from benchmarks.fusion import Fleet, encode_measurements
+from benchmarks.worlds import World, compare_world, create_matrix
 from spectrum_watch.recovery.crowding import (
     MAX_UNEXPLAINED_SHARE,
     CrowdingMonitor,
@@ -10,9 +10,12 @@ from spectrum_watch.recovery.crowding import (
     compute_evidence,
     estimate_unexplained_share,
 )
+from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 from tests.recovery.support import create_matrices
 
@@ -110,14 +113,69 @@ def test_600_equal_channels_are_saturated_in_a_small_roster():
     assert compare_world(world, 20).saturated_count == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/spurs-saturate-maps.md")
-def test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs():
-    matrices, generator = create_matrices(48, 64, 512), np.random.default_rng(0)
+def create_band_with_spurs(channel_count, is_noiseless=False):
+    """Return matrices and 20 frames. Each of the first 12 receivers has noise and five spurs.
+
+    The others have only noise, or none if `is_noiseless`; all receivers then hear four carriers.
+    """
+    matrices, generator = create_matrices(48, 64, channel_count), np.random.default_rng(0)
     matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
     frames = generator.standard_normal((20, 48, 64))
     for receiver in range(12):
-        columns = matrices[receiver][:, generator.choice(512, 5, replace=False)]
+        columns = matrices[receiver][:, generator.choice(channel_count, 5, replace=False)]
         frames[:, receiver] += 100 * generator.standard_normal((20, 5)) @ columns.T
-    frames = frames.astype(np.float32)
+    if is_noiseless:
+        frames[:, 12:] = 0
+        amplitudes = 1000 * np.random.default_rng(1).standard_normal((20, 48, 4), np.float32)
+        frames += np.einsum("lmk,flk->flm", matrices[:, :, :4], amplitudes)
+    return matrices, frames.astype(np.float32)
+
+
+SPUR_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/spurs-saturate-maps.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("channel_count", "is_noiseless"),
+    [
+        (512, True),
+        pytest.param(512, False, marks=SPUR_XFAIL),
+        pytest.param(4096, True, marks=SPUR_XFAIL),
+    ],
+)
+def test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs(
+    channel_count, is_noiseless
+):
+    matrices, frames = create_band_with_spurs(channel_count, is_noiseless)
     expected = [result.saturated for result in Reference(matrices, 1).run_consecutive(frames)]
     assert list_saturated_flags(Fleet(matrices), frames) == expected
+
+
+@pytest.mark.parametrize(("crowded_count", "coverage"), [(100, 1), (100, 0.2)])
+def test_crowded_band_is_saturated_if_12_of_48_receivers_have_an_exact_fit(crowded_count, coverage):
+    """The reference reports `ok`, since those receivers' terms of 0 lower the scores' variance."""
+    matrices, generator = create_matrices(48, 64, 4096), np.random.default_rng(0)
+    gains = np.float32(generator.random((48, 4 + crowded_count)) < coverage)
+    gains[36:], gains[:, :4] = 0, 10
+    amplitudes = gains * generator.standard_normal((20, *gains.shape), np.float32)
+    frames = np.einsum("lmk,flk->flm", matrices[:, :, : 30 * gains.shape[1] : 30], amplitudes)
+    assert all(list_saturated_flags(Fleet(matrices), frames))
+
+
+def test_spur_audit_is_not_used_once_the_contributors_have_dependent_terms():
+    """48 more receivers answer from the audit on. One of their sub-bands has more noise."""
+    matrices, frames = create_band_with_spurs(512)
+    world = World(0, 48, "sub-band", channel_count=512)
+    others = np.array([create_matrix(world, receiver) for receiver in range(48)])
+    noise = np.random.default_rng(0).standard_normal((48, 64), np.float32)
+    noise[:, ::8] *= 1.5
+    fleet, policy = Fleet(np.concatenate([matrices, others])), Policy(48, False)
+    measurements = encode_measurements(np.concatenate([frames[0], noise]))
+    responders = encode_measurements(frames[0])
+    iterations, query = [], plan_first_query(fleet.shape, [], policy)
+    while not iterations or not verify_frame(fleet.shape, iterations):
+        query = plan_query(fleet.shape, iterations, policy) if iterations else query
+        responders = measurements if query.is_audit else responders
+        iterations.append(Iteration(query, fleet.collect(query, responders)))
+    assert [item.query.layout.scan_count for item in iterations if item.query.is_audit] == [1, 3]

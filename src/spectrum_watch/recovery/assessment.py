@@ -9,6 +9,10 @@ such a frame counts as crowded, an *audit* repeats the test with scans that allo
 (`kernels/audit.py`). Studentized terms show emitters within a sub-band. The difference from a scan
 of noise shows a sub-band with excess power. The audit also measures the best-voted channels' terms,
 which their votes overstate. An audit is an iteration that changes only the status.
+
+Votes also overstate spurs: after a local step the next spur is weighted as if it were alone, and
+the votes' variance omits receivers with an exact fit. If only single receivers' weights make a
+frame look crowded, its audit is one scan without steps.
 """
 
 import math
@@ -20,8 +24,10 @@ import numpy as np
 from spectrum_watch.recovery.crowding import (
     VOTE_SENSITIVITY,
     Crowding,
+    Spread,
     assess_crowding,
     assess_dependent_crowding,
+    compute_evidence,
     compute_max_variance_ratio,
     estimate_unexplained_share,
     measure_imbalance,
@@ -53,6 +59,9 @@ _AUDIT_SCANS = (
 _MEASURED_PER_PROJECTION = 2
 """The audit measures this many unlisted channels per projection."""
 _LOWERED_PER_FITTED_COUNT = 2
+_SPUR_AUDIT_SCANS = (SCAN_WITHOUT_STEPS,)
+_MIN_SPUR_RATIO = 2.0
+"""The variance of the voters' own weights over an idle band's. Lower limits lose crowded bands."""
 
 
 def exclude_audits(iterations: Sequence[Iteration]) -> list[Iteration]:
@@ -75,7 +84,12 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
     terms, deviations = describe_others(table, row, record[: SCAN_TYPE.itemsize], votes)
     if not evidence.has_dependent_terms or size == shape.max_support_size:
         share = estimate_unexplained_share(shape, count, size, terms)
-        return assess_crowding(shape, count, measure_spread(deviations), share, VOTE_SENSITIVITY)
+        spread = measure_spread(deviations)
+        if size < shape.max_support_size and _has_local_spread(shape, spread, scanned, index):
+            if (audit := _find_audit(iterations, channels, _SPUR_AUDIT_SCANS)) is None:
+                return _create_spur_audit_query(channels, scanned.query)
+            spread = _measure_audited_spread(shape, audit)
+        return assess_crowding(shape, count, spread, share, VOTE_SENSITIVITY)
 
     def assess_scan(
         iteration: Iteration, index: int, terms: Floats, max_variance: float, imbalance: float = 0.0
@@ -94,7 +108,7 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
     crowding = assess_scan(scanned, index, terms, max_variance)
     if not crowding.is_saturated and crowding.evidence <= 0:
         return crowding
-    if (audit := _find_audit(iterations, channels)) is None:
+    if (audit := _find_audit(iterations, channels, _AUDIT_SCANS)) is None:
         return _create_audit_query(shape, channels, votes)
     audit_evidence = audit.decode_evidence(shape)
     terms = audit_evidence.table.terms[1, len(audit.query.ordered_candidates) :]
@@ -105,9 +119,66 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
     return assess_scan(audit, 0, terms, math.inf, imbalance)
 
 
-def _find_audit(iterations: Sequence[Iteration], channels: list[int]) -> Iteration | None:
-    audits = (item for item in iterations if item.query.is_audit)
+def _has_local_spread(shape: Shape, spread: Spread, iteration: Iteration, index: int) -> bool:
+    """Return whether scan `index`'s `spread` shows crowding only because of large single weights.
+
+    The variance of the voters' own weights includes those, but not what several voters share.
+    """
+    count = iteration.total.contributors.bit_count()
+
+    def shows_crowding(spread: Spread) -> bool:
+        return spread.crowding >= VOTE_SENSITIVITY or compute_evidence(shape, count, spread) > 0
+
+    if not shows_crowding(spread):
+        return False
+    votes, own_variance = _measure_votes(iteration, index)
+    if own_variance <= _MIN_SPUR_RATIO * _compute_idle_variances(shape, iteration, votes)[0]:
+        return False
+    return not shows_crowding(measure_spread(votes / math.sqrt(own_variance)))
+
+
+def _compute_idle_variances(
+    shape: Shape, iteration: Iteration, votes: Floats
+) -> tuple[float, float]:
+    """Return an idle vote's variance for the voters that the mean of `votes` implies, and for all
+    contributors. A receiver with an exact fit casts no vote."""
+    law = np.frombuffer(iteration.decode_evidence(shape).scans, SCAN_TYPE)[0]["law"]
+    voter_count, variance = float(votes.mean() / law["means"][0]), float(law["idle_variance"])
+    return voter_count * variance, iteration.total.contributors.bit_count() * variance
+
+
+def _create_spur_audit_query(channels: list[int], scanned: Query) -> Query:
+    """Fit `channels`, and scan with the width of `scanned` but without local steps."""
+    states = _create_audit_states(channels, _SPUR_AUDIT_SCANS)
+    return Query(
+        tuple(channels), (), states, scanned.proposal_threshold, scanned.rice_bits, is_audit=True
+    )
+
+
+def _measure_audited_spread(shape: Shape, audit: Iteration) -> Spread:
+    """Return the spread of a spur audit's votes.
+
+    Counting exact fits in the idle variance, as the reference does, hides a crowded band at the
+    other receivers. So they count only if large single weights dominate without local steps too.
+    """
+    votes, own_variance = _measure_votes(audit, 0)
+    variance, full_variance = _compute_idle_variances(shape, audit, votes)
+    if own_variance > _MIN_SPUR_RATIO * variance:
+        variance = max(variance, full_variance)
+    return measure_spread(votes / math.sqrt(variance))
+
+
+def _find_audit(
+    iterations: Sequence[Iteration], channels: list[int], scans: Sequence[int]
+) -> Iteration | None:
+    """Return an audit with `scans` at `channels`. Other contributors can need the other kind."""
+    states = _create_audit_states(channels, scans)
+    audits = (item for item in iterations if item.query.is_audit and item.query.states == states)
     return next((a for a in audits if _list_fitted_channels(a.query)[0] == set(channels)), None)
+
+
+def _create_audit_states(channels: list[int], scans: Sequence[int]) -> tuple[State, ...]:
+    return tuple(State((1 << len(channels)) - 1, REPORT_SCAN | flags) for flags in scans)
 
 
 def _create_audit_query(shape: Shape, channels: list[int], votes: Votes) -> Query:
@@ -121,11 +192,11 @@ def _create_audit_query(shape: Shape, channels: list[int], votes: Votes) -> Quer
     others = np.delete(np.arange(shape.channel_count), [*channels, *measured])
     probes = others[:: len(others) // _PROBE_COUNT + 1].tolist()
     candidates = [*channels, *probes][: shape.projection_count - 1]
-    states = tuple(State((1 << len(channels)) - 1, REPORT_SCAN | flags) for flags in _AUDIT_SCANS)
+    states = _create_audit_states(channels, _AUDIT_SCANS)
     width = find_width(shape.projection_count, _AUDIT_FRACTION)
     return Query(
         tuple(candidates), tuple(measured), states, width.threshold_code, width.rice_bits,
-        MAX_SKETCH_COUNT,
+        MAX_SKETCH_COUNT, is_audit=True,
     )  # fmt: skip
 
 

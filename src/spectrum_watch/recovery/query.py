@@ -111,11 +111,8 @@ class Query:
     """The verifier's result for the earlier iterations. Its channels are the first candidates."""
     is_elimination: bool = field(default=False, compare=False)
     """See `elimination.py`."""
-
-    @cached_property
-    def is_audit(self) -> bool:
-        """Whether it serves only the crowding test. See `assessment.py`."""
-        return any(state.reports & SCAN_STUDENTIZED for state in self.states)
+    is_audit: bool = field(default=False, compare=False)
+    """It serves only the crowding test. See `assessment.py`."""
 
     @cached_property
     def layout(self) -> Layout:

@@ -61,8 +61,6 @@ def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query 
     """Return the query of the audit, if that is all that `verify_frame` lacks."""
     searches = exclude_audits(iterations)
     evidence = searches[-1].decode_evidence(shape)
-    if not evidence.has_dependent_terms:
-        return None
     _, rows = follow_path(shape, searches, evidence.contributor_count)
     outcome = assess_state(shape, iterations, int(rows[-1])) if len(rows) else None
     return outcome if isinstance(outcome, Query) else None
