@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 
 from spectrum_watch.protocol.records import Status
 from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, stop_clock
-from tests.gateway.mock_cluster import BAND, MockCluster, wait_until
+from tests.gateway.mock_cluster import BAND, MockCluster, create_record, wait_until
 
 FIRST_FRAME = BAND.get_frame(time.time() - 600)
 HOP_COUNT = 250
@@ -145,6 +145,17 @@ def test_paused_long_waterfall_is_reloaded_while_it_has_insufficient_frames(page
     page.goto(f"/#spectrum?span=120&end={BAND.format_time(FIRST_FRAME + 12_000)}")
     wait_until(lambda: page.title() and len(urls) > len(set(urls)))
     expect(page.get_by_role("button", name="Go live")).to_be_visible()
+
+
+def test_selected_map_shows_its_recovery_at_a_long_span(page, mock):
+    frame = mock.log.append(status=Status.INSUFFICIENT).frame
+    mock.log.append()
+    page.goto("/#activity")
+    wait_until_live(page, mock)
+    page.goto(f"/#spectrum?span=600&frame={frame}")
+    expect(page.locator("aside")).to_contain_text("nothing is known")
+    mock.log.append(recovered=(create_record(frame, [33]),))
+    expect(page.locator("aside").get_by_role("link", name="133.500")).to_be_visible()
 
 
 def test_live_waterfall_is_reloaded_before_its_newest_row_ends(page):

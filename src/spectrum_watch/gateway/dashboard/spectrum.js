@@ -14,6 +14,7 @@ import { LEVEL_COLORS, WaterfallPlot } from "./waterfall-plot.js";
 const MIN_CHANNEL_COUNT = 8;
 const DRAW_PERIOD_MS = 40;
 const INSPECTOR_PERIOD_MS = 500;
+const SELECTION_PERIOD_MS = 2000;
 const LINK_PERIOD_MS = 350; // Browsers limit the rate of changes to the history.
 const MAX_STALE_SHARE = 1 / 3; // The last maps stay in view however long the outage is.
 
@@ -28,6 +29,7 @@ export function showSpectrum({ root, live, query, signal }) {
   const timers = [
     setInterval(() => spectrum.advance(), DRAW_PERIOD_MS),
     setInterval(() => spectrum.updateInspector(), INSPECTOR_PERIOD_MS),
+    setInterval(() => spectrum.reloadSelection(), SELECTION_PERIOD_MS),
     setInterval(() => spectrum.updateLink(), LINK_PERIOD_MS),
   ];
   live.addEventListener("map", () => spectrum.data.addMap(live.latestMap, spectrum.view), {
@@ -219,6 +221,15 @@ class SpectrumView {
     }
     this.updateInspector();
     this.needsDraw = true;
+  }
+
+  /** An `insufficient` map can be recovered, also where the waterfall loads no single maps. */
+  async reloadSelection() {
+    const { selection, data } = this;
+    if (document.hidden || selection?.map?.status !== "insufficient" || selection.isLoading) return;
+    selection.isLoading = true;
+    selection.map = await data.loadMap(selection.frame).catch(() => selection.map);
+    selection.isLoading = false;
   }
 
   /** Return the title and the map of the inspector and the trace. A paused view has no live map. */
