@@ -69,9 +69,7 @@ def _copy_database(
     with tempfile.TemporaryDirectory(prefix=_PARTIAL_PREFIX, dir=target.parent) as directory:
         copy = Path(directory) / DATABASE_NAME
         try:
-            with closing(SqliteStore(copy, genesis)) as store:
-                store.import_database(source)
-            saved = _verify_database(genesis, copy, report_progress)
+            saved = _create_verified_copy(genesis, source, copy, report_progress)
             with closing(sqlite3.connect(copy)) as writer:
                 writer.execute("PRAGMA journal_mode = DELETE")  # One file, readable on any medium.
         except (CorruptStoreError, DamagedBlockError) as error:
@@ -85,6 +83,22 @@ def _copy_database(
         copy.rename(target)
     sync_path(target.parent)
     return saved
+
+
+def _create_verified_copy(
+    genesis: Position, source: Path, copy: Path, report_progress: ReportProgress
+) -> LogEnd:
+    def copy_rows(is_single_scan: bool) -> LogEnd:
+        with closing(SqliteStore(copy, genesis)) as store:
+            store.import_database(source, is_single_scan=is_single_scan)
+        return _verify_database(genesis, copy, report_progress)
+
+    try:
+        return copy_rows(is_single_scan=False)
+    except CorruptStoreError:
+        for path in copy.parent.iterdir():
+            path.unlink()
+        return copy_rows(is_single_scan=True)
 
 
 def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> LogEnd:

@@ -8,6 +8,7 @@ would ignore, so the first write raises `user_version`. It also creates the opti
 """
 
 import logging
+import math
 import os
 import shutil
 import sqlite3
@@ -46,6 +47,11 @@ _USER_VERSION_PADDING = slice(60, 62)
 _WRITE_VERSION_OFFSET, _MAX_WRITE_VERSION = 18, 2
 """SQLite treats a file with a higher value in this header byte as read-only."""
 _SCAN_CHUNK_BYTES = 1 << 20
+_COPY_BATCH_ROW_COUNT = 16
+_LOG_LIMIT_BYTES = 16 << 20
+"""SQLite truncates a longer write-ahead log to this size when it reuses the file."""
+_CHECKPOINT_RESERVE_FRACTION = 1 / 8
+"""Of the write-ahead log's size. At 100 maps/s, the new pages are about a hundredth of it."""
 _WRITE_FAILURE_CODES = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
@@ -157,11 +163,14 @@ class SqliteStore:
             rows = self._open_connection().execute(query, (frames.start, frames.stop)).fetchall()
         return [_decode_block_header(header)[1] for (header,) in rows]
 
-    def import_database(self, source: Path) -> None:
+    def import_database(self, source: Path, *, is_single_scan: bool = False) -> None:
         """Fill this new database with one snapshot of the rows of `source`, and close it.
 
         A copy of the pages would keep damage that only a later write reveals. No checksum covers
         the row keys, so they are derived from the rows.
+
+        Blocks never change, so they are read in short transactions: a long one keeps a running
+        holder's write-ahead log growing. Only `is_single_scan` finds keys that are out of order.
         """
         self.load()
         with (
@@ -180,16 +189,35 @@ class SqliteStore:
             for table in ("state", *tables & {"seal"}):
                 rows = read(f"SELECT CAST(value AS BLOB) FROM {table}")
                 connection.executemany(f"REPLACE INTO {table} VALUES (0, ?)", rows)
-            for header, data in read("SELECT header, data FROM blocks"):
+            records = read("SELECT record FROM records").fetchall()
+            blocks: Iterator[Any]
+            if is_single_scan:
+                blocks = read("SELECT header, data FROM blocks")
+            else:
+                (last_key,) = read("SELECT max(frame) FROM blocks").fetchone()
+                read("COMMIT")
+                blocks = source_store._iterate_block_rows(last_key)
+            for header, data in blocks:
                 row = _decode_block_header(header)[0].frame, header, data
                 execute("INSERT INTO blocks VALUES (?, ?, ?)", row)
-            for (record,) in read("SELECT record FROM records"):
+            for (record,) in records:
                 try:
                     frame = decode_record(record).frame
                 except (ProtocolError, TypeError) as error:
                     raise CorruptStoreError(str(error)) from None
                 execute("INSERT INTO records VALUES (?, ?)", (frame, record))
         self.close()
+
+    def _iterate_block_rows(self, last_key: int | None) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the header and data of each row up to `last_key`, outside any transaction."""
+        query = (
+            "SELECT frame, header, data FROM blocks "
+            "WHERE frame > ? AND frame <= ? ORDER BY frame LIMIT ?"
+        )
+        execute, key = self._open_connection().execute, -math.inf
+        while rows := execute(query, (key, last_key, _COPY_BATCH_ROW_COUNT)).fetchall():
+            yield from ((header, data) for _, header, data in rows)
+            key = rows[-1][0]
 
     def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
         """Raise `CorruptStoreError` only if it repeats while every byte of the files is readable.
@@ -237,7 +265,7 @@ class SqliteStore:
             "synchronous = FULL",
             "journal_mode = WAL",
             f"wal_autocheckpoint = {self._checkpoint_pages}",
-            f"journal_size_limit = {16 << 20}",
+            f"journal_size_limit = {_LOG_LIMIT_BYTES}",
         ]
         return self._connect("mode=rw", pragmas)
 
@@ -323,6 +351,7 @@ class SqliteStore:
             with self._translate_errors():
                 self._connection, self._is_fallback = self._connect_normally(), False
         with self._translate_errors(), self._open_connection() as connection:
+            self._reserve_checkpoint_space(connection)
             connection.execute("BEGIN IMMEDIATE")
             if self._needs_upgrade:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
@@ -338,6 +367,17 @@ class SqliteStore:
             connection.execute("REPLACE INTO state VALUES (0, ?)", (self._encode_state(state),))
             connection.execute("REPLACE INTO seal VALUES (0, ?)", (state.seal,))
         self._needs_upgrade = False
+
+    def _reserve_checkpoint_space(self, connection: sqlite3.Connection) -> None:
+        """A stalled reader makes the write-ahead log grow, and shrinking it needs free space."""
+        size = self._log_path.stat().st_size if self._log_path.exists() else 0
+        if size > _LOG_LIMIT_BYTES and self.get_usage()[1] < _CHECKPOINT_RESERVE_FRACTION * size:
+            _, page_count, copied_count = connection.execute("PRAGMA wal_checkpoint").fetchone()
+            if copied_count < page_count:
+                raise StoreError(
+                    f"the disk is almost full, and {self._log_path.name} cannot shrink until "
+                    "another program, such as `backup`, ends its read"
+                )
 
     def _read_block(self, frame: int) -> Block:
         """Check the block's link to the next row, so that reading all blocks checks every row."""
