@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+CLUSTER_ID_HEADER = "spectrum-cluster-id"
 CHANGE_ID_HEADER = "spectrum-change-id"
 FROM_FRAME_HEADER = "spectrum-from-frame"
 """The response header that names a stream's first frame."""

@@ -89,13 +89,21 @@ def create_subscriber(
     retry_timeout_s: float = 2,
 ) -> Subscriber:
     """Return a client for `urls`. `directory` supplies whatever the other options leave out."""
+    cluster_id = None
     if directory is not None:
         cluster = Cluster.load(directory)
+        cluster_id = None if urls else cluster.configuration.cluster_id
         urls, token = urls or cluster.get_api_urls(), token or cluster.read_token(access)
         authority = authority or (cluster.authority_path if cluster.configuration.tls else None)
     if not urls:
         raise InputError("name a cluster with --cluster-directory, or a gateway with --url")
-    return Subscriber(urls, token=token, authority_path=authority, retry_timeout_s=retry_timeout_s)
+    return Subscriber(
+        urls,
+        token=token,
+        authority_path=authority,
+        retry_timeout_s=retry_timeout_s,
+        cluster_id=cluster_id,
+    )
 
 
 def count_frames(duration_s: float, band: Band) -> int:

@@ -7,13 +7,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import httpx
 import msgspec
 
 from spectrum_watch.api import (
     CHANGE_ID_HEADER,
+    CLUSTER_ID_HEADER,
     FROM_FRAME_HEADER,
     Alert,
     ClusterStatus,
@@ -51,7 +52,8 @@ class ChainChangedError(OSError):
 class Subscriber:
     """A client of the gateways at `urls`. A request that a gateway refuses raises `InputError`.
 
-    `authority_path` is the cluster's CA certificate, for `https` URLs.
+    `authority_path` is the cluster's CA certificate, for `https` URLs. With `cluster_id`, a
+    gateway of another cluster refuses the reads.
     """
 
     def __init__(
@@ -61,6 +63,7 @@ class Subscriber:
         token: str | None = None,
         authority_path: Path | None = None,
         retry_timeout_s: float = 60.0,
+        cluster_id: str | None = None,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise InputError(f"urls must be a list of http:// or https:// URLs, got {urls!r}")
@@ -77,6 +80,8 @@ class Subscriber:
         except OSError as error:
             raise InputError(f"cannot load authority_path {authority_path}: {error}") from None
         headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
+        if cluster_id is not None:
+            headers[CLUSTER_ID_HEADER] = quote(cluster_id)
         # Proxy variables are ignored: they would send loopback requests, and the token, elsewhere.
         self._client = httpx.Client(headers=headers, verify=context, trust_env=False)
 

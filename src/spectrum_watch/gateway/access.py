@@ -7,11 +7,14 @@ each request, so removing a line revokes its token at once.
 import hashlib
 import hmac
 from typing import Annotated, Literal, NamedTuple
+from urllib.parse import unquote
 
 from fastapi import Depends, HTTPException, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
+from spectrum_watch.api import CLUSTER_ID_HEADER
 from spectrum_watch.configuration import Cluster, Endpoint
+from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.gateway import Gateway
 
 MAX_NAME_LENGTH = 100
@@ -34,6 +37,9 @@ CurrentGateway = Annotated[Gateway, Depends(get_gateway)]
 
 
 async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
+    expected_id = request.headers.get(CLUSTER_ID_HEADER)
+    if expected_id and unquote(expected_id) != gateway.cluster.configuration.cluster_id:
+        raise InputError(f"this gateway belongs to another cluster than {expected_id!r}")
     if _is_local(request, gateway):
         return
     if credentials is None or _identify_token(gateway.cluster, credentials) is None:
