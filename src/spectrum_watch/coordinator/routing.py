@@ -105,6 +105,7 @@ class Routing:
 
     def add_aggregator(self, aggregator: NodeId) -> None:
         self._views[aggregator] = _AggregatorView()
+        self._loss_times.setdefault(aggregator, deque())  # This cluster.toml may not list it.
 
     def remove_aggregator(self, aggregator: NodeId, now: float) -> None:
         self._mark_unresponsive(aggregator, now)
