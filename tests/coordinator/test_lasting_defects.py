@@ -454,6 +454,15 @@ def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster, cha
     assert prepares[-1].yields
 
 
+def test_leader_is_isolated_only_without_any_aggregator(cluster):
+    prepares = []
+    cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))
+    for number, expected in enumerate([False, True]):
+        cluster.world.processes[NodeId(Role.AGGREGATOR, number)].stop()
+        cluster.run_for(1)
+        assert prepares[-1].is_isolated == expected
+
+
 def test_slow_links_of_all_but_a_quorum_delay_no_map(cluster):
     inject_defect(cluster, "slow_link", range(12, RECEIVER_COUNT))
     cluster.run_for(5)

@@ -130,6 +130,22 @@ def test_very_slow_disks_delay_the_log_without_stopping_it(slow_count, sync_s):
     assert cluster.count_saved_frames(10) > 500
 
 
+def test_isolated_leader_yields_to_a_standby_with_an_aggregator_during_an_outage():
+    cluster = LogCluster()
+    epoch, leader = cluster.get_epoch(), cluster.get_leader()
+    for process in cluster.coordinators:
+        process.machine.proposer.eligible = process.machine.proposer.has_aggregator = False
+    cluster.world.run_for(2)
+    assert cluster.get_epoch() == epoch
+    standby = next(item for item in cluster.coordinators if item is not leader)
+    standby.machine.proposer.has_aggregator = True
+    cluster.world.run_for(0.6)
+    assert cluster.get_leader() is standby
+    epoch, leader.machine.proposer.has_aggregator = cluster.get_epoch(), True
+    cluster.world.run_for(2)
+    assert cluster.get_epoch() == epoch
+
+
 def test_ineligible_leader_yields_only_to_an_eligible_standby():
     cluster = LogCluster()
     epoch, leader = cluster.get_epoch(), cluster.get_leader()

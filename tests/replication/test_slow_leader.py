@@ -4,6 +4,7 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.replication import contention
+from spectrum_watch.replication.round_trips import RoundTripMonitor
 from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
 from spectrum_watch.simulation.links import LinkClass
 from tests.coordinator.scripted_fleet import ScriptedCluster
@@ -295,3 +296,16 @@ def test_round_trip_includes_the_links_to_the_aggregators():
     set_round_trip(process, 0.06, Role.AGGREGATOR)
     cluster.run_for(1.5)
     assert process.machine._proposer.round_trips.sustained_s == pytest.approx(0.06, abs=0.005)
+
+
+@pytest.mark.parametrize(
+    ("count", "slow_count", "expected_s"),
+    [(1, 1, 1), (2, 1, 0), (3, 2, 1), (4, 1, 0), (4, 2, 1), (8, 2, 0), (8, 3, 1)],
+)
+def test_round_trip_is_to_the_aggregators_that_cannot_be_demoted(count, slow_count, expected_s):
+    monitor = RoundTripMonitor(3)
+    for number in range(count):
+        monitor.add_sample(NodeId(Role.AGGREGATOR, number), 9 if number < slow_count else 10, 10)
+    for now in (10, 12):
+        monitor.update_estimates(0, now, is_leader=True)
+    assert monitor.sustained_s == expected_s

@@ -161,6 +161,7 @@ class Coordinator(StateMachine):
         health.update_state(routing.connected, roster, now)
         usable = routing.connected & health.sending_valid & ~health.duplicates
         self._proposer.eligible = roster.has_quorum(usable)
+        self._proposer.has_aggregator = bool(routing.assignments)
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:

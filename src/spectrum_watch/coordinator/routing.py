@@ -14,6 +14,7 @@ from spectrum_watch.aggregation.pacing import FleetPacing
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
 from spectrum_watch.protocol.fusion import Membership
+from spectrum_watch.replication.round_trips import count_demotable_aggregators
 
 QUEUEING_WEIGHT = 1 / 8
 """Of each poll in an aggregator's mean queueing delay."""
@@ -30,8 +31,6 @@ OVERLOAD_PACING_PERIOD = 4
 """From this period on, answers queue at every aggregator, and their delays differ by chance."""
 SILENCE_BUDGET_FRACTION = 0.4
 """The rest of the budget is for asking a silent aggregator's receivers through their backups."""
-MAX_DEMOTED_FRACTION = 1 / 4
-"""Moving more than this share of the work would only make the other aggregators slow."""
 DEMOTION_S = 5.0
 """Receivers return to an aggregator once it has not been slow for this long."""
 LOSS_WINDOW_S, FLAPPING_LOSS_COUNT = 10.0, 2
@@ -138,7 +137,7 @@ class Routing:
             peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
             or self.pacing.period >= OVERLOAD_PACING_PERIOD
         )
-        free_count = math.ceil(MAX_DEMOTED_FRACTION * len(self._views))
+        free_count = count_demotable_aggregators(len(self._views))
         free_count -= len(self.list_slow_aggregators())
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:

@@ -51,6 +51,8 @@ class Probe(Message, frozen=True, tag=30):
     """The sender's `ContentionMonitor.peak_slowdown`."""
     backlog_s: Seconds = 0.0
     """The sender's `BacklogMonitor.peak_s`."""
+    has_aggregator: bool = False
+    """The sender can close frames, if only as `insufficient`, unlike an isolated leader."""
 
 
 class PreVote(Message, frozen=True, tag=31):
@@ -92,6 +94,8 @@ class Prepare(Message, frozen=True, tag=32):
     """The sender's `ContentionMonitor.is_saturated`."""
     backlog_s: Seconds = 0.0
     """The sender's `BacklogMonitor.sustained_s`."""
+    is_isolated: bool = False
+    """No aggregator answers the sender."""
 
 
 class Promise(Message, frozen=True, tag=33):

@@ -67,6 +67,8 @@ class Lease:
         leader = self._renewal
         extension_s = max(probe.min_lease_s - leader.lease_s, 0) if self._owner else 0
         if now < self._expires_at + extension_s:
+            if leader.is_isolated and probe.has_aggregator:
+                return True
             return peer == self._owner or (probe.preempts and _should_yield(leader, probe))
         # A healthier standby has priority for one timeout only: it may be unable to win.
         oldest_time = now - self._election_timeout_s

@@ -86,6 +86,19 @@ class Term:
     followers: dict[NodeId, Follower] = field(default_factory=dict)
 
 
+class _ConditionTimer:
+    """When a condition was last true, and when it was last false or unknown."""
+
+    def __init__(self) -> None:
+        self.true_at, self.false_at = -math.inf, math.inf
+
+    def add_sample(self, is_true: bool, now: float) -> None:
+        if is_true:
+            self.true_at, self.false_at = now, min(self.false_at, now)
+        else:
+            self.false_at = now
+
+
 class Proposer(StateMachine):
     def __init__(
         self,
@@ -98,6 +111,8 @@ class Proposer(StateMachine):
         super().__init__()
         self.eligible = False
         """Set by the coordinator: it reaches 60% of the receivers."""
+        self.has_aggregator = True
+        """Set by the coordinator: an aggregator answers it. Otherwise it can close no frame."""
         self.last_record: MapRecord | None = None
         """The end of the adopted and proposed log. Valid while `epoch` is not None."""
         self.adopted_record: bytes | None = None
@@ -120,8 +135,7 @@ class Proposer(StateMachine):
         self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
         self._backoff = 1
         self._backoff_changed_at = self._resigned_at = self._heartbeat_time = -math.inf
-        self._eligible_at = -math.inf
-        self._ineligible_at = math.inf
+        self._eligibility, self._aggregator_link = _ConditionTimer(), _ConditionTimer()
         self._round_trip_s = 0.0
         self._pre_votes: dict[NodeId, PreVote] = {}
         self._probe_delays_s: dict[NodeId, float] = {}
@@ -248,10 +262,8 @@ class Proposer(StateMachine):
         return max(durations_s, default=0.0)
 
     def _update_timers(self, now: float) -> None:
-        if self.eligible:
-            self._eligible_at, self._ineligible_at = now, min(self._ineligible_at, now)
-        else:
-            self._ineligible_at = now
+        self._eligibility.add_sample(self.eligible, now)
+        self._aggregator_link.add_sample(self.has_aggregator, now)
         stable_s = STABLE_TIMEOUTS * self._backoff * self._base_timeout_s
         if self._backoff > 1 and now - self._backoff_changed_at > stable_s:
             self._backoff, self._backoff_changed_at = self._backoff // 2, now
@@ -268,12 +280,13 @@ class Proposer(StateMachine):
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
             term.round += 1
+            yield_time = now - self._backoff * self._base_timeout_s
             prepare = Prepare(
                 epoch=term.epoch,
                 round=term.round,
                 confirmed_round=term.confirmed_round,
                 lease_s=self._get_lease_s(),
-                yields=now - self._eligible_at > self._backoff * self._base_timeout_s,
+                yields=self._eligibility.true_at < yield_time,
                 holder_count=len(self._holders),
                 stall_fraction=self._stalls.fraction,
                 saved_positions=self._get_unchecked_positions(term),
@@ -281,18 +294,20 @@ class Proposer(StateMachine):
                 slowdown=self._contention.sustained_slowdown,
                 is_saturated=self._contention.is_saturated,
                 backlog_s=self._backlog.sustained_s,
+                is_isolated=self._aggregator_link.true_at < yield_time,
             )
             self._broadcast(prepare)
-        preempts = now - self._ineligible_at > PREEMPTION_TIMEOUTS * self._base_timeout_s
+        preemption_time = now - PREEMPTION_TIMEOUTS * self._base_timeout_s
         probe = Probe(
             sent_at=now,
-            preempts=preempts,
+            preempts=self._eligibility.false_at < preemption_time,
             holder_count=len(self._holders),
             stall_fraction=stalls.peak_fraction,
             min_lease_s=self._get_min_lease_s(),
             round_trip_s=self.round_trips.peak_s,
             slowdown=self._contention.peak_slowdown,
             backlog_s=self._backlog.peak_s,
+            has_aggregator=self._aggregator_link.false_at < preemption_time,
         )
         self._broadcast(probe)
 

@@ -5,7 +5,6 @@ The comparison favours the leader: its shortest recent round trip against a stan
 
 import math
 from collections import deque
-from statistics import median_low
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.replication.stalls import LEADER_PEAK_DECAY_S
@@ -15,6 +14,12 @@ MIN_ROUND_TRIP_RATIO = 2
 ROUND_TRIPS_PER_MAP = 5
 MIN_DIFFERENCE_S = 0.03
 """`ROUND_TRIPS_PER_MAP` times this much uses most of the latency budget."""
+MAX_DEMOTED_FRACTION = 1 / 4
+"""Moving more than this share of the aggregators' work would only make the others slow."""
+
+
+def count_demotable_aggregators(aggregator_count: int) -> int:
+    return math.ceil(MAX_DEMOTED_FRACTION * aggregator_count)
 
 
 def is_much_longer(round_trip_s: float, other_round_trip_s: float) -> bool:
@@ -45,7 +50,9 @@ class RoundTripMonitor:
 
     def update_estimates(self, lateness_s: float, now: float, *, is_leader: bool) -> None:
         holders_s = sorted(self._latest_s[Role.HOLDER].values())[: self._holder_majority]
-        aggregator_s = median_low(self._latest_s[Role.AGGREGATOR].values() or [0.0])
+        aggregators_s = sorted(self._latest_s[Role.AGGREGATOR].values())
+        needed_count = len(aggregators_s) - count_demotable_aggregators(len(aggregators_s))
+        aggregator_s = max(aggregators_s[: max(needed_count, 1)], default=0.0)
         window = self._window
         self._leader_peak_s *= math.exp((window[-1][0] - now) / LEADER_PEAK_DECAY_S)
         window.append((now, max([aggregator_s, *holders_s])))
