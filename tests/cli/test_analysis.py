@@ -2,6 +2,7 @@
 
 import json
 
+import httpx
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
@@ -12,6 +13,7 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.records import Status
 from tests.formats.bundles import create_bundle
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MemoryLog, MockCluster
+from tests.live_cluster import wait_until
 
 FRAME_COUNT = 3000
 
@@ -38,6 +40,8 @@ def mock(tmp_path_factory):
                 bursts = [9] * (offset == 100) + [20] * (offset >= 1000 and offset % 2 == 0)
                 mock.log.append([5, *bursts], offline_count=2)
         mock.start_gateways(0)
+        url = f"{mock.urls[0]}/v1/alerts"  # It answers 503 until the index is complete.
+        wait_until(lambda: httpx.get(url, timeout=60, trust_env=False).is_success, 120)
         yield mock
 
 

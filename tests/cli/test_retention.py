@@ -1,18 +1,17 @@
 """The first step of the retention procedure in docs/upgrade.md, and a query of its archive."""
 
 import json
-import os
-import signal
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from spectrum_watch.api import RecoveredMapPage
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.configuration import Cluster, Endpoint, NodeId, Role
+from spectrum_watch.configuration import Cluster
 from tests.live_cluster import (
     RECEIVER_COUNT,
     SMALL_CLUSTER,
@@ -28,27 +27,29 @@ FRAME_COUNT = 20
 """The radios of `EARLY_IDS` stop after the first half."""
 EARLY_IDS, CUT_OFF_IDS = range(13), range(35, 40)
 """The second half has 27 measurements. Its quorum of 24 needs the receivers that are cut off."""
+SITE_HOST, UNUSED_HOST = "127.0.0.2", "127.0.0.3"
 
 
 @contextmanager
-def run_cluster(cluster):
-    process = start_command("up", cluster.directory)
+def run_host(directory, configuration, host):
+    directory.mkdir(exist_ok=True)
+    (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    process = start_command("up", directory, "--host", host)
     try:
-        with Subscriber(cluster.get_api_urls(), retry_timeout_s=120) as subscriber:
-            wait_until(lambda: subscriber.get_status().last_saved_frame)
-            yield subscriber
+        yield
     finally:
         stop_command(process)
 
 
-def restart_receivers(cluster, configuration):
-    """Restart `CUT_OFF_IDS` with `configuration`."""
-    (cluster.directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
-    paths = [cluster.get_pid_path(NodeId(Role.RECEIVER, number)) for number in CUT_OFF_IDS]
-    pids = {path: path.read_text() for path in paths}
-    for pid in pids.values():
-        os.kill(int(pid), signal.SIGTERM)
-    wait_until(lambda: all(path.read_text() != pid for path, pid in pids.items()))
+@contextmanager
+def run_cluster(cluster):
+    """Run every node except the receivers of `CUT_OFF_IDS`."""
+    with (
+        run_host(cluster.directory, cluster.configuration, "127.0.0.1"),
+        Subscriber(cluster.get_api_urls(), retry_timeout_s=120) as subscriber,
+    ):
+        wait_until(lambda: subscriber.get_status().last_saved_frame)
+        yield subscriber
 
 
 def send_measurements(cluster, frames):
@@ -79,20 +80,27 @@ def read_status(cluster):
 def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
     assert '"not connected"' in GUIDE and "`awaiting_recovery`" in GUIDE
     run_command("init", tmp_path / "cluster", *SMALL_CLUSTER, "--base-port", reserve_ports())
-    cluster, backup_path = Cluster.load(tmp_path / "cluster"), tmp_path / "maps.backup"
-    configuration = cluster.configuration
+    configuration = Cluster.load(tmp_path / "cluster").configuration
+    sites = tuple(
+        replace(site, host=SITE_HOST) if number in CUT_OFF_IDS else site
+        for number, site in enumerate(configuration.receivers)
+    )
+    configuration, backup_path = replace(configuration, receivers=sites), tmp_path / "maps.backup"
+    cluster = Cluster(tmp_path / "cluster", configuration)
     frames = range(configuration.first_frame, configuration.first_frame + FRAME_COUNT)
-    unreachable = tuple(Endpoint("127.0.0.2", item.port) for item in configuration.aggregators)
+    unreachable = tuple(replace(item, host=UNUSED_HOST) for item in configuration.aggregators)
     with run_cluster(cluster) as subscriber:
-        wait_until(lambda: subscriber.get_status().connected_receiver_count == RECEIVER_COUNT)
         wait_until(lambda: subscriber.get_status().last_saved_frame > frames.stop)
-        restart_receivers(cluster, msgspec.structs.replace(configuration, aggregators=unreachable))
-        send_measurements(cluster, frames)
-        # The acknowledged second half has merged with the range of the stopped radios.
-        wait_until(lambda: read_status(cluster) == ([frames[FRAME_COUNT // 2]], True))
-        restart_receivers(cluster, configuration)
-        wait_until(lambda: read_status(cluster) == ([frames.stop], False))
-        run_command("backup", cluster.directory, backup_path)
+        # Cut off from their start: one that was reported absent would withhold its answer.
+        with run_host(
+            tmp_path / "site", replace(configuration, aggregators=unreachable), SITE_HOST
+        ):
+            send_measurements(cluster, frames)
+            # The acknowledged second half has merged with the range of the stopped radios.
+            wait_until(lambda: read_status(cluster) == ([frames[FRAME_COUNT // 2]], True))
+        with run_host(tmp_path / "site", configuration, SITE_HOST):
+            wait_until(lambda: read_status(cluster) == ([frames.stop], False))
+            run_command("backup", cluster.directory, backup_path)
 
     (tmp_path / "archive").mkdir()
     (tmp_path / "archive/cluster.toml").write_bytes(msgspec.toml.encode(configuration))
