@@ -133,6 +133,21 @@ def test_replay_does_not_wait_for_a_receiver_outside_the_roster(replayed, tmp_pa
     assert all(RECEIVER_COUNT not in expand_ranges(json.loads(x)["contributors"]) for x in lines)
 
 
+def test_replay_fails_if_a_monitor_process_is_killed(replayed, tmp_path):
+    directory = shutil.copytree(replayed / "cluster", tmp_path / "cluster")
+    arguments = "replay", replayed / "dataset", "--cluster-directory", directory, "--duration", 600
+    process = start_command(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    try:
+        assert json.loads(process.stdout.readline())["dataset_index"] == 0
+        status = Path(f"/proc/{int((directory / 'run/coordinator-0.pid').read_text())}/status")
+        os.kill(int(status.read_text().split("PPid:")[1].split()[0]), signal.SIGKILL)
+        errors = process.communicate(timeout=60)[1]
+    finally:
+        stop_command(process)
+    assert process.returncode == 2
+    assert "the coordinators' monitor process was killed" in " ".join(errors.split())
+
+
 def test_replay_refuses_a_dataset_of_another_shape_and_a_missing_one(replayed, tmp_path):
     run_command("dataset", tmp_path / "other", "--receivers", 33, "--channels", 256, "--frames", 1)
     for name, directory, cause in [

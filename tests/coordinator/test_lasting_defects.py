@@ -331,6 +331,19 @@ def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypat
     assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 18
 
 
+SHORT_PAUSES = pytest.mark.xfail(strict=True, reason="journal/receivers-paused-in-turns.md")
+
+
+@pytest.mark.parametrize("pause_s", [1.8, pytest.param(0.5, marks=SHORT_PAUSES)])
+def test_hard_frames_keep_pace_although_receivers_pause_in_turns(monkeypatch, pause_s):
+    cluster = ScriptedCluster(48)
+    require_iterations(monkeypatch, 12)
+    for number in range(8):
+        cluster.delays_s = dict.fromkeys(range(48), 0.035) | {number: math.inf}
+        cluster.run_for(pause_s)
+        assert cluster.observer.records[-1].end_frame > cluster.current_frame - BAND.get_frame(2)
+
+
 def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_fast(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     aggregator.link_delay_s = 1.2

@@ -56,7 +56,7 @@ def run_bench(
     from spectrum_watch.simulation import usage
     from spectrum_watch.simulation.evaluation import Tally
     from spectrum_watch.simulation.geography import create_locations
-    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
+    from spectrum_watch.simulation.harness import SimulatedCluster
     from spectrum_watch.simulation.links import assign_links
     from spectrum_watch.simulation.network import Network
     from spectrum_watch.simulation.participation import Participation
@@ -80,7 +80,7 @@ def run_bench(
             cpu_before = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
             frames = simulation.start_radios(frame_count)
             with show_progress("Receiving maps", frame_count) as set_completed:
-                for item, latency_ms in follow_maps(cluster, frames):
+                for item, latency_ms in simulation.follow_maps(frames):
                     tally.add_map(item.frame, item, latency_ms)
                     participation.add_map(
                         item.status, item.contributors, item.excluded.get("invalid", ())

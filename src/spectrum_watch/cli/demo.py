@@ -137,7 +137,7 @@ def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[T
 def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_shrink: bool) -> None:
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.geography import create_locations
-    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
+    from spectrum_watch.simulation.harness import SimulatedCluster
 
     band = Band(frame_period_ms=load.frame_period_ms)
     frame_count = None if duration_s is None else count_frames(duration_s, band)
@@ -153,7 +153,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
             # Under `make demo` the command is not on PATH.
             command = [sys.executable, "-m", "spectrum_watch", "status", "-C", directory]
             console.print(f"In another terminal: {shlex.join(command)}", soft_wrap=True)
-            maps = follow_maps(cluster, simulation.start_radios(frame_count))
+            maps = simulation.follow_maps(simulation.start_radios(frame_count))
             if may_shrink:
                 maps = detect_backlog(maps, load.frame_period_ms)
             _print_maps(maps, tally, 1000 // load.frame_period_ms)

@@ -89,7 +89,7 @@ def replay_dataset(
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.dataset import Dataset
     from spectrum_watch.simulation.geography import create_locations
-    from spectrum_watch.simulation.harness import SimulatedCluster, follow_maps
+    from spectrum_watch.simulation.harness import SimulatedCluster
     from spectrum_watch.simulation.sources import DatasetSource
     from spectrum_watch.simulation.survey import load_band
 
@@ -118,7 +118,7 @@ def replay_dataset(
         with show_progress("Starting receivers", receiver_count) as set_completed:
             simulation.wait_until_ready(set_completed)
         frames = simulation.start_radios(frame_count)
-        for item, latency_ms in follow_maps(cluster, frames):
+        for item, latency_ms in simulation.follow_maps(frames):
             index = source.get_index(item.frame, frames.start)
             extra = {"dataset_index": index, "latency_ms": round(latency_ms, 3)}
             print_json(msgspec.structs.asdict(item) | extra)

@@ -98,7 +98,11 @@ class Supervisor:
         """Replace the monitors that have exited, or raise with `requires_all_nodes`."""
         exited_pids = list(filter(has_exited, self._monitors))
         if exited_pids and self._requires_all_nodes:
-            raise InputError("a node could not start; the log gives the cause")
+            role = self._monitors[exited_pids[0]][0].role
+            raise InputError(
+                f"a node could not start, and the log gives the cause, or the {role}s' monitor "
+                "process was killed"
+            )
         if not exited_pids or time.monotonic() < self._next_restart_time:
             return
         self._next_restart_time = time.monotonic() + RESTART_DELAY_S

@@ -6,6 +6,7 @@ answers still join the earlier iterations, so only the last iteration excludes a
 
 import math
 from collections import Counter
+from itertools import pairwise
 
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.configuration import Configuration, NodeId
@@ -109,7 +110,7 @@ class Solver:
             return asked & job.replies.contributors
         if len(job.exchanges) == MAX_UNPINNED_ITERATION_COUNT:
             job.is_extended |= not self._mismatch_budget.can_afford(1)  # None can join later.
-            awaited = self.get_awaited_receivers(job) & ~self.wait_budget.stragglers
+            awaited = self.get_awaited_receivers(job) & ~self._get_stragglers(job)
             return asked & (job.replies.contributors | awaited)
         return asked
 
@@ -255,17 +256,31 @@ class Solver:
             limit_time = deadlines.get_limit_time(job.end_time, *exchange.times)
         elif not job.is_bulk:
             target_time = limit_time = deadlines.get_backlog_time(*exchange.times)
-        elif awaited & ~self.wait_budget.stragglers:
+        elif awaited & ~self._get_stragglers(job):
             target_time = limit_time = self._get_bulk_deadline(exchange)
         else:
             target_time = limit_time = deadlines.get_overdue_time(*exchange.times)
         if job.is_pinned:
             # Losing a contributor repeats the work so far, so waiting as long again is worthwhile.
-            timeout_s = min(asked_at - job.exchanges[0].asked_at, self._link_timeout_s)
+            timeout_s = min(self._get_work_duration_s(job), self._link_timeout_s)
             target_time = limit_time = max(limit_time, asked_at + timeout_s)
         if job.is_extended and job.replies.silent & self._get_healthy_receivers():
             target_time = limit_time = max(limit_time, deadlines.get_extended_time(asked_at))
         return target_time, limit_time
+
+    def _get_stragglers(self, job: Job) -> int:
+        """A frame that opened in time is no backlog, so `lagging` still singles receivers out."""
+        is_queued = job.is_bulk and job.latency_origin is not None
+        return self.wait_budget.stragglers | (self._routing.lagging if is_queued else 0)
+
+    def _get_work_duration_s(self, job: Job) -> float:
+        """Waits for overdue answers do not count, or each would lengthen the next."""
+        get_overdue_time = self._routing.deadlines.get_overdue_time
+        return sum(
+            min(following.asked_at, get_overdue_time(*item.times) + self._tick_period_s)
+            - item.asked_at
+            for item, following in pairwise(job.exchanges)
+        )
 
     def _get_bulk_deadline(self, exchange: Exchange) -> float:
         asked_at, quorum_at = exchange.times

@@ -1,12 +1,12 @@
 """A whole cluster on this machine with simulated radios, as `demo`, `replay` and `bench` run it."""
 
 import gc
-import itertools
 import logging
 import os
+import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -39,15 +39,6 @@ def connect_subscriber(
 def choose_frames(cluster: Cluster, frame_count: int | None) -> range:
     first = cluster.configuration.band.get_frame(time.time() + START_DELAY_S)
     return range(first, first + (frame_count or UNBOUNDED_FRAME_COUNT))
-
-
-def follow_maps(cluster: Cluster, frames: range) -> Iterator[tuple[OccupancyMap, float]]:
-    """Yield each frame's map and the milliseconds from its end to the map's arrival."""
-    band = cluster.configuration.band
-    with connect_subscriber(cluster, float("inf")) as subscriber:
-        gc.freeze()
-        for item in itertools.islice(subscriber.stream_maps(frames.start), len(frames)):
-            yield item, 1000 * (time.time() - band.get_start_time(item.frame + 1))
 
 
 class SimulatedCluster:
@@ -115,6 +106,27 @@ class SimulatedCluster:
         frames = choose_frames(self.cluster, frame_count)
         self.radios.start(frames)
         return frames
+
+    def follow_maps(self, frames: range) -> Iterator[tuple[OccupancyMap, float]]:
+        """Yield each frame's map and the milliseconds from its end to the map's arrival."""
+        band = self.cluster.configuration.band
+        with connect_subscriber(self.cluster, float("inf")) as subscriber:
+            gc.freeze()
+            maps = subscriber.stream_maps(frames.start)
+            for _ in frames:
+                with self._watch_monitors():
+                    item = next(maps)
+                yield item, 1000 * (time.time() - band.get_start_time(item.frame + 1))
+
+    @contextmanager
+    def _watch_monitors(self) -> Iterator[None]:
+        """Raise if a monitor exits. Its nodes end with it, so the next map might never come."""
+        previous = signal.signal(signal.SIGCHLD, lambda *_: self._supervisor.check_health())
+        try:
+            self._supervisor.check_health()
+            yield
+        finally:
+            signal.signal(signal.SIGCHLD, previous)
 
     def _start_node(self, node: NodeId) -> None:
         if self._log_path is not None:

@@ -1,0 +1,17 @@
+# Receivers that paused in turns built a backlog (partly open)
+
+**Found by** an independent tester (a model). One of 48 receivers at a time was paused for 1.8 s, with `co-sited` traffic and 35 ms links. Maps were up to
+12 s late, against 1.2 s without pauses.
+
+**Cause.** A frame past its fifth iteration waits for a contributor as long as it has taken so far. That time included earlier waits, so it soon covered a
+whole pause, in every iteration. The frames behind it were treated as a backlog, which awaits stalled receivers too.
+
+**Fix.** Waits for overdue answers no longer count as work. Frames that opened in time do not wait for lagging receivers, even behind a slow frame. The
+first change alone left 5 to 7 s. With both, the latest map took 0.8 and 1.2 s; with pauses of 1 s, 0.9 s instead of 5.6.
+
+**Cost.** Frames behind a slow one exclude a stalled receiver as `late`, as other live frames do.
+
+**Still open.** If a frame needs its contributors for longer than the interval between pauses, it can neither drop them all nor finish without
+waiting. Pauses of 0.5 s gave a latest map of 2.4 s.
+
+**Test.** `test_hard_frames_keep_pace_although_receivers_pause_in_turns` in `tests/coordinator/test_lasting_defects.py`. Its short pauses are an expected failure.
