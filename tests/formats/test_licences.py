@@ -429,3 +429,26 @@ def test_licence_that_ends_at_a_channel_edge_covers_no_further_channel():
     band = Band(start_hz=0, width_hz=2e9, channel_count=3000)
     coverage = LicenceTable([Licence("A", "", 64e6, 66e6)], band).compute_coverage(0)
     assert [channel for channel in range(3000) if coverage[channel]] == [96, 97, 98]
+
+
+@pytest.mark.parametrize("text", ["1900-01-01", "30/12/1899", "0001-01-01 00:00:00"])
+def test_status_decides_what_a_placeholder_cancellation_date_means(text):
+    data = f"id,f MHz,status,cancelled\nA,1,active,{text}\nB,2,cancelled,{text}\n".encode()
+    assert [(item.id, item.valid_until) for item in parse_licences(data)] == [("A", None)]
+
+
+def test_placeholder_cancellation_date_without_a_status_is_refused_unless_the_licence_expired():
+    data = b"id,f MHz,valid until,cancelled\nA,1,2020-12-31,1900-01-01\n"
+    assert [item.valid_until.year for item in parse_licences(data)] == [2021]
+    with pytest.raises(InputError, match=r"line 3, column 'cancelled'.*placeholder"):
+        parse_licences(data + b"B,2,2098-12-31,1900-01-01\n")
+
+
+@pytest.mark.parametrize(
+    "period", ["2090-01-01 - 2098-12-31", "01/02/2090 to 31/12/2098", "2090-2098", "2090-01-01 -"]
+)
+def test_future_start_of_an_ignored_period_is_refused_unless_the_row_has_it(period):
+    data = f"id,f MHz,valid until,Licence period,valid from\nA,1,2098-12-31,{period},".encode()
+    assert len(parse_licences(data + b"2090-01-02\n")) == 1
+    with pytest.raises(InputError, match=r"'Licence period'.*'valid from'"):
+        parse_licences(data + b"\n")

@@ -33,11 +33,11 @@ _NON_DATE_NAME = re.compile(
     r"|height|easting|northing|clause|condition|code|\b(id|no|number)\b)"
 )
 _WRITTEN_DATE = re.compile(r"\d\d?\.? (de )?[^\W\d]+\.? (de )?\d{4}")  # In any language.
-_PERIOD = re.compile(r".*(?:19|20)\d\d.*?(?: to | - |\N{EN DASH}|\.\.|-(?=\d{4}$))(.+)")
+_PERIOD = re.compile(r"(.*(?:19|20)\d\d.*?)(?: to | - |\N{EN DASH}|\.\.|-(?=(?:\d{4})?$))(.*)")
 _NEGATED_STATUS = re.compile(r"\b(not|no longer) (active|valid|current|in force)\b")
 _MIN_SHORT_YEARS = {"start": 1969, "end": 2000}
 """A start in `98` is 1998, but an end in `99` is the usual "never"."""
-_MAX_PLACEHOLDER_YEAR = 1900
+MAX_PLACEHOLDER_YEAR = 1900
 """Databases and spreadsheets export an empty date as their epoch, such as 1900-01-01."""
 
 
@@ -69,14 +69,23 @@ def _may_be_holder(column_name: str, text: str) -> bool:
 @lru_cache(maxsize=65_536)
 def _list_dates(column_name: str, text: str) -> list[tuple[datetime, datetime]]:
     if (meaning := infer_meaning(column_name)) == "period" and (match := _PERIOD.fullmatch(text)):
-        meaning, text = "end", match[1].strip()
-    if meaning not in _MIN_SHORT_YEARS:
+        meaning, text = "end", match[2].strip()
+    if meaning not in _MIN_SHORT_YEARS or not text:
         return []
     words = _separate_words(column_name)
     is_holder = _may_be_holder(column_name, text) and not _WRITTEN_DATE.fullmatch(text)
     reads_numbers = not (is_holder or _NON_DATE_NAME.match(words))
     dates = list_possible_dates(text, _MIN_SHORT_YEARS[meaning], reads_numbers)
-    return [item for item in dates if item[0].year > _MAX_PLACEHOLDER_YEAR]
+    return [item for item in dates if item[0].year > MAX_PLACEHOLDER_YEAR]
+
+
+@lru_cache(maxsize=65_536)
+def _find_period_start(text: str) -> datetime | None:
+    """Return the earliest reading of the start of the period in `text`."""
+    if not (match := _PERIOD.fullmatch(text)):
+        return None
+    dates = list_possible_dates(match[1].strip(), _MIN_SHORT_YEARS["start"], reads_numbers=True)
+    return min(dates)[0] if dates else None
 
 
 def describe_conflict(column_name: str, text: str, reading: RowReading) -> str | None:
@@ -101,7 +110,9 @@ def describe_conflict(column_name: str, text: str, reading: RowReading) -> str |
         if _may_be_holder(column_name, text):
             return "could be a date or a name; rename the column to 'valid until' or 'holder'"
         field = "valid until"
-    elif meaning == "start" and any(start > reading.start for start, _ in dates):
+    elif (meaning == "start" and any(start > reading.start for start, _ in dates)) or (
+        meaning == "period" and (_find_period_start(text) or reading.start) > reading.start
+    ):
         field = "valid from"
     else:
         return None

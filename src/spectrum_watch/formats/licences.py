@@ -16,6 +16,7 @@ from spectrum_watch.formats import cells
 from spectrum_watch.formats.cells import Cell
 from spectrum_watch.formats.licence_columns import AREA_FIELDS, Column
 from spectrum_watch.formats.licence_conflicts import (
+    MAX_PLACEHOLDER_YEAR,
     NOT_IN_FORCE_STATUSES,
     RowReading,
     describe_conflict,
@@ -55,7 +56,7 @@ def parse_register(data: bytes) -> Register:
             table.texts[fields["id"]],
             _read_holders(table),
             _read_ranges(table, expects_commas),
-            _read_validity(table),
+            _read_validity(table, now),
             _read_statuses(table),
             _read_areas(table, expects_commas),
             strict=True,
@@ -128,19 +129,26 @@ def _read_statuses(table: RegisterTable) -> list[str | None]:
     return table.parse_column(table.columns.fields.get("status"), parse_status)
 
 
-def _read_validity(table: RegisterTable) -> Iterator[tuple[datetime | None, datetime | None, bool]]:
+def _read_validity(
+    table: RegisterTable, now: datetime
+) -> Iterator[tuple[datetime | None, datetime | None, bool]]:
     """Yield each row's start, its end, and whether it has a cancellation date."""
     fields = table.columns.fields
     columns = map(fields.get, ("valid_from", "valid_until", "cancelled"))
     rows = zip(*table.parse_columns(columns, cells.parse_dates), strict=True)
+    statuses = list(table.get_texts(fields.get("status")))
     for index, (first_day, last_day, cancellation_day) in enumerate(rows):
         start, end = first_day and first_day[0], last_day and last_day[1]
         if start and end and end <= start:
             problem = f"is before the start {table.texts[fields['valid_from']][index]!r}"
             raise table.create_error(fields["valid_until"], index, problem)
-        if cancellation_day:
+        is_cancelled = bool(cancellation_day and cancellation_day[0].year > MAX_PLACEHOLDER_YEAR)
+        if cancellation_day and is_cancelled:
             end = min(end or cancellation_day[1], cancellation_day[1])
-        yield start, end, cancellation_day is not None
+        elif cancellation_day and not (statuses[index] or (end and end <= now)):
+            problem = "is a placeholder; clear it, or write the date of the cancellation"
+            raise table.create_error(fields["cancelled"], index, problem)
+        yield start, end, is_cancelled
 
 
 def _read_areas(table: RegisterTable, expects_commas: bool) -> Iterator[Area]:
