@@ -158,6 +158,26 @@ def test_selected_map_shows_its_recovery_at_a_long_span(page, mock):
     expect(page.locator("aside").get_by_role("link", name="133.500")).to_be_visible()
 
 
+def test_loading_a_selected_map_does_not_postpone_the_waterfalls_recovery(page, mock):
+    selected_frame, frame = (mock.log.append(status=Status.INSUFFICIENT).frame for _ in range(2))
+    mock.log.append(recovered=(create_record(frame, [33]),))
+    page.goto("/#activity")
+    wait_until_live(page, mock)
+    page.goto(f"/#spectrum?span=600&frame={frame}")
+    expect(page.locator("aside").get_by_role("link", name="133.500")).to_be_visible()
+    stop_clock(page)
+    script = """async ([selectedFrame, frame]) => {
+      const { WaterfallData } = await import("./waterfall-data.js");
+      const live = { status: { first_frame: selectedFrame }, endFrame: frame + 1 };
+      const [data, view] = [new WaterfallData(live, () => {}), { ...live, spanFrames: 2 }];
+      await data.loadMissing(view);
+      await data.loadMap(selectedFrame);
+      await data.loadMissing(view);
+      return data.maps.get(frame).channels;
+    }"""
+    assert page.evaluate(script, [selected_frame, frame]) == [33]
+
+
 def test_live_waterfall_is_reloaded_before_its_newest_row_ends(page):
     urls = []
 

@@ -65,8 +65,7 @@ export class WaterfallData {
     try {
       const hasLoaded = showsScores(view)
         ? (await this.#loadMaps(view, fromFrame, toFrame)) ||
-          (performance.now() > this.#recoveryExpiresAt &&
-            (await this.#loadRecoveredMaps(fromFrame, toFrame)))
+          (await this.#refreshRecoveredMaps(fromFrame, toFrame))
         : await this.#loadGrid(view, fromFrame, toFrame, width, height);
       if (hasLoaded || this.error) this.handleLoad();
       this.error = null;
@@ -151,6 +150,14 @@ export class WaterfallData {
     return this.maps.get(frame);
   }
 
+  /** Only the view's own requests postpone the next one, not those of a selected map. */
+  async #refreshRecoveredMaps(fromFrame, toFrame) {
+    if (performance.now() <= this.#recoveryExpiresAt) return false;
+    const hasLoaded = await this.#loadRecoveredMaps(fromFrame, toFrame);
+    if (hasLoaded) this.#recoveryExpiresAt = performance.now() + RECOVERY_REFRESH_MS;
+    return hasLoaded;
+  }
+
   /** Replace the cached `insufficient` maps of the range that have been recovered since. */
   async #loadRecoveredMaps(fromFrame, toFrame) {
     let hasLoaded = false;
@@ -165,7 +172,6 @@ export class WaterfallData {
       );
       for (const map of page.maps) this.maps.set(map.frame, map);
       [fromFrame, hasLoaded] = [page.next_frame, true];
-      this.#recoveryExpiresAt = performance.now() + RECOVERY_REFRESH_MS;
     }
   }
 
