@@ -32,6 +32,9 @@ On four cores the receivers got 0.4 of a core in total, and need 0.9 for the liv
 5 s measure the live latency at the minimum window. A baseline from before the outage would save them, but had
 [kept the window full](unrecovered-frames.md#at-800-receivers) at 800 receivers.
 
+**Given up.** In every run above, recovery got about the rate by which the backlog drain exceeded real time, so it no longer starves beside spare
+capacity. The rest needs cheaper or fewer iterations.
+
 **Tests.** In `tests/coordinator/test_lasting_defects.py`:
 `test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, the test after it, and the
 expected failure `test_throttled_fleet_recovers_at_twice_real_time`.
