@@ -203,6 +203,22 @@ def test_full_log_refuses_new_frames_and_evicts_nothing():
     assert driver.has_frames(1, 2, 3)
 
 
+@pytest.mark.parametrize(
+    "stride",
+    [
+        1,
+        pytest.param(
+            BLOCK_FRAME_COUNT,
+            marks=pytest.mark.xfail(strict=True, reason="journal/scattered-frames-fill-the-log.md"),
+        ),
+    ],
+)
+def test_log_accepts_open_frames_up_to_its_capacity(stride):
+    driver, frames = IngestDriver(measurement_log_frames=1000), range(0, 300 * stride, stride)
+    driver.observe_cluster(0, START_FRAME)
+    assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(list(frames))]
+
+
 def test_full_log_still_serves_live_frames_and_acknowledges_them_once_they_have_maps():
     driver = IngestDriver(measurement_log_frames=100)
     driver.send_frames(*range(100))
