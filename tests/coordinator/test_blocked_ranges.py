@@ -96,3 +96,16 @@ def test_only_a_requesting_receiver_gets_every_open_range_in_each_announcement(m
     cluster.run_for(0.7)
     assert announced[3] == set(frames)
     assert 0 < len(announced[4]) <= 8
+
+
+def test_blocked_frames_are_recovered_once_a_radio_advances_without_being_seen_sending():
+    cluster, frames, queried, resent = block_frames(50, "radio")
+    cluster.healths[12] = replace(cluster.healths[12], idle_radio_end_frame=frames[0])
+    cluster.run_for(3)
+    queried.clear()
+    cluster.run_for(1.5)
+    assert queried == []
+    resent.update(frames)
+    cluster.healths[12] = replace(cluster.healths[12], idle_radio_end_frame=frames[-1] + 1)
+    cluster.run_for(2)
+    assert list_recovered_frames(cluster) >= set(frames)

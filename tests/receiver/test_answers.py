@@ -211,6 +211,18 @@ def test_health_reports_the_radios_link():
     assert take_health(driver).is_radio_connected
 
 
+def test_health_reports_the_end_frame_only_of_a_radio_that_is_not_sending():
+    driver = Driver()
+    driver.send_frames(5, 6)
+    assert take_health(driver).idle_radio_end_frame == 0
+    driver.now += 1
+    driver.commit()
+    assert take_health(driver).idle_radio_end_frame == 7
+    driver.deliver(RADIO, Skip(9))
+    driver.commit()
+    assert take_health(driver).idle_radio_end_frame == 9
+
+
 def test_health_reports_whether_the_latest_commit_had_only_invalid_measurements():
     driver = Driver()
     for measurements, expected in [

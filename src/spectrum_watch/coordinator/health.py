@@ -51,6 +51,8 @@ class FleetHealth:
         """The receivers whose radios were sending at their last report."""
         self.sending_valid = 0
         """Those of them whose latest measurements were not all invalid."""
+        self._advanced = 0
+        """The receivers whose `idle_radio_end_frame` has changed since `take_active_radios`."""
         self.with_radio = 0
         """`sending`, and the receivers whose radios were connected and may start at any frame."""
         self.duplicates = 0
@@ -79,6 +81,8 @@ class FleetHealth:
                 self._receiver_counters[f"receiver_{name}"] += change
             self.sending &= ~(1 << receiver_id)
             self.sending |= health.is_radio_sending << receiver_id
+            if previous.idle_radio_end_frame != health.idle_radio_end_frame:
+                self._advanced |= 1 << receiver_id
             is_valid = health.is_radio_sending and not health.is_radio_invalid
             self.sending_valid &= ~(1 << receiver_id)
             self.sending_valid |= is_valid << receiver_id
@@ -114,6 +118,11 @@ class FleetHealth:
         )
         if self.is_membership_stable and enabled.bit_count() >= roster.quorum:
             self.is_startup_complete = True
+
+    def take_active_radios(self) -> int:
+        """Return `sending`, and the radios that have sent or skipped frames since the last call."""
+        advanced, self._advanced = self._advanced, 0
+        return self.sending | advanced
 
     def get_requested_frames(self, connected: int) -> FrameSet:
         frames = FrameSet()

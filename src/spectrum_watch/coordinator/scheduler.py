@@ -244,7 +244,7 @@ class Scheduler:
             self.next_frame = job.end_frame
 
     def _open_recovery_frames(self, end_frame: int, saved_end_frame: int, now: float) -> None:
-        self.backfill.unblock_ranges(self._routing.connected, self._health.sending)
+        self.backfill.unblock_ranges(self._routing.connected, self._health.take_active_radios())
         current = self._changes.get_roster(self.next_frame)
         if (
             self.next_frame < end_frame

@@ -144,6 +144,8 @@ class Health(Message, frozen=True, tag=24):
     """A half-open range for which the receiver needs every page of `OpenFrames`."""
     is_radio_invalid: bool = False
     """None of the measurements in the latest group commit that had any was valid."""
+    idle_radio_end_frame: int = 0
+    """The first frame that the radio has neither sent nor skipped, or 0 while it is sending."""
 
 
 class Poll(Message, frozen=True, tag=25):

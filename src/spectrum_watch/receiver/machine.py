@@ -469,6 +469,7 @@ class Receiver(StateMachine):
             # The radio's measurements of these frames get no answers until they are announced.
             requested_frames=(0, 0) if self._is_radio_absent(now) else ingest.absences.bounds,
             is_radio_invalid=ingest.is_radio_invalid,
+            idle_radio_end_frame=0 if self._is_radio_sending else ingest.end_frame,
         )
         for aggregator, reported in self._aggregators.items():
             if reported != health:
