@@ -30,6 +30,13 @@ def test_holder_with_another_holder_list_is_named():
     assert problem.startswith("holder-1: its cluster.toml lists 6 holders instead of 5")
 
 
+def test_wrong_holder_list_that_the_local_holder_shares_is_reported():
+    holders = [create_view(recovering=number == 1) for number in range(4)]
+    holders[1].status = replace(holders[1].status, holder_count=4)
+    (problem,) = list_problems(holders)
+    assert "has 5 holders, but this gateway's cluster.toml lists 4" in problem
+
+
 def test_clock_step_is_reported():
     problems = list_problems([create_view()] * 2 + [create_view(clock_offset_s=30)] * 3)
     assert [text[:36] for text in problems] == [

@@ -26,10 +26,11 @@ def list_log_problems(
 ) -> list[str]:
     """`blocked` are the ids of the holders that are connected, but in a slow write."""
     problems, unsigned_names = [], []
-    is_count_confirmed = any(
-        holder.status and holder.is_reachable(now) and holder.status.holder_count == len(holders)
-        for holder in holders
-    )
+    counts = [
+        item.status.holder_count for item in holders if item.status and item.is_reachable(now)
+    ]
+    # A holder on this machine shares the gateway's cluster.toml, so one match confirms nothing.
+    is_count_confirmed = 2 * counts.count(len(holders)) > len(counts)
     for number, holder in enumerate(holders):
         if (status := holder.status) is None or not holder.is_reachable(now):
             continue
