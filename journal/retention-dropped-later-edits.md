@@ -4,7 +4,7 @@
 same machine had the new cluster's ports, so commands with `-C ARCHIVE` queried the new cluster.
 
 **Fix.** The guide carries the old `cluster.toml` over, and gives an archive ports of its own. Commands send the directory's `cluster_id`
-in a header, and another cluster's gateway refuses the read. Changes and TLS already needed that cluster's secrets.
+in a header, and another cluster's gateway refuses the read.
 
 **Cost.** None. Gateways of earlier releases ignore the header.
 

@@ -6,7 +6,10 @@ from spectrum_watch.errors import InputError
 from tests.gateway.mock_cluster import MockCluster
 
 
-def test_directory_of_another_cluster_on_the_same_ports_is_refused(tmp_path):
+@pytest.mark.parametrize(
+    ("method", "path"), [("GET", "/v1/status"), ("POST", "/v1/roster")], ids=["read", "change"]
+)
+def test_directory_of_another_cluster_on_the_same_ports_is_refused(tmp_path, method, path):
     with MockCluster(tmp_path) as mock:
         mock.log.append([9])
         mock.start_gateways(0)
@@ -15,6 +18,6 @@ def test_directory_of_another_cluster_on_the_same_ports_is_refused(tmp_path):
         (tmp_path / "archive/cluster.toml").write_bytes(msgspec.toml.encode(other))
         with (
             pytest.raises(InputError, match="another cluster"),
-            create_subscriber(tmp_path / "archive", None, None, None) as subscriber,
+            create_subscriber(tmp_path / "archive", None, "admin-token", None) as subscriber,
         ):
-            subscriber.get_status()
+            subscriber.open_response(method, path)

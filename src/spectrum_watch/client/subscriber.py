@@ -53,7 +53,7 @@ class Subscriber:
     """A client of the gateways at `urls`. A request that a gateway refuses raises `InputError`.
 
     `authority_path` is the cluster's CA certificate, for `https` URLs. With `cluster_id`, a
-    gateway of another cluster refuses the reads.
+    gateway of another cluster refuses the reads and changes.
     """
 
     def __init__(

@@ -36,10 +36,14 @@ async def get_gateway(request: Request) -> Gateway:
 CurrentGateway = Annotated[Gateway, Depends(get_gateway)]
 
 
-async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
+def _check_cluster_id(request: Request, gateway: Gateway) -> None:
     expected_id = request.headers.get(CLUSTER_ID_HEADER)
     if expected_id and unquote(expected_id) != gateway.cluster.configuration.cluster_id:
         raise InputError(f"this gateway belongs to another cluster than {expected_id!r}")
+
+
+async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
+    _check_cluster_id(request, gateway)
     if _is_local(request, gateway):
         return
     if credentials is None or _identify_token(gateway.cluster, credentials) is None:
@@ -47,7 +51,10 @@ async def require_read(request: Request, gateway: CurrentGateway, credentials: C
     gateway.token_watcher.tokens[request.state.stream] = credentials.credentials
 
 
-async def require_admin(gateway: CurrentGateway, credentials: Credentials) -> None:
+async def require_admin(
+    request: Request, gateway: CurrentGateway, credentials: Credentials
+) -> None:
+    _check_cluster_id(request, gateway)
     identity = _identify_token(gateway.cluster, credentials)
     if identity is None:
         raise _create_challenge("an admin")
