@@ -114,3 +114,23 @@ Checked by a model that wrote none of them. Nobody else has checked its own repa
 | aa2ba4b: `chaos` ends a recorded freeze when its node resumes | Sound. Faults and limits are unchanged. `late` is still false throughout a real freeze, and fewer `offline` exclusions are excused |
 | eefb967: the manual's radios get a leader's message first | Sound. The assertions are the same, and only that message now closes frames before `first_frame` |
 | bf2196e: a test of stalled downloads waits for the index, and mock clusters keep their ports bound | Sound. The assertions are the same, and an export before the index may get a 503 |
+
+## Changes after 0.5.0
+
+Read, but not mutated, by a model that wrote none of them. None is weaker.
+
+| Change | Verdict |
+|---|---|
+| `test_backfill.py`: announcements are lists, and the former expected failure requests its absences' span | Sound. The assertions and the 1 s are the same, and a receiver requests the same span |
+| `test_site_edits.py`: the test of an unrelated unsaved edit compares sites, not a list's frame | Sound. It asserts the promised outcome for both receivers, also after restarts. Other tests still assert exact frames |
+| An isolated holder serves rewritten but identical blocks at once | Sound. They are the verified bytes, and forged blocks are declined as before |
+| The test of a removed column's copies has noise instead of a second carrier | Stricter. The assertion is the same, and its author saw only the new data fail without the fix |
+| Spurs at 12 of 48 receivers: more cases | Stricter. The old case has the same data, and is still an expected failure |
+| `test_analysis.py` waits for the index | Sound. A query before it may get a 503 |
+| Removed expected-failure marks, more versions and cases, the refused format version, mocks and drivers | No assertion is weaker |
+
+Another model checked 1a7c644, the spur tests and aa2ba4b, and found them sound. It found that the full-size overload test had been
+**wrongly deleted**: it had passed only on a quiet host. It is restored in `tests/test_full_size_latency.py`, which CI does not run.
+
+Nobody else has checked one later change. Since the spur audit [needs an exact fit](spur-audit-cleared-regional-crowding.md), the test of its reuse
+has a noiseless band and a noisier sub-band. Its assertion is the same, and it still fails if the audit is reused.

@@ -19,7 +19,8 @@ fit them, and now leaves them in the residual, as the reference does.
 
 **Fix.** Sums already hold the squared weights, which give the variance that single receivers add. If it is over twice an idle band's, and the
 frame looks crowded only without allowing for it, an audit repeats the scan without local steps (`recovery/assessment.py`). If single weights still
-dominate, the votes are divided by the σ of all contributors.
+dominate, the votes are divided by the σ of all contributors. The audit [now also needs an exact fit](spur-audit-cleared-regional-crowding.md),
+so bands with noise are as before. The table of 560 worlds predates that.
 
 **Cost.** One more iteration in those frames, and 0.03 ms of the coordinator's 1.3 ms per `mixed` frame at 800 receivers. Offline, in 560 random worlds of 24 frames
 with 32 to 200 receivers, a third of them without noise:

@@ -165,11 +165,11 @@ def test_crowded_band_is_saturated_if_12_of_48_receivers_have_an_exact_fit(crowd
 
 def test_spur_audit_is_not_used_once_the_contributors_have_dependent_terms():
     """48 more receivers answer from the audit on. One of their sub-bands has more noise."""
-    matrices, frames = create_band_with_spurs(512)
+    matrices, frames = create_band_with_spurs(512, is_noiseless=True)
     world = World(0, 48, "sub-band", channel_count=512)
     others = np.array([create_matrix(world, receiver) for receiver in range(48)])
     noise = np.random.default_rng(0).standard_normal((48, 64), np.float32)
-    noise[:, ::8] *= 1.5
+    noise[:, ::8] *= 2
     fleet, policy = Fleet(np.concatenate([matrices, others])), Policy(48, False)
     measurements = encode_measurements(np.concatenate([frames[0], noise]))
     responders = encode_measurements(frames[0])
@@ -179,3 +179,20 @@ def test_spur_audit_is_not_used_once_the_contributors_have_dependent_terms():
         responders = measurements if query.is_audit else responders
         iterations.append(Iteration(query, fleet.collect(query, responders)))
     assert [item.query.layout.scan_count for item in iterations if item.query.is_audit] == [1, 3]
+
+
+def test_regional_crowding_is_saturated_if_three_noisy_receivers_have_spurs():
+    """12 of 32 receivers each hear a fifth of 96 adjacent carriers."""
+    matrices, generator = create_matrices(32, 64, 256), np.random.default_rng(0)
+    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
+    gains = np.zeros((32, 256))
+    levels_db = generator.normal(10, 8, (12, 96))
+    gains[:12, :96] = (generator.random((12, 96)) < 0.2) * 10 ** (levels_db / 20)
+    gains[:, 200:210] = 18
+    for receiver in range(29, 32):
+        gains[receiver, generator.choice(256, 5)] = 60
+    amplitudes = gains * generator.standard_normal((40, 32, 256))
+    noise = generator.standard_normal((40, 32, 64))
+    frames = np.float32(np.einsum("lmn,fln->flm", matrices, amplitudes) + noise)
+    expected = [result.saturated for result in Reference(matrices, 1).run_consecutive(frames)]
+    assert sum(list_saturated_flags(Fleet(matrices), frames)) >= sum(expected) > 20

@@ -11,8 +11,8 @@ of noise shows a sub-band with excess power. The audit also measures the best-vo
 which their votes overstate. An audit is an iteration that changes only the status.
 
 Votes also overstate spurs: after a local step the next spur is weighted as if it were alone, and
-the votes' variance omits receivers with an exact fit. If only single receivers' weights make a
-frame look crowded, its audit is one scan without steps.
+the votes' variance omits receivers with an exact fit. If there are such receivers, and only single
+receivers' weights make a frame look crowded, its audit is one scan without steps.
 """
 
 import math
@@ -123,13 +123,14 @@ def _has_local_spread(shape: Shape, spread: Spread, iteration: Iteration, index:
     """Return whether scan `index`'s `spread` shows crowding only because of large single weights.
 
     The variance of the voters' own weights includes those, but not what several voters share.
+    Without an exact fit the result is False, since the audit also clears regional crowding.
     """
     count = iteration.total.contributors.bit_count()
 
     def shows_crowding(spread: Spread) -> bool:
         return spread.crowding >= VOTE_SENSITIVITY or compute_evidence(shape, count, spread) > 0
 
-    if not shows_crowding(spread):
+    if not iteration.decode_evidence(shape).exact_fit_loss or not shows_crowding(spread):
         return False
     votes, own_variance = _measure_votes(iteration, index)
     if own_variance <= _MIN_SPUR_RATIO * _compute_idle_variances(shape, iteration, votes)[0]:
