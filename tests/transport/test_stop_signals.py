@@ -17,8 +17,11 @@ class Machine(StateMachine):
         pass
 
     def advance(self, now):
-        if sys.argv[2:]:
-            signal.raise_signal(int(sys.argv[2]))
+        numbers = [int(argument) for argument in sys.argv[2:]]
+        signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+        for number in numbers:
+            signal.raise_signal(number)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, numbers)
         print("advanced", flush=True)
         return math.inf
 
@@ -33,6 +36,13 @@ def test_signal_does_not_interrupt_a_step(tmp_path, number):
     command = [sys.executable, "-c", RUN_SERVER, create_tiny_cluster(tmp_path).directory]
     result = subprocess.run([*command, str(number)], capture_output=True, text=True, timeout=120)
     assert (result.returncode, result.stdout, result.stderr) == (0, "advanced\n", "")
+
+
+def test_simultaneous_signals_print_no_traceback(tmp_path):
+    command = [sys.executable, "-c", RUN_SERVER, create_tiny_cluster(tmp_path).directory]
+    command += str(signal.SIGHUP), str(signal.SIGTERM)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (result.returncode, result.stderr) == (0, "")
 
 
 def test_signal_ends_the_wait_for_events(tmp_path):

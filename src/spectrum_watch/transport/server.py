@@ -85,6 +85,7 @@ class Server:
         while not signals.is_received:
             timeout_s = deadline - time.monotonic()
             deadline = self.step(timeout_s if timeout_s > 0 else 0)
+        signals.ignore_sigterm()
         for link in self._links.values():
             self._record_traffic(link)
         fields = {"traffic": self._traffic, "counters": self.machine.counters}

@@ -20,7 +20,13 @@ class StopSignals:
             if number == signal.SIGTERM or signal.getsignal(number) != signal.SIG_IGN:
                 signal.signal(number, self._handle_signal)
 
+    def ignore_sigterm(self) -> None:
+        """The interpreter's exit resets a handler.
+
+        Within a handler, this would make Python report an already pending SIGTERM as an error.
+        """
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
     def _handle_signal(self, *_: object) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The interpreter's exit resets a handler.
         self.is_received = True
         os.eventfd_write(self.descriptor, 1)
