@@ -33,10 +33,5 @@ format have version 5, so that earlier records keep their incidents. No index is
 is the limit of ever larger drops. Without any end, an incident would follow the licensee's carrier and hide the next violator's
 alert. For the same reason, levels overrule a position for only 6,000 frames.
 
-A slotted violator's incident also ends when another's carrier fills its gaps, in every release. The maps no longer show its slots, and
-only a position starts a violation on the new carrier. Equal drops could continue it, but a licensee that follows the violator
-would then sometimes inherit the incident. That was not tried. `test_slotted_violation_continues_under_a_licensees_carrier` is
-expected to fail.
-
 **Tests.** `test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once` and the three after it, in
 `tests/gateway/test_licence_areas.py`. Its last case shows the open part, and is expected to fail.

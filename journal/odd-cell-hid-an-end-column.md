@@ -9,7 +9,10 @@ or if it held `31.12.2098 r.`, `2098. 12. 31.`, `2098年12月31日` or periods. 
 
 **Fix.** The majority of such cells decides, without placeholders like `0`. Those forms are read, and a period by its end.
 
-**Open.** `31-12-40` is not read: `20-12-31` would be a future date, and refuse a register whose issue dates have the year first.
-Neither are months with other names than English ones. One case of the test is expected to fail.
+A column in the form `31-12-40` is read with the year last and with it first. The readings that fit the most cells decide: the file is
+refused if each has a future date. If only one has, as for `20-12-31`, a warning names the ambiguity. A refusal would reject ordinary
+issue dates.
 
-**Test.** `test_unknown_column_with_a_future_date_is_refused` in `tests/formats/test_licences.py`.
+**Open.** Months with other names than English ones are not read.
+
+**Tests.** `test_unknown_column_with_a_future_date_is_refused` and the two after it, in `tests/formats/test_licences.py`.

@@ -1,4 +1,4 @@
-# A call's first slots before an outage counted as hops
+# A call's slots beside an outage counted as hops
 
 **Found by.** A developer (a model), in a comparison of random logs with and without outages.
 
@@ -12,12 +12,17 @@ runs if the frames get no map. On a real cluster, all 24 calls and the hopper th
 
 **Rejected.** Giving each such transmission an incident until the recovery opened five more per outage, at 100 hops a second.
 
-**Cost.** The hopping incident lacks the last 0.1 s of hops while the outage awaits recovery. It applies from attachments of version 5.
+**After the outage.** A call's last slots counted as hops in the same way. The live pass now withholds each hop that starts within 0.1 s
+after an outage, until that outage is replayed or closed. It then joins the incident that has its channels, or else the hopping one.
+A hop that opens the band's hopping incident is not withheld, so that the webhook is not delayed. That one can still be a call's slot.
+Of 24 calls that ended around an outage's end on a real cluster, all had their exact counts, against 16 with release 0.5.0.
 
-**Open.** Parts of under 0.5 s elsewhere beside an outage, such as a call's last slot just after it, can still count as hops. The live
-pass would have to withhold every hop in the first 0.5 s after an outage, and each replay would have to match them with runs that it has
-already counted. That was not built. With calls beside a hopper, 27 of 100 random logs still differ in a count, an end or the hopping
-incident's channels, against 59 before. `test_last_slot_after_an_outage_is_not_counted_as_a_hop` is expected to fail.
+**Cost.** The hopping incident lacks 0.1 s of hops on each side while the outage awaits recovery. It applies from attachments of version 5.
 
-**Tests.** `test_first_slot_before_an_outage_is_not_counted_as_a_hop` and `test_hop_before_an_unrecovered_outage_is_counted` in
-`tests/gateway/test_recovery_equivalence.py`.
+**Open.** Of 100 random logs with calls beside a hopper, 4 still differ from the same log without outages, against 59 before both fixes
+and 27 after the first. With hops on random channels, 14 differ, against 25. One cause is a slot between two outages that are a few
+frames apart. Letting a replay also give each hop to the incident that has its channels was tried, and
+corrected 1 of 23 such logs. It was not kept. `test_slots_between_two_close_outages_are_not_counted_as_hops` is expected to fail.
+
+**Tests.** `test_first_slot_before_an_outage_is_not_counted_as_a_hop`, `test_last_slot_after_an_outage_is_not_counted_as_a_hop` and the two
+tests of unrecovered outages in `tests/gateway/test_recovery_equivalence.py`.

@@ -1,4 +1,5 @@
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
@@ -361,10 +362,8 @@ def format_date_column(name, texts):
         ["2020年12月31日", "2098年12月31日"],
         ["01.01.2010 - 31.12.2020", "01.01.2020-31.12.2098"],
         ["2010-01-01 to 2020-12-31", "2020-01-01 to 2098-12-31"],
-        pytest.param(
-            ["31-12-20", "31-12-55"],
-            marks=pytest.mark.xfail(strict=True, reason="the year can be first or last"),
-        ),
+        ["31-12-20", "31-12-55"],
+        ["20-12-31", "55-12-31", "00-00-00"],
     ],
 )
 def test_unknown_column_with_a_future_date_is_refused(texts):
@@ -383,6 +382,9 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
         ("Deleted", ["1900-01-01", "1899-12-30", "0001-01-01 00:00:00"]),
         ("Asiakas", ["20981231", "20981299x"]),
         ("Asiakas", [str(number) for number in range(20981200, 20981300)]),
+        ("Myöntämispäivä", ["31-12-20", "01-03-98"]),
+        ("Myöntämispäivä", ["20-12-31", "98-03-01"]),
+        ("Pankki", ["40-47-84", "60-16-13", "11-12-55"]),
         ("Customer ID", ["20981231"]),
         ("SITE_CODE", ["20981231"]),
         ("File ref.", ["2098/01/02"]),
@@ -393,6 +395,15 @@ def test_unknown_column_with_a_future_date_is_refused(texts):
 )
 def test_unknown_column_that_ends_no_licence_is_ignored(name, texts):
     assert len(parse_licences(format_date_column(name, texts))) == len(texts)
+
+
+@pytest.mark.parametrize(("text", "position"), [("20-12-31", "last"), ("31-12-20", "first")])
+def test_unknown_column_with_an_ambiguous_year_causes_a_warning(monkeypatch, text, position):
+    clock = SimpleNamespace(now=lambda zone: datetime(2027, 1, 1, tzinfo=zone))
+    monkeypatch.setattr("spectrum_watch.formats.licences.datetime", clock)
+    warning = parse_register(format_date_column("Pvm", [text])).warnings[-1]
+    assert "'Pvm' is ignored, but is ambiguous" in warning
+    assert f"if the year is {position}" in warning
 
 
 def test_holder_that_resembles_a_date_is_refused_with_both_remedies():

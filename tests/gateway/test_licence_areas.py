@@ -190,10 +190,10 @@ def test_violation_near_the_licensee_ends_when_the_licensee_is_located(
     assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
 
 
-def add_levels_window(log, codes, listed_count=16, period=1):
+def add_levels_window(log, codes, listed_count=16, period=1, start_frame=FIRST_FRAME + 1):
     """Continue channel 5's carrier, with a report of `codes`, which are by receiver."""
     strongest = sorted(((round(code), number) for number, code in enumerate(codes)), reverse=True)
-    segment = Segment(5, FIRST_FRAME + 1 - log.end_frame, 99, 50, strongest[:listed_count])
+    segment = Segment(5, start_frame - log.end_frame, 99, 50, strongest[:listed_count])
     report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, [segment]))
     for offset in range(101):
         log.append([5] * (offset % period == 0), levels=report * (offset == 100))
@@ -257,7 +257,6 @@ def test_masked_violation_ends_when_the_violator_stops(tmp_path):
     assert not incident["ongoing"] and 0 <= incident["end_frame"] - stop_frame <= 101
 
 
-@pytest.mark.xfail(strict=True, reason="only a position starts a violation on a new carrier")
 def test_slotted_violation_continues_under_a_licensees_carrier(tmp_path):
     log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
     mixed = np.maximum(codes - 20, compute_codes(LICENSED_SITE, 2) - 20)
@@ -265,6 +264,27 @@ def test_slotted_violation_continues_under_a_licensees_carrier(tmp_path):
     for _ in range(12):
         add_levels_window(log, mixed)
     assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [True]
+
+
+@pytest.mark.parametrize(
+    ("version", "idle_count", "is_continued"), [(5, 0, True), (5, 20, False), (4, 0, False)]
+)
+def test_carrier_continues_a_slotted_violation_only_while_it_has_its_levels(
+    tmp_path, version, idle_count, is_continued
+):
+    log, codes = MemoryLog(locate_receivers(create_configuration())), compute_codes(OTHER_SITE, 1)
+    attachment = Attachment(version, b"slots", licences=[LOCAL])
+    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+    licensee = compute_codes(LICENSED_SITE, 2) - 20
+    add_levels_window(log, codes, period=2)
+    for _ in range(idle_count):
+        log.append()
+    start_frame = log.end_frame
+    for item in [np.maximum(codes - 20, licensee)] * 3 + [licensee] * 12:
+        add_levels_window(log, item, start_frame=start_frame)
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert (incident["alert_count"], incident["ongoing"]) == (1, False)
+    assert (incident["end_frame"] - start_frame + 50) // 101 == 3 * is_continued
 
 
 def test_log_of_release_0_5_0_keeps_the_second_alert_of_a_masked_violator(tmp_path):

@@ -161,10 +161,36 @@ def test_recovered_call_beside_a_hopper_has_one_incident(tmp_path):
     assert [(item["hop_channel_count"], item["alert_count"]) for item in incidents] == [(0, 25)]
 
 
-@pytest.mark.xfail(strict=True, reason="the live pass takes a lone last slot for a hop")
 def test_last_slot_after_an_outage_is_not_counted_as_a_hop(tmp_path):
     incidents = list_recovered_call_incidents(tmp_path, range(41, 72, 2))
     assert [item["hop_channel_count"] for item in incidents] == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="a slot between close outages counts as a hop")
+def test_slots_between_two_close_outages_are_not_counted_as_hops(tmp_path):
+    log = RecoveringLog()
+    for index in range(95):
+        is_outage = 30 <= index < 85 and index != 69
+        add_hops(log, [index], [60] * (index in range(41, 70, 2)), is_outage=is_outage)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path), channels=range(60, 61))
+    assert [item["hop_channel_count"] for item in incidents] == [0]
+
+
+@pytest.mark.parametrize("closing_delay", [0, 200])
+def test_hop_after_an_unrecovered_outage_is_counted(tmp_path, closing_delay):
+    log = RecoveringLog()
+    add_hops(log, range(40))
+    add_frames(log, 1)
+    add_frames(log, 5, is_outage=True)
+    add_hops(log, range(40, 50))
+    add_frames(log, closing_delay)
+    log.awaited.clear()
+    add_frames(log, 20)
+    incidents = list_incidents(build_index(log, tmp_path))
+    assert [item["alert_count"] for item in incidents] == [1] * 8 + [17]
+    assert incidents[-1]["active_frame_count"] == 34
 
 
 def test_hop_is_not_left_behind_by_an_incident_that_ended_in_an_outage(tmp_path):

@@ -5,13 +5,14 @@ The dates of past events, such as an issue or an amendment, are never in the fut
 
 import re
 from collections import Counter
+from collections.abc import Iterable
 from datetime import datetime, timedelta
 
 from spectrum_watch.formats.cells import Cell, list_possible_dates
 
 _DATE = (
     r"\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.] ?\d\d?[-/.] ?\d{4}|\d\d?/\d\d?/\d\d|\d\d\.\d\d\.\d\d"
-    r"|(?:19|20|99|00)\d{6}|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4}"
+    r"|\d\d-\d\d-\d\d|(?:19|20|99|00)\d{6}|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4}"
 )
 # A date, or the end of a period. An abbreviation for "year" or a time of day can follow it.
 _DATE_CELL = re.compile(
@@ -20,6 +21,7 @@ _DATE_CELL = re.compile(
     re.IGNORECASE,
 )
 _YEAR_FIRST = re.compile(r"(\d{4})(?:\. |[年년] ?)(\d\d?)(?:\. |[月월] ?)(\d\d?)[日일]?")
+_TWO_DIGIT_FIELDS = re.compile(r"(\d\d)-(\d\d)-(\d\d)")  # The year can be first or last.
 _DIGIT = re.compile(r"\d")
 # Names of scheduled events that end no licence, and of numbers that can resemble a date.
 _OTHER_MEANING = re.compile(
@@ -29,6 +31,7 @@ _OTHER_MEANING = re.compile(
     re.IGNORECASE,
 )
 _PLACEHOLDER = re.compile("[09]+")
+_IDENTIFIER = re.compile(r"(?![09]+$)\d+")
 _MAX_CLOCK_ERROR = timedelta(days=1)  # A date has no zone.
 _MAX_SHORT_YEAR_LEAD = 30
 _MIN_PERPETUAL_YEAR = 2999
@@ -55,29 +58,58 @@ class UnknownDateColumns:
             elif not _PLACEHOLDER.fullmatch(text):
                 self._date_surpluses[position] -= 1
 
-    def check_end_dates(self, now: datetime) -> None:
+    def check_end_dates(self, now: datetime) -> list[str]:
         """Refuse a column that has a date after `now`, unless its only dates mean "never".
 
+        Return a warning for each column in which that depends on the position of the year.
         A column in which most values are numbers that are no dates holds identifiers.
         """
-        min_short_year = now.year + _MAX_SHORT_YEAR_LEAD - 99
+        warnings = []
         for position, first_lines in self._first_lines.items():
             if self._date_surpluses[position] <= 0:
                 continue
-            starts = {
-                text: min(dates)[0]
-                for text in first_lines
-                if (dates := list_possible_dates(text, min_short_year, reads_numbers=False))
-            }
-            numbers = [text for text in first_lines if text.isdigit() and text not in starts]
-            if sum(not _PLACEHOLDER.fullmatch(text) for text in numbers) > len(starts):
+            readings = [_read_starts(first_lines, now, is_year_first=False)]
+            if any(map(_TWO_DIGIT_FIELDS.fullmatch, first_lines)):
+                readings.append(_read_starts(first_lines, now, is_year_first=True))
+            date_count = max(map(len, readings))
+            readings = [starts for starts in readings if len(starts) == date_count]
+            numbers = [text.replace("-", "") for text in first_lines if text not in readings[0]]
+            if sum(bool(_IDENTIFIER.fullmatch(text)) for text in numbers) > date_count:
                 continue
-            has_future_date = any(start > now + _MAX_CLOCK_ERROR for start in starts.values())
-            for text, start in starts.items() if has_future_date else ():
-                if start.year < _MIN_PERPETUAL_YEAR:
-                    cell = Cell(first_lines[text], self._names[position][:80], text, None)
-                    raise cell.create_error(
-                        "may limit the licence: its column is not recognized, and has dates in the "
-                        "future; rename the column to 'valid until' if they end licences, and "
-                        "otherwise delete it"
-                    )
+            texts = [_find_end_date(starts, now) for starts in readings]
+            if not (text := next(filter(None, texts), None)):
+                continue
+            cell = Cell(first_lines[text], self._names[position][:80], text, None)
+            if all(texts):
+                raise cell.create_error(
+                    "may limit the licence: its column is not recognized, and has dates in the "
+                    "future; rename the column to 'valid until' if they end licences, and "
+                    "otherwise delete it"
+                )
+            warnings.append(
+                f"column {cell.column!r} is ignored, but is ambiguous: it has future dates if the "
+                f"year is {'last' if texts[0] else 'first'}, and otherwise none; if they end "
+                "licences, rename it to 'valid until' and write them as YYYY-MM-DD"
+            )
+        return warnings
+
+
+def _read_starts(
+    texts: Iterable[str], now: datetime, *, is_year_first: bool
+) -> dict[str, datetime]:
+    """Return the earliest reading of each text that is a date."""
+    min_year, starts = now.year + _MAX_SHORT_YEAR_LEAD - 99, {}
+    for text in texts:
+        date = text
+        if is_year_first and (match := _TWO_DIGIT_FIELDS.fullmatch(text)):
+            date = f"{min_year + (int(match[1]) - min_year) % 100}-{match[2]}-{match[3]}"
+        if dates := list_possible_dates(date, min_year, reads_numbers=False):
+            starts[text] = min(dates)[0]
+    return starts
+
+
+def _find_end_date(starts: dict[str, datetime], now: datetime) -> str | None:
+    """Return the first text that does not mean "never", if any of `starts` is in the future."""
+    if not any(start > now + _MAX_CLOCK_ERROR for start in starts.values()):
+        return None
+    return next((text for text, start in starts.items() if start.year < _MIN_PERPETUAL_YEAR), None)

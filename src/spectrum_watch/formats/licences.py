@@ -76,8 +76,8 @@ def parse_register(data: bytes) -> Register:
             Licence(licence_id, holder, low_hz, high_hz, start, end, *area)
             for low_hz, high_hz in ranges
         ]
-    table.date_columns.check_end_dates(now)
-    return Register(licences, table.columns.ignored_names, table.list_warnings())
+    warnings = table.list_warnings() + table.date_columns.check_end_dates(now)
+    return Register(licences, table.columns.ignored_names, warnings)
 
 
 def _is_date_of(status: str, column: Column) -> bool:

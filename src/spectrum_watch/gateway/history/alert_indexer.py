@@ -99,8 +99,15 @@ class AlertIndexer:
                 store_map(database, (record.frame, number), recovered_map, hashes[record.frame])
             if not self._keys.is_legacy:
                 self._replays.add_record(record)
+                self._release_withheld(record)
         if has_alerts:
             database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
+
+    def _release_withheld(self, head: MapRecord) -> None:
+        withheld = self._live_hops.state.withheld
+        for frame in [item for item in withheld if self._replays.is_outage_replayed(item, head)]:
+            for item in withheld.pop(frame):
+                self._incidents.add_withheld(item, self._recovered_hops)
 
     def _index_outage(self, record: MapRecord) -> None:
         previous, self._previous_record = self._previous_record, record
@@ -120,7 +127,11 @@ class AlertIndexer:
     def _add_live(self, record: MapRecord) -> bool:
         """Return whether `record` has alerts."""
         live, hops, incidents = self._live, self._live_hops, self._incidents
-        continuations = index_levels(self._reader, self._database, record) if record.levels else []
+        continuations = []
+        if record.levels:
+            continuations = index_levels(
+                self._reader, self._database, record, live.alerted_channels
+            )
         earliest_frame, ok_end_frame = live.covered_end_frame, live.ok_end_frame
         violations = live.add_record(record)
         forget_area_violations(self._database, live.relicensed_channels)

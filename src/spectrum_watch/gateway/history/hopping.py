@@ -57,6 +57,8 @@ class HopState(msgspec.Struct, array_like=True):
     recent_frames: dict[int, int] = {}
     """The alert frame of each of the latest new channels, oldest first."""
     held: list[Transmission] = []
+    withheld: dict[int, list[Transmission]] = {}
+    """By an outage's first frame, the live hops that can be the end of a transmission in it."""
 
 
 def count_hop_frames(band: Band) -> int:
@@ -102,6 +104,13 @@ class HopFilter:
         self.state.held = [item for item in self.state.held if item.key not in moved]
         self._latest = {key: item for key, item in self._latest.items() if item.key not in moved}
         return bool(moved)
+
+    def find_preceding_outage(self, item: Transmission, database: sqlite3.Connection) -> int | None:
+        """Return the first frame of the outage that can have an earlier slot of `item`."""
+        frame = item.span.start_frame
+        query = "SELECT frame, end_frame FROM outages WHERE frame < ? ORDER BY frame DESC LIMIT 1"
+        row = database.execute(query, (frame,)).fetchone()
+        return row[0] if row and frame <= row[1] + self._gap_frames else None
 
     def find_held(self, channel: int, frame: int) -> Transmission | None:
         item = self._latest.get(channel)

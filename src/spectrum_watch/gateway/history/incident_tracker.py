@@ -126,6 +126,8 @@ class IncidentTracker:
         for item, is_hop in items:
             if is_hop and hops.is_recovered:
                 self._convert_to_hop(item, hops)
+            elif is_hop and self._withhold_hop(item, hops):
+                continue
             if item.is_copy:
                 self._add_copy(item, is_hop, hops)
                 continue
@@ -137,6 +139,30 @@ class IncidentTracker:
             may_be_hop = item.is_unobserved and not is_hop and self._keys.rule_version >= 3
             frame = item.span.start_frame
             self._add_part(item.key, item.span, channels, frame, hops, may_be_hop=may_be_hop)
+
+    def _withhold_hop(self, item: Transmission, hops: HopFilter) -> bool:
+        """The hop that opens the first hopping incident since the outage began is not delayed."""
+        if self._keys.rule_version < 5:
+            return False
+        outage_frame = hops.find_preceding_outage(item, self._database)
+        if outage_frame is None:
+            return False
+        group = self._table.find_latest(_HOP_CHANNEL)
+        if not group or group.hold_end_frame <= outage_frame:
+            return False
+        hops.state.withheld.setdefault(outage_frame, []).append(item)
+        return True
+
+    def add_withheld(self, item: Transmission, hops: HopFilter) -> None:
+        """Add a hop whose outage is replayed. An incident that then has its channels takes it."""
+        span, frame = item.span, item.span.start_frame
+        span.hold_end_frame = self.hold.compute_end_frame(span.end_frame)
+        is_owned = all(
+            owner and owner.start_frame <= frame and self._is_certain(owner, frame)
+            for owner in self._find_owners(span, item.channels, frame, hops).values()
+        )
+        channels = item.channels if is_owned else [_HOP_CHANNEL]
+        self._add_part(self._keys.allocate_key(), span, channels, frame, hops)
 
     def copy_hop_state(self, hops: HopFilter) -> HopState:
         state = hops.copy_state()

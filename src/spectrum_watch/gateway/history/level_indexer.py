@@ -22,7 +22,7 @@ from spectrum_watch.gateway.history.licences import find_covered_end_frame, load
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area, compute_gaps_km
-from spectrum_watch.protocol.levels import LevelReport, Segment, decode_report
+from spectrum_watch.protocol.levels import MAX_GAP_FRAME_COUNT, LevelReport, Segment, decode_report
 from spectrum_watch.protocol.records import MapRecord
 
 MAX_LOOKBACK_FRAMES = 6000
@@ -41,7 +41,7 @@ class _Transmission(NamedTuple):
 
 
 def index_levels(
-    reader: LogReader, database: sqlite3.Connection, record: MapRecord
+    reader: LogReader, database: sqlite3.Connection, record: MapRecord, alerted_channels: set[int]
 ) -> list[Violation]:
     """Store the new violations for the `Detector`. Return the further listings of known ones."""
     band, report = reader.configuration.band, decode_report(record.levels)
@@ -105,7 +105,10 @@ def index_levels(
             has_left = has_emitter_left(violator, measured)
             if rule_version >= 5 and has_common_drop(violator, measured):
                 has_left, is_present = False, has_common_drop(violator, measured, _MIN_SPREAD_RATIO)
-        if licensee.area or has_left:
+        is_masked = is_present and channel not in alerted_channels
+        if is_masked and (part := _continue_masked(reader, database, record, channel, licensee)):
+            continuations.append(part)
+        elif licensee.area or has_left:
             _note_licensee(database, record.frame, channel, licensee, has_left, is_present)
     if added:
         statement = "INSERT INTO area_violations VALUES (?, ?)"
@@ -153,6 +156,30 @@ def _read_violator_levels(
     (record,) = reader.iterate_records(row[0], row[0] + 1)
     report = decode_report(record.levels)
     return Measured(report.segments[row[1]], report.responders)
+
+
+def _continue_masked(
+    reader: LogReader,
+    database: sqlite3.Connection,
+    record: MapRecord,
+    channel: int,
+    carrier: _Transmission,
+) -> Violation | None:
+    """Extend the violation whose gaps `carrier` has filled, and return its further listings.
+
+    The maps no longer show its slots, so each report must have its levels.
+    """
+    known = _read_transmission(database, channel)
+    if not (known and known.area) or carrier.start_frame > known.end_frame + MAX_GAP_FRAME_COUNT:
+        return None
+    band, frames = reader.configuration.band, range(known.end_frame, carrier.end_frame)
+    if not frames or find_covered_end_frame(database, band, channel, known.area, frames):
+        return None
+    maps = list(reader.iterate_records(frames.start, record.frame))
+    score, *fields = _summarize_listings(maps, channel, frames)
+    listings = Listings(*fields)
+    set_area_end_frame(database, channel, listings.end_frame)
+    return Violation(record.frame, channel, channel, known.start_frame, score, [channel], listings)
 
 
 def _note_licensee(

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.hopping import count_hop_frames
 from spectrum_watch.gateway.history.outage_replay import OutageReplay, ReplayContext, ReplayState
 from spectrum_watch.gateway.history.recovered import read_maps
 from spectrum_watch.gateway.worker import LogReader
@@ -60,6 +61,18 @@ class ReplayScheduler:
             "UPDATE outages SET end_frame = ? WHERE frame = (SELECT max(frame) FROM outages)"
         )
         self._database.execute(statement, (end_frame,))
+
+    def is_outage_replayed(self, frame: int, head: MapRecord) -> bool:
+        """Return whether the outage from `frame` and the hops across its end are decided."""
+        if _is_listed(head, frame):
+            return False
+        query = "SELECT end_frame FROM outages WHERE frame = ?"
+        (end_frame,) = self._database.execute(query, (frame,)).fetchone()
+        if any(frame < first < end_frame for first, _ in head.unrecovered):
+            return False
+        bounds = frame, end_frame + count_hop_frames(self._context.band)
+        query = "SELECT 1 FROM replays WHERE frame BETWEEN ? AND ?"
+        return not self._database.execute(query, bounds).fetchone()
 
     def find_alerted_channels(self, from_frame: int, log_frame: int) -> set[int]:
         """Return the channels with an open, alerted run in the last replay past `from_frame`.

@@ -1,0 +1,18 @@
+# A slotted violator under another's carrier looked stopped
+
+**Found by.** A developer (a model), while fixing [a related bug](masked-violator-looks-stopped.md).
+
+**Symptom.** A TDMA violator's incident ended when its licensee started a carrier on the channel, in every release.
+
+**Cause.** The maps no longer show the slots, and only a position started a violation on the new carrier.
+
+**Fix.** If a carrier starts within the violator's gap, each report with [equal drops](masked-violator-looks-stopped.md) extends the
+violation, under the stricter test that also overrules a position. It applies from attachments of version 5.
+
+On a real cluster of 36 receivers, the licensee was 5 or 15 dB weaker. All 6 incidents continued, against 1 with release 0.5.0, and
+3 more ended within 4 s of their violators' later stop. With the final, stricter test, 19 of 19 continued, beside licensees 22 and 70 km away.
+
+**Cost.** The incident's end advances only with each report, every 5 s. A near licensee that starts just as the violator stops can inherit
+the incident for up to 6,000 frames: 2 of 16 did at 22 km, and none of 10 at 50 km. The limits of the related fix apply too.
+
+**Tests.** `test_slotted_violation_continues_under_a_licensees_carrier` and the one after it, in `tests/gateway/test_licence_areas.py`.
