@@ -467,6 +467,23 @@ def test_leader_yields_unless_it_reaches_a_quorum_of_sending_radios(cluster, cha
     assert prepares[-1].yields
 
 
+@pytest.mark.parametrize(
+    ("numbers", "loss_count", "expected"),
+    [((0, 1), 20, True), ((0,), 20, False), ((0, 1), 2, False)],
+)
+def test_leader_yields_if_its_quorum_needs_unstable_links(cluster, numbers, loss_count, expected):
+    prepares = []
+    cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))
+    for _ in range(loss_count):
+        for number in numbers:
+            cluster.world.processes[NodeId(Role.AGGREGATOR, number)].cut_link(COORDINATOR, 0)
+        cluster.run_for(0.15)
+    cluster.run_for(1)
+    assert prepares[-1].yields == expected
+    cluster.run_for(LOSS_WINDOW_S)
+    assert not prepares[-1].yields
+
+
 def test_leader_is_isolated_only_without_any_aggregator(cluster):
     prepares = []
     cluster.world.send_observers[Prepare].append(lambda *event: prepares.append(event[-1]))

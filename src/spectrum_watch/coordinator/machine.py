@@ -159,7 +159,7 @@ class Coordinator(StateMachine):
             for aggregator, receivers in lost_routes.items():
                 self._scheduler.solver.forget_routes(aggregator, receivers)
         health.update_state(routing.connected, roster, now)
-        usable = routing.connected & health.sending_valid & ~health.duplicates
+        usable = routing.stably_connected & health.sending_valid & ~health.duplicates
         self._proposer.eligible = roster.has_quorum(usable)
         self._proposer.has_aggregator = bool(routing.assignments)
 

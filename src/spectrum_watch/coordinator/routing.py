@@ -36,6 +36,8 @@ DEMOTION_S = 5.0
 LOSS_WINDOW_S, FLAPPING_LOSS_COUNT = 10.0, 2
 """An aggregator is flapping if a frame restarts twice after it has disconnected or timed out that
 many more times than its peers in that window, and until it has no more losses than they do."""
+UNSTABLE_DISCONNECT_COUNT = 3
+"""A link is unstable while it has closed this often within `LOSS_WINDOW_S`."""
 MAX_STALLED_FRACTION = 0.4
 FLEET_STALL_PERIOD_S = 2.0
 """For this long after a larger share was stalled at once, a stall singles no receiver out."""
@@ -86,12 +88,16 @@ class Routing:
         }
         """When each aggregator last disconnected or timed out. It outlasts the connection."""
         self._flapping: set[NodeId] = set()
+        self._disconnect_times: dict[NodeId, deque[float]] = {}
+        self._unstable: set[NodeId] = set()
         self._is_stale = self._has_new_round_trips = False
         self._lost_routes: dict[NodeId, int] = {}
         self.assignments: dict[NodeId, int] = {}
         """By responsive aggregator. It is replaced, never modified."""
         self.connected = 0
         """The union of `assignments`, in the roster or not."""
+        self.stably_connected = 0
+        """Those of `connected` that it also reaches without an unstable link."""
         self.lagging = 0
         """The receivers that no live frame waits for. Their answers count if they are in time."""
         self.stalled = 0
@@ -109,6 +115,8 @@ class Routing:
     def remove_aggregator(self, aggregator: NodeId, now: float) -> None:
         self._mark_unresponsive(aggregator, now)
         del self._views[aggregator]
+        self._disconnect_times.setdefault(aggregator, deque(maxlen=UNSTABLE_DISCONNECT_COUNT))
+        self._disconnect_times[aggregator].append(now)
 
     def list_slow_aggregators(self) -> list[NodeId]:
         return [node for node, view in self._views.items() if view.demoted_until is not None]
@@ -142,6 +150,7 @@ class Routing:
         for node, view in self._views.items():
             if view.is_responsive and now - view.unanswered_since > timeout_s:
                 self._mark_unresponsive(node, now)
+        self._update_unstable_links(now)
         loss_counts = self._count_excess_losses(now)
         self._flapping = {node for node in self._flapping if loss_counts[node] > 0}
         for node, view in self._views.items():
@@ -253,6 +262,15 @@ class Routing:
         view.is_responsive = False
         self._lose_routes(aggregator, view.members)
 
+    def _update_unstable_links(self, now: float) -> None:
+        unstable = {
+            node
+            for node, times in self._disconnect_times.items()
+            if len(times) == UNSTABLE_DISCONNECT_COUNT and times[0] > now - LOSS_WINDOW_S
+        }
+        if unstable != self._unstable:
+            self._unstable, self._is_stale = unstable, True
+
     def _count_excess_losses(self, now: float) -> dict[NodeId, int]:
         """Losses that most aggregators share come from this coordinator's own link or pauses."""
         for times in self._loss_times.values():
@@ -283,6 +301,9 @@ class Routing:
                     taken = view.members & ~self.connected & (view.primaries if is_primary else -1)
                     self.assignments[node] |= taken
                     self.connected |= taken
+        self.stably_connected = 0
+        for node in views.keys() - self._unstable:
+            self.stably_connected |= views[node].members
         for node, assigned in previous.items():
             moved = assigned & ~self.assignments.get(node, 0)
             if moved and node in views and views[node].cut_off_count >= RECURRENCE_COUNT:
