@@ -2,6 +2,8 @@ import signal
 import subprocess
 import sys
 
+from tests.peers import create_tiny_cluster
+
 SIGNAL_IN_CALLBACK = """
 import ctypes, signal, time
 from spectrum_watch.cli import main
@@ -14,7 +16,29 @@ main._run_command = run_command
 main.main()
 """
 
+SIGNAL_WHILE_LOADING = """
+import signal
+from spectrum_watch.cli.main import main
+from spectrum_watch.cluster import nodes
+
+def load_role(_):
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    finally:
+        print("unwound", flush=True)
+
+nodes.load_role = load_role
+main()
+"""
+
 
 def test_signal_during_a_callback_from_c_stops_the_command():
     result = subprocess.run([sys.executable, "-c", SIGNAL_IN_CALLBACK], capture_output=True)
     assert (result.returncode, result.stderr) == (128 + signal.SIGINT, b"")
+
+
+def test_signal_raises_no_exception_in_a_starting_nodes_compiler(tmp_path):
+    directory = create_tiny_cluster(tmp_path / "cluster").directory
+    command = sys.executable, "-c", SIGNAL_WHILE_LOADING, "node", directory, "receiver-0"
+    result = subprocess.run(command, capture_output=True)
+    assert (result.returncode, result.stdout, result.stderr) == (128 + signal.SIGINT, b"", b"")

@@ -13,6 +13,7 @@ from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
+from spectrum_watch.transport.stop_signals import exit_on_stop_signal
 
 NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GATEWAY: -8}
 """Every frame waits for each of these several times, so they precede a machine's other work."""
@@ -48,7 +49,8 @@ def run_node(
     raise_descriptor_limit()
     if run is None:
         gc.disable()  # Loading creates almost no garbage, and collections would slow it by 10%.
-        run = load_role(node.role)
+        with exit_on_stop_signal():
+            run = load_role(node.role)
     if node.role is Role.RECEIVER:
         # On a shared machine a woken receiver must not preempt the aggregator that is still
         # sending to the others, nor a holder in the middle of a commit.

@@ -5,6 +5,23 @@
 
 import os
 import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+_STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+
+
+@contextmanager
+def exit_on_stop_signal() -> Iterator[None]:
+    """Exit at once instead of raising `KeyboardInterrupt`, which can crash the kernel compiler."""
+    numbers = [n for n in _STOP_SIGNALS if signal.getsignal(n) is signal.default_int_handler]
+    for number in numbers:
+        signal.signal(number, lambda *_: os._exit(128 + signal.SIGINT))
+    try:
+        yield
+    finally:
+        for number in numbers:
+            signal.signal(number, signal.default_int_handler)
 
 
 class StopSignals:
@@ -16,7 +33,7 @@ class StopSignals:
     def __init__(self) -> None:
         self.is_received = False
         self.descriptor = os.eventfd(0)
-        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        for number in _STOP_SIGNALS:
             if number == signal.SIGTERM or signal.getsignal(number) != signal.SIG_IGN:
                 signal.signal(number, self._handle_signal)
 
