@@ -23,6 +23,8 @@ from tests.live_cluster import (
 from tests.ports import reserve_ports
 
 GUIDE = (Path(__file__).parents[2] / "docs/upgrade.md").read_text().partition("## Retention")[2]
+FRAME_PERIOD_MS = 200
+"""With shorter frames, the running nodes take the CPU that the site's nodes need to start."""
 FRAME_COUNT = 20
 """The radios of `EARLY_IDS` stop after the first half."""
 EARLY_IDS, CUT_OFF_IDS = range(13), range(35, 40)
@@ -79,7 +81,8 @@ def read_status(cluster):
 
 def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
     assert '"not connected"' in GUIDE and "`awaiting_recovery`" in GUIDE
-    run_command("init", tmp_path / "cluster", *SMALL_CLUSTER, "--base-port", reserve_ports())
+    options = "--frame-period-ms", FRAME_PERIOD_MS, "--base-port", reserve_ports()
+    run_command("init", tmp_path / "cluster", *SMALL_CLUSTER, *options)
     configuration = Cluster.load(tmp_path / "cluster").configuration
     sites = tuple(
         replace(site, host=SITE_HOST) if number in CUT_OFF_IDS else site
