@@ -19,10 +19,10 @@ Of 24 calls that ended around an outage's end on a real cluster, all had their e
 
 **Cost.** The hopping incident lacks 0.1 s of hops on each side while the outage awaits recovery. It applies from attachments of version 5.
 
-**Open.** Of 100 random logs with calls beside a hopper, 4 still differ from the same log without outages, against 59 before both fixes
-and 27 after the first. With hops on random channels, 14 differ, against 25. One cause is a slot between two outages that are a few
+**Open.** Of 300 random logs with calls beside a hopper, 23 still differ from the same log without outages, against 70 without
+this second fix. With hops on random channels, 50 differ, against 86. One cause is a slot between two outages that are a few
 frames apart. Letting a replay also give each hop to the incident that has its channels was tried, and
-corrected 1 of 23 such logs. It was not kept. `test_slots_between_two_close_outages_are_not_counted_as_hops` is expected to fail.
+corrected 1 of the 23, but doubled the errors among 30 logs with close outages. It was not kept. `test_slots_between_two_close_outages_are_not_counted_as_hops` is expected to fail.
 
 **Tests.** `test_first_slot_before_an_outage_is_not_counted_as_a_hop`, `test_last_slot_after_an_outage_is_not_counted_as_a_hop` and the two
 tests of unrecovered outages in `tests/gateway/test_recovery_equivalence.py`.

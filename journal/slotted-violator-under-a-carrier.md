@@ -13,6 +13,6 @@ On a real cluster of 36 receivers, the licensee was 5 or 15 dB weaker. All 6 inc
 3 more ended within 4 s of their violators' later stop. With the final, stricter test, 19 of 19 continued, beside licensees 22 and 70 km away.
 
 **Cost.** The incident's end advances only with each report, every 5 s. A near licensee that starts just as the violator stops can inherit
-the incident for up to 6,000 frames: 2 of 16 did at 22 km, and none of 10 at 50 km. The limits of the related fix apply too.
+the incident for up to 6,000 frames: 3 of 19 did at 22 km, and none of 13 from 50 km. The limits of the related fix apply too.
 
 **Tests.** `test_slotted_violation_continues_under_a_licensees_carrier` and the one after it, in `tests/gateway/test_licence_areas.py`.
