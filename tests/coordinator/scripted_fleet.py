@@ -58,7 +58,7 @@ class AggregatorWithReceivers(Aggregator):
     def __init__(self, configuration, cluster):
         super().__init__(configuration)
         self._cluster = cluster
-        self.link_delay_s = 0
+        self.link_delay_s, self.link_delays_s = 0, Counter()
         self._healths, self._requests, self._held = {}, {}, {}
 
     def advance(self, now):
@@ -72,6 +72,7 @@ class AggregatorWithReceivers(Aggregator):
         for number in self._healths:
             requests = self._requests[number]
             delay_s = self.link_delay_s + self._cluster.delays_s.get(number, 0)
+            delay_s += self.link_delays_s[number]
             while requests and requests[0][0] + delay_s <= now:
                 answer = self._create_answer(number, requests.popleft()[1])
                 self.handle_message(NodeId(Role.RECEIVER, number), answer, now)

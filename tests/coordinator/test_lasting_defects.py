@@ -357,6 +357,14 @@ def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_f
     assert cluster.observer.status.slow_aggregators == []
 
 
+@pytest.mark.xfail(strict=True, reason="journal/slow-link-to-the-primary-aggregator.md")
+def test_receivers_with_slow_primary_links_move_to_their_backup(cluster):
+    aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 0)].machine
+    aggregator.link_delays_s.update(dict.fromkeys(range(6), 1.0))
+    cluster.run_for(DEMOTION_S)
+    check_maps(cluster.run_for(2), ((0, 19),))
+
+
 def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_timeout(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     aggregator.link_delay_s = math.inf
