@@ -12,7 +12,7 @@ first change alone left 5 to 7 s. With both, the latest map took 0.8 and 1.2 s; 
 **Cost.** Frames behind a slow one exclude a stalled receiver as `late`, as other live frames do.
 
 **Still open.** If a frame needs its contributors for longer than the interval between pauses, it can neither drop them all nor finish without
-waiting. Pauses of 0.5 s gave a latest map of 2.4 s. A second tester (a model) still saw 4.6 s in one of two runs with pauses of 1.8 s on four
+waiting. Pauses of 0.5 s gave a latest map of 2.4 s. Another tester's (a model) two runs with 1.8 s pauses gave 4.6 and 1.2 s. A second tester (a model) still saw 4.6 s in one of two runs with pauses of 1.8 s on four
 cores, and 11 s in one run on two cores.
 
 **Test.** `test_hard_frames_keep_pace_although_receivers_pause_in_turns` in `tests/coordinator/test_lasting_defects.py`. Its short pauses are an expected failure.
