@@ -13,6 +13,6 @@ A column in the form `31-12-40` is read with the year last and with it first. Th
 refused if each has a future date. If only one has, as for `20-12-31`, a warning names the ambiguity. A refusal would reject ordinary
 issue dates.
 
-**Open.** Months with other names than English ones are not read.
+**Open.** Months with other names than English ones are not read. One case of the first test is expected to fail.
 
 **Tests.** `test_unknown_column_with_a_future_date_is_refused` and the two after it, in `tests/formats/test_licences.py`.

@@ -9,9 +9,11 @@
 
 **Rejected.** Always reading the placeholder as empty: it can also mean that the date of a cancellation is unknown.
 
-**Cost.** Those registers are refused until they are corrected.
+**Cost.** Those registers are refused until they are corrected. So is a period such as `2040-12-31 - renewable`, whose date is taken
+for its start.
 
 **Unchanged.** Later placeholders, such as 1970-01-01, are dates. So is 1900-01-01 under `valid until`, where a row with a start is
 refused. A period's start counts only if each of its readings is in the future, and a separator such as `-` or `to` follows it.
 
 **Tests.** `test_status_decides_what_a_placeholder_cancellation_date_means` and the two after it, in `tests/formats/test_licences.py`.
+`test_other_placeholder_date_does_not_end_an_active_licence` is expected to fail.

@@ -14,7 +14,7 @@ runs if the frames get no map. On a real cluster, all 24 calls and the hopper th
 
 **After the outage.** A call's last slots counted as hops in the same way. The live pass now withholds each hop that starts within 0.1 s
 after an outage, until that outage is replayed or closed. It then joins the incident that has its channels, or else the hopping one.
-A hop that opens the band's hopping incident is not withheld, so that the webhook is not delayed. That one can still be a call's slot.
+A hop that opens the band's hopping incident is not withheld, so that the webhook is not delayed. That one can [still be a call's slot](slot-opens-a-hopping-incident.md).
 Of 24 calls that ended around an outage's end on a real cluster, all had their exact counts, against 16 with release 0.5.0.
 
 **Cost.** The hopping incident lacks 0.1 s of hops on each side while the outage awaits recovery. It applies from attachments of version 5.

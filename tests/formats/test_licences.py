@@ -363,6 +363,10 @@ def format_date_column(name, texts):
         ["01.01.2010 - 31.12.2020", "01.01.2020-31.12.2098"],
         ["2010-01-01 to 2020-12-31", "2020-01-01 to 2098-12-31"],
         ["31-12-20", "31-12-55"],
+        pytest.param(
+            ["31 joulukuuta 2020", "31 joulukuuta 2098"],
+            marks=pytest.mark.xfail(strict=True, reason="only English months are read"),
+        ),
         ["20-12-31", "55-12-31", "00-00-00"],
     ],
 )
@@ -453,6 +457,15 @@ def test_placeholder_cancellation_date_without_a_status_is_refused_unless_the_li
     assert [item.valid_until.year for item in parse_licences(data)] == [2021]
     with pytest.raises(InputError, match=r"line 3, column 'cancelled'.*placeholder"):
         parse_licences(data + b"B,2,2098-12-31,1900-01-01\n")
+
+
+@pytest.mark.xfail(strict=True, reason="it is read as a date")
+@pytest.mark.parametrize(
+    ("name", "text"), [("cancelled", "1970-01-01"), ("valid until", "1900-01-01")]
+)
+def test_other_placeholder_date_does_not_end_an_active_licence(name, text):
+    data = f"id,f MHz,status,{name}\nA,1,active,{text}\n".encode()
+    assert [item.valid_until for item in parse_licences(data)] == [None]
 
 
 @pytest.mark.parametrize(

@@ -287,6 +287,40 @@ def test_carrier_continues_a_slotted_violation_only_while_it_has_its_levels(
     assert (incident["end_frame"] - start_frame + 50) // 101 == 3 * is_continued
 
 
+@pytest.mark.parametrize(
+    "outage_count",
+    [0, pytest.param(50, marks=pytest.mark.xfail(strict=True, reason="the carrier starts anew"))],
+)
+def test_slotted_violation_under_a_carrier_continues_after_an_outage(tmp_path, outage_count):
+    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
+    mixed = np.maximum(codes - 20, compute_codes(LICENSED_SITE, 2) - 20)
+    add_levels_window(log, codes, period=2)
+    add_levels_window(log, mixed, start_frame=log.end_frame)
+    for _ in range(outage_count):
+        log.append_record(create_record(log.end_frame, status=Status.INSUFFICIENT))
+    start_frame = log.end_frame
+    for _ in range(12):
+        add_levels_window(log, mixed, start_frame=start_frame)
+    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [True]
+
+
+@pytest.mark.parametrize("period", [1, 2], ids=["carrier", "slots"])
+@pytest.mark.parametrize(
+    "shadowing_seed",
+    [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="three drops are equal"))],
+)
+def test_near_licensee_that_starts_as_the_violator_stops_does_not_inherit_its_incident(
+    tmp_path, shadowing_seed, period
+):
+    log = create_log(replace(LOCAL, radius_km=2))
+    add_levels_window(log, compute_codes((0.9, 0.9), 2), period=period)
+    start_frame = FIRST_FRAME + 1 if period == 1 else log.end_frame
+    for _ in range(12):
+        codes = compute_codes(LICENSED_SITE, shadowing_seed)
+        add_levels_window(log, codes, start_frame=start_frame)
+    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
+
+
 def test_log_of_release_0_5_0_keeps_the_second_alert_of_a_masked_violator(tmp_path):
     log, codes = MemoryLog(locate_receivers(create_configuration())), compute_codes(OTHER_SITE, 1)
     log.append(

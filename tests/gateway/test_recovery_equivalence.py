@@ -178,6 +178,71 @@ def test_slots_between_two_close_outages_are_not_counted_as_hops(tmp_path):
     assert [item["hop_channel_count"] for item in incidents] == [0]
 
 
+@pytest.mark.parametrize(
+    "has_outage",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it is not withheld"))],
+)
+def test_last_slot_after_an_outage_opens_no_hopping_incident(tmp_path, has_outage):
+    """The hopper stops after eight channels, so the band is hopping without a hopping incident."""
+    log = RecoveringLog()
+    add_hops(log, range(16))
+    for index in range(16, 70):
+        is_outage = has_outage and 20 <= index < 56
+        add_frames(log, 1, [60] * (index in range(26, 57, 2)), is_outage=is_outage)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path), channels=range(60, 61))
+    assert [(item["hop_channel_count"], item["alert_count"]) for item in incidents] == [(0, 16)]
+
+
+@pytest.mark.parametrize(
+    "gap_delay",
+    [0, pytest.param(120, marks=pytest.mark.xfail(strict=True, reason="its maps count as a hop"))],
+)
+def test_short_call_whose_gap_is_recovered_last_has_its_active_frames(tmp_path, gap_delay):
+    """The reorder timeout is 100 frames. `gap_delay` applies to the idle frame between slots."""
+    log = RecoveringLog()
+    for index in range(60):
+        add_hops(log, [index], [60] * (index in (40, 41, 43)), is_outage=36 <= index < 50)
+    add_frames(log, 1, recovered=log.awaited.keys() - {FIRST_FRAME + 43})
+    add_frames(log, gap_delay)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path), channels=range(60, 61))
+    assert [(item["alert_count"], item["active_frame_count"]) for item in incidents] == [(2, 3)]
+
+
+@pytest.mark.parametrize(
+    "delay",
+    [0, pytest.param(120, marks=pytest.mark.xfail(strict=True, reason="a replay repeats the hop"))],
+)
+def test_hop_on_a_calls_channel_after_a_late_recovery_leaves_no_empty_incident(tmp_path, delay):
+    log = RecoveringLog()
+    for index in range(100):
+        is_listed = index in range(31, 40, 2) or index == 70
+        add_hops(log, [index], [60] * is_listed, is_outage=40 <= index < 67)
+    add_frames(log, 1, recovered=log.awaited.keys() - {FIRST_FRAME + 44})
+    add_frames(log, delay)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path), channels=range(60, 61))
+    assert [item["active_frame_count"] for item in incidents] == [85, 5]
+
+
+@pytest.mark.parametrize(
+    "has_outage",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a map counts once"))],
+)
+def test_hopping_incident_counts_each_of_two_simultaneous_hops(tmp_path, has_outage):
+    log = RecoveringLog()
+    for index in range(60):
+        add_hops(log, [index], [60] * (index == 40), is_outage=has_outage and 36 <= index < 50)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    incidents = list_incidents(build_index(log, tmp_path), channels=range(60, 61))
+    assert [item["active_frame_count"] for item in incidents] == [45]
+
+
 @pytest.mark.parametrize("closing_delay", [0, 200])
 def test_hop_after_an_unrecovered_outage_is_counted(tmp_path, closing_delay):
     log = RecoveringLog()
