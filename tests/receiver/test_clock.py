@@ -388,6 +388,35 @@ def test_frames_refused_without_the_cluster_are_used_only_if_they_were_not_early
     assert {driver.has_frames(frame) for frame in frames} == {is_suspension}
 
 
+@pytest.mark.parametrize(
+    "suspended_s",
+    [
+        1,
+        6,
+        60,
+        pytest.param(
+            5, marks=pytest.mark.xfail(strict=True, reason="journal/clock-step-then-suspension.md")
+        ),
+    ],
+)
+def test_later_suspension_does_not_confirm_the_refused_frames_of_a_stepped_clock(suspended_s):
+    driver, frames = refuse_frames_without_the_cluster(is_suspension=False)
+    driver.suspended_s, driver.wall_clock_error_s = suspended_s, -suspended_s
+    driver.now += 20
+    driver.observe_cluster(delay_s=0.005)
+    driver.complete_probe()
+    assert not any(driver.has_frames(frame) for frame in frames)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/clock-step-then-suspension.md")
+def test_later_suspension_does_not_confirm_acknowledged_early_frames():
+    driver = IngestDriver()
+    frames = range(*store_unconfirmed_frames(driver, 4, radio_offset_s=5))
+    driver.suspended_s, driver.wall_clock_error_s = 60, -60
+    driver.complete_probe()
+    assert {driver.get_outcome(frame) for frame in frames} == {Outcome.INVALID}
+
+
 def test_refused_frames_are_not_used_with_another_matrix():
     driver, frames = refuse_frames_without_the_cluster(is_suspension=True)
     driver.ingest.saved_end_frame = frames.start

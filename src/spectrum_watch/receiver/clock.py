@@ -107,6 +107,13 @@ class ReceiverClock:
         )
         return self._offset_s + delay_s + MAX_DRIFT * self.get_request_age(now)
 
+    def get_min_offset(self, age_s: float) -> float:
+        """Return the lowest offset of a prompt message that arrived `age_s` ago.
+
+        It holds only if this machine has not been suspended since.
+        """
+        return self._offset_s - MAX_ASSUMED_DELAY_S - MAX_DRIFT * age_s
+
     def update_estimates(self, radio_offset_s: float, now: float) -> None:
         """Call periodically. `radio_offset_s` is the largest frame end minus arrival since then."""
         self._update_count += self._request_time != self._updated_request_time

@@ -59,16 +59,21 @@ class ClockCheck:
         self._is_link_probed |= self._clock.has_upper_bound
 
     def take_confirmed_refusals(self, now: float, probe_sent_at: float) -> list[Measurement]:
-        """Return those of `retained` that were not early. An answered probe discards the rest."""
+        """Return those of `retained` that arrived on time. An answered probe discards the rest.
+
+        Those that seem late are discarded too: a later suspension makes early frames seem so.
+        """
         confirmed, max_offset_s = [], self.get_max_offset(now)
         if self._min_retained_offset_s <= max_offset_s:
             arrivals, self._min_retained_offset_s = list(self.retained), math.inf
             self.retained.clear()
             for arrival in arrivals:
-                if self._get_offset(arrival) <= max_offset_s:
-                    confirmed.append(arrival.measurement)
-                else:
+                if (offset_s := self._get_offset(arrival)) > max_offset_s:
                     self._retain_arrival(arrival)
+                elif offset_s + self._frame_period_s >= self._clock.get_min_offset(
+                    now - arrival.arrived_at
+                ):
+                    confirmed.append(arrival.measurement)
         if self._bound_assumed_at <= probe_sent_at <= now:
             self._bound_assumed_at = self._min_retained_offset_s = math.inf
             self.retained.clear()
