@@ -132,5 +132,12 @@ Read, but not mutated, by a model that wrote none of them. None is weaker.
 Another model checked 1a7c644, the spur tests and aa2ba4b, and found them sound. It found that the full-size overload test had been
 **wrongly deleted**: it had passed only on a quiet host. It is restored in `tests/test_full_size_latency.py`, which CI does not run.
 
-Nobody else has checked one later change. Since the spur audit [needs an exact fit](spur-audit-cleared-regional-crowding.md), the test of its reuse
-has a noiseless band and a noisier sub-band. Its assertion is the same, and it still fails if the audit is reused.
+A third model checked the later changes, and wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| a175c16: the test of a reused spur audit has a noiseless band and a noisier sub-band | Sound. That audit now [needs an exact fit](spur-audit-cleared-regional-crowding.md). The assertion is the same, and the test fails if the audit is reused |
+| 98f34d4: `test_retention.py` has 200 ms frames | Sound (read, not mutated). The load is lighter, but the test asserts no time. Its frames, quorums, timeouts and assertions are the same |
+| 098a788: `test_cluster_identity.py` reads `/v1/status` instead of `/readyz` | **Narrower, and harmless:** `/readyz` does not compare the cluster id. Each command that calls it then sends a request that does |
+| 46f3722: that test also sends a change, with an admin token | Stricter. Both cases fail without the comparison |
+| 12ec179: `test_stop_signals.py` raises its signals while they are blocked | Sound. They still arrive within the step, and every case fails if the handler raises `KeyboardInterrupt` |

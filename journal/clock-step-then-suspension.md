@@ -12,8 +12,9 @@ admitted frames that 0.5.0 had discarded.
 **Cost.** The refused frames of a radio that sends later than that, and those between two suspensions, are lost, as in 0.5.0.
 
 **Open.** A suspension that is as long as the step, to within about 0.3 s, still confirms refused frames. One that is at least as long
-confirms early frames that were acknowledged without the cluster's time. The receiver observes the same as with a correct radio and an earlier
-suspension, or a delayed radio. Applying the new rule to acknowledged frames would lose every resent backlog of an outage.
+confirms early frames that were acknowledged without the cluster's time, as in 0.5.0: with radios that had reconnected, 6 and 8 of 170 maps
+listed a false channel. The receiver observes the same as with a correct radio and an earlier suspension.
+Applying the new rule to acknowledged frames would lose every resent backlog of an outage.
 
 **Tests.** `test_later_suspension_does_not_confirm_the_refused_frames_of_a_stepped_clock`, whose case of 5 s is expected to fail, as is
 `test_later_suspension_does_not_confirm_acknowledged_early_frames`.
