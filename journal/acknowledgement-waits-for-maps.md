@@ -16,4 +16,7 @@ a frame that would get a map.
 The radio keeps an unanswered measurement, and the receiver uses it from memory, so the wait loses nothing. Other frames are
 acknowledged in time.
 
+It also shows now and then when a whole backlog is resent while most holders are paused, on 0.5.0 as on 0.6.0. In the run that was examined, the
+receiver had stored six of those frames as absent just before the pause.
+
 **Test.** Expected to fail: `test_measurement_that_was_reported_absent_is_answered_in_time_while_maps_stall`. Its two cases are the two histories.
