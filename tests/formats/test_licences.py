@@ -459,7 +459,6 @@ def test_placeholder_cancellation_date_without_a_status_is_refused_unless_the_li
         parse_licences(data + b"B,2,2098-12-31,1900-01-01\n")
 
 
-@pytest.mark.xfail(strict=True, reason="it is read as a date")
 @pytest.mark.parametrize(
     ("name", "text"), [("cancelled", "1970-01-01"), ("valid until", "1900-01-01")]
 )

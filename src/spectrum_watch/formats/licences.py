@@ -129,6 +129,11 @@ def _read_statuses(table: RegisterTable) -> list[str | None]:
     return table.parse_column(table.columns.fields.get("status"), parse_status)
 
 
+def _is_placeholder(day: datetime) -> bool:
+    """Return whether `day` is the epoch of a database, a spreadsheet or Unix time."""
+    return day.year <= MAX_PLACEHOLDER_YEAR or day.timestamp() == 0
+
+
 def _read_validity(
     table: RegisterTable, now: datetime
 ) -> Iterator[tuple[datetime | None, datetime | None, bool]]:
@@ -139,10 +144,12 @@ def _read_validity(
     statuses = list(table.get_texts(fields.get("status")))
     for index, (first_day, last_day, cancellation_day) in enumerate(rows):
         start, end = first_day and first_day[0], last_day and last_day[1]
+        if last_day and not start and statuses[index] and _is_placeholder(last_day[0]):
+            end = None
         if start and end and end <= start:
             problem = f"is before the start {table.texts[fields['valid_from']][index]!r}"
             raise table.create_error(fields["valid_until"], index, problem)
-        is_cancelled = bool(cancellation_day and cancellation_day[0].year > MAX_PLACEHOLDER_YEAR)
+        is_cancelled = bool(cancellation_day and not _is_placeholder(cancellation_day[0]))
         if cancellation_day and is_cancelled:
             end = min(end or cancellation_day[1], cancellation_day[1])
         elif cancellation_day and not (statuses[index] or (end and end <= now)):
