@@ -8,7 +8,8 @@ incidents counted all. With an outage of 3 s, they counted 679 and 683, and 683 
 **Cause.** A span counts its live maps, but keeps its recovered maps as a bitmap, so that two replays do not count one twice.
 Merging two hops unites their bitmaps.
 
-**Why it is open.** Telling a second hop from a second replay of the first needs a bitmap per channel, and so another index format.
-It was not tried.
+**Why it is open.** Telling a second hop from a second replay of the first needs a bitmap per channel. That attempt gave the right count
+in the test. But for a 10 minute outage with 25 hops a second, the span grew from 20 kB to 2 MB, in a row that is rewritten whenever the incident
+changes. It was not kept. A table of recovered hops would need another index format, and so a rebuild of every index.
 
 **Test.** `test_hopping_incident_counts_each_of_two_simultaneous_hops` in `tests/gateway/test_recovery_equivalence.py` is expected to fail.
