@@ -29,3 +29,8 @@ def test_fault_suite_meets_its_latency_limits():
 def test_overload_moves_no_receivers():
     result = run_command("chaos", "--fault", "overload", check=False, timeout=1800)
     assert result.returncode == 0, result.stdout
+
+
+def test_cluster_recovers_from_a_partition_behind_a_backlog():
+    result = run_command("chaos", "--fault", "backlog-partition", check=False, timeout=1800)
+    assert result.returncode == 0, result.stdout
