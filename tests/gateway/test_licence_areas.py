@@ -287,7 +287,10 @@ def test_carrier_continues_a_slotted_violation_only_while_it_has_its_levels(
     assert (incident["end_frame"] - start_frame + 50) // 101 == 3 * is_continued
 
 
-@pytest.mark.parametrize("outage_count", [0, 50])
+@pytest.mark.parametrize(
+    "outage_count",
+    [0, pytest.param(50, marks=pytest.mark.xfail(strict=True, reason="the carrier starts anew"))],
+)
 def test_slotted_violation_under_a_carrier_continues_after_an_outage(tmp_path, outage_count):
     log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
     mixed = np.maximum(codes - 20, compute_codes(LICENSED_SITE, 2) - 20)

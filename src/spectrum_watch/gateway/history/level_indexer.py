@@ -23,7 +23,7 @@ from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area, compute_gaps_km
 from spectrum_watch.protocol.levels import MAX_GAP_FRAME_COUNT, LevelReport, Segment, decode_report
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord
 
 MAX_LOOKBACK_FRAMES = 6000
 """How far before the end of its measurement a violation can start."""
@@ -170,16 +170,12 @@ def _continue_masked(
     The maps no longer show its slots, so each report must have its levels.
     """
     known = _read_transmission(database, channel)
-    if not (known and known.area):
+    if not (known and known.area) or carrier.start_frame > known.end_frame + MAX_GAP_FRAME_COUNT:
         return None
     band, frames = reader.configuration.band, range(known.end_frame, carrier.end_frame)
     if not frames or find_covered_end_frame(database, band, channel, known.area, frames):
         return None
     maps = list(reader.iterate_records(frames.start, record.frame))
-    # An outage restarts the carrier's segment, but does not show that the channel was idle.
-    gap = [m for m in maps if m.frame < carrier.start_frame and m.status is not Status.INSUFFICIENT]
-    if sum(channel not in item.channels for item in gap) > MAX_GAP_FRAME_COUNT:
-        return None
     score, *fields = _summarize_listings(maps, channel, frames)
     listings = Listings(*fields)
     set_area_end_frame(database, channel, listings.end_frame)
