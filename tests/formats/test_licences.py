@@ -467,6 +467,19 @@ def test_other_placeholder_date_does_not_end_an_active_licence(name, text):
     assert [item.valid_until for item in parse_licences(data)] == [None]
 
 
+@pytest.mark.parametrize("status", ["n/a", "-"])
+def test_placeholder_dates_need_a_real_status(status):
+    data = f"id,f MHz,status,valid until\nA,1,{status},1900-01-01\n".encode()
+    assert parse_licences(data)[0].valid_until is not None
+    with pytest.raises(InputError, match="is a placeholder"):
+        parse_licences(data.replace(b"valid until", b"cancelled"))
+
+
+def test_placeholder_start_and_end_do_not_end_an_active_licence():
+    data = b"id,f MHz,status,valid from,valid until\nA,1,active,1900-01-01,1900-01-01\n"
+    assert [item.valid_until for item in parse_licences(data)] == [None]
+
+
 @pytest.mark.parametrize(
     "period", ["2090-01-01 - 2098-12-31", "01/02/2090 to 31/12/2098", "2090-2098", "2090-01-01 -"]
 )

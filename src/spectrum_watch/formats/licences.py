@@ -141,10 +141,11 @@ def _read_validity(
     fields = table.columns.fields
     columns = map(fields.get, ("valid_from", "valid_until", "cancelled"))
     rows = zip(*table.parse_columns(columns, cells.parse_dates), strict=True)
-    statuses = list(table.get_texts(fields.get("status")))
+    statuses = table.parse_column(fields.get("status"), lambda cell: cell.text)
     for index, (first_day, last_day, cancellation_day) in enumerate(rows):
         start, end = first_day and first_day[0], last_day and last_day[1]
-        if last_day and not start and statuses[index] and _is_placeholder(last_day[0]):
+        has_start = start and not _is_placeholder(start)
+        if last_day and not has_start and statuses[index] and _is_placeholder(last_day[0]):
             end = None
         if start and end and end <= start:
             problem = f"is before the start {table.texts[fields['valid_from']][index]!r}"
