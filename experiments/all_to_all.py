@@ -1,4 +1,5 @@
-"""All-to-all exchange in place of the tree, which lost. See journal/alternatives.md.
+"""All-to-all exchange in place of the tree, which lost.
+See journal/decisions/fusion/alternatives.md.
 
     python -m experiments.all_to_all [SCENARIO] [--receivers N]
 

@@ -1,4 +1,4 @@
-"""Compare block layouts and sizes for saved maps. See journal/record-store.md.
+"""Compare block layouts and sizes for saved maps. See journal/decisions/map-log/record-store.md.
 
 python -m experiments.block_layouts
 """

@@ -1,4 +1,4 @@
-"""Centralized SOMP on every core, tuned for latency. See journal/alternatives.md.
+"""Centralized SOMP on every core, tuned for latency. See journal/decisions/fusion/alternatives.md.
 
     python -m experiments.centralized [SCENARIO] [--receivers N] [--candidate-count N]
 

@@ -1,4 +1,5 @@
-"""The cost of a receiver's wake-up under three event loops. See journal/links.md.
+"""The cost of a receiver's wake-up under three event loops.
+See journal/decisions/transport/links.md.
 
 python -m experiments.event_loops [PROCESS_COUNT]
 

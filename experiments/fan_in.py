@@ -1,4 +1,5 @@
-"""Run a `spectrum-watch` command with another number of aggregators. See journal/tree.md.
+"""Run a `spectrum-watch` command with another number of aggregators.
+See journal/decisions/scheduling/tree.md.
 
 python -m experiments.fan_in AGGREGATOR_COUNT bench [OPTION ...]
 """

@@ -1,4 +1,5 @@
-"""Compare ways to make a receiver's group commit durable. See journal/measurement-log.md.
+"""Compare ways to make a receiver's group commit durable.
+See journal/decisions/receiver/measurement-log.md.
 
     python -m experiments.measurement_logs DIRECTORY [--receivers N]
 

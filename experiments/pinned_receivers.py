@@ -1,4 +1,5 @@
-"""Run a `spectrum-watch` command with each receiver pinned to a core. See journal/scheduling.md.
+"""Run a `spectrum-watch` command with each receiver pinned to a core.
+See journal/decisions/scheduling/scheduling.md.
 
 python -m experiments.pinned_receivers bench [OPTION ...]
 """

@@ -1,4 +1,5 @@
-"""Run a `spectrum-watch` command with other scheduling priorities. See journal/overload.md.
+"""Run a `spectrum-watch` command with other scheduling priorities.
+See journal/decisions/scheduling/overload.md.
 
 python -m experiments.process_priorities [--niceness N] [--radio-groups] bench [OPTION ...]
 """

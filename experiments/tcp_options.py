@@ -1,4 +1,5 @@
-"""Compares per-socket TCP options on a request every 10 ms. See journal/tcp-options.md.
+"""Compares per-socket TCP options on a request every 10 ms.
+See journal/decisions/transport/tcp-options.md.
 
 Run the two ends on hosts or network namespaces that have a lossy link between them:
 

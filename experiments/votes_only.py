@@ -1,4 +1,4 @@
-"""Votes-only fusion in the style of DJ-OMP, which lost (journal/fusion-rule.md).
+"""Votes-only fusion in the style of DJ-OMP, which lost (journal/decisions/fusion/fusion-rule.md).
 
     python -m experiments.votes_only --frame-count 96 [SCENARIO ...]
 

@@ -239,7 +239,9 @@ def test_frames_that_need_a_destroyed_receiver_can_be_closed(cluster):
     assert cluster.closed_end_frames[0] > frames[-1]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/destroyed-receiver-keeps-frames-open.md")
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/scheduling/destroyed-receiver-keeps-frames-open.md"
+)
 def test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk(cluster):
     cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
     frames = run_outage(cluster, 1.5)
@@ -331,7 +333,9 @@ def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypat
     assert min(convert_to_bitmap(record.contributors).bit_count() for record in records) >= 18
 
 
-SHORT_PAUSES = pytest.mark.xfail(strict=True, reason="journal/receivers-paused-in-turns.md")
+SHORT_PAUSES = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/scheduling/receivers-paused-in-turns.md"
+)
 
 
 @pytest.mark.parametrize("pause_s", [1.8, pytest.param(0.5, marks=SHORT_PAUSES)])
@@ -357,7 +361,9 @@ def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_f
     assert cluster.observer.status.slow_aggregators == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/slow-link-to-the-primary-aggregator.md")
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/scheduling/slow-link-to-the-primary-aggregator.md"
+)
 def test_receivers_with_slow_primary_links_move_to_their_backup(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 0)].machine
     aggregator.link_delays_s.update(dict.fromkeys(range(6), 1.0))
@@ -596,7 +602,7 @@ def test_recovery_advances_while_a_throttled_fleet_solves_hard_frames(monkeypatc
     assert get_backlog_s(cluster) < 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/recovery-starved.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/scheduling/recovery-starved.md")
 def test_throttled_fleet_recovers_at_twice_real_time(monkeypatch, cluster):
     run_outage(cluster, 10)
     require_iterations(monkeypatch, 3)

@@ -107,7 +107,7 @@ def test_held_task_is_answered_again_when_the_radio_times_out():
     assert ask_frames(driver, [], is_live=True) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/acknowledgement-waits-for-maps.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/acknowledgement-waits-for-maps.md")
 @pytest.mark.parametrize("has_map", [False, True])
 def test_measurement_that_was_reported_absent_is_answered_in_time_while_maps_stall(has_map):
     driver = Driver()

@@ -175,12 +175,16 @@ def test_wall_clock_times_the_frames_of_another_boot(radio_offset_s, wall_clock_
     assert reboot_before_the_probe(radio_offset_s, wall_clock_errors_s) is expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/clock-ahead-at-boot.md shows that no fix exists")
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/receiver/clock-ahead-at-boot.md shows that no fix exists"
+)
 def test_early_frames_are_invalid_if_the_reboot_corrects_the_clock():
     assert reboot_before_the_probe(4, [4, 0]) is Outcome.INVALID
 
 
-@pytest.mark.xfail(strict=True, reason="journal/clock-ahead-at-boot.md shows that no fix exists")
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/receiver/clock-ahead-at-boot.md shows that no fix exists"
+)
 def test_correct_frames_stay_valid_if_the_reboot_sets_the_clock_ahead():
     assert reboot_before_the_probe(0, [0, 4]) is Outcome.STORED
 
@@ -351,7 +355,7 @@ def test_radio_that_was_suspended_with_its_receiver_is_accepted_without_the_clus
     assert driver.has_frames(*range(*frames))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/suspended-receiver-refuses-radio.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/suspended-receiver-refuses-radio.md")
 def test_radio_is_accepted_after_a_suspension_that_drops_frames_and_stops_the_wall_clock():
     driver = IngestDriver()
     driver.is_recheck_answered = False
@@ -395,7 +399,10 @@ def test_frames_refused_without_the_cluster_are_used_only_if_they_were_not_early
         6,
         60,
         pytest.param(
-            5, marks=pytest.mark.xfail(strict=True, reason="journal/clock-step-then-suspension.md")
+            5,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/receiver/clock-step-then-suspension.md"
+            ),
         ),
     ],
 )
@@ -408,7 +415,7 @@ def test_later_suspension_does_not_confirm_the_refused_frames_of_a_stepped_clock
     assert not any(driver.has_frames(frame) for frame in frames)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/clock-step-then-suspension.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/clock-step-then-suspension.md")
 def test_later_suspension_does_not_confirm_acknowledged_early_frames():
     driver = IngestDriver()
     frames = range(*store_unconfirmed_frames(driver, 4, radio_offset_s=5))

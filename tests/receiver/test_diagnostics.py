@@ -62,7 +62,7 @@ def test_traffic_that_fills_eight_projections_is_not_noise(name, expected_count)
     assert conditions.count("noise_only") == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="journal/busy-radio-was-noise-only.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/busy-radio-was-noise-only.md")
 def test_deaf_radio_is_named_if_traffic_fills_eight_projections():
     radios = RadioArray(Scenario("mixed", 0, 8, 128), range(RECEIVER_COUNT))
     frames = np.array([radios.generate_measurements(4 * n) for n in range(SAMPLE_FRAME_COUNT)])

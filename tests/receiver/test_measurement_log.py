@@ -209,7 +209,9 @@ def test_full_log_refuses_new_frames_and_evicts_nothing():
         1,
         pytest.param(
             BLOCK_FRAME_COUNT,
-            marks=pytest.mark.xfail(strict=True, reason="journal/scattered-frames-fill-the-log.md"),
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/receiver/scattered-frames-fill-the-log.md"
+            ),
         ),
     ],
 )

@@ -79,7 +79,9 @@ def test_carriers_at_the_residual_floor_match_the_reference(weak_count, weak_db)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/carriers-at-the-residual-floor.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/fusion/carriers-at-the-residual-floor.md",
 )
 def test_noise_at_the_residual_floor_takes_at_most_one_more_iteration():
     """The noise is 102 dB under the total of the 20 carriers, and 60 dB in the control."""

@@ -85,7 +85,9 @@ def test_band_of_30_channels_is_ok_with_two_entries_per_column():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/sub-band-matrices-are-saturated.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/fusion/sub-band-matrices-are-saturated.md",
 )
 def test_150_equal_channels_are_saturated_with_two_entries_per_column_and_32_receivers():
     world = World(3, 32, wide_area_count=150, wide_area_db=(20, 20), hop_period=3)
@@ -118,7 +120,9 @@ def test_one_sketch_per_candidate_detects_two_sub_bands():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/shared-low-rank-part-is-saturated.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/fusion/shared-low-rank-part-is-saturated.md",
 )
 def test_empty_band_is_ok_if_small_matrices_share_a_low_rank_part():
     world = World(0, 32, wide_area_db=(-200, -200), projection_count=24, channel_count=2048)

@@ -102,12 +102,14 @@ def test_crowded_band_is_saturated_from_its_first_frame(fleet, name):
     assert list_saturated_flags(fleet, frames) == [False] * 10 + [True] * 12
 
 
-@pytest.mark.xfail(strict=True, reason="journal/crowded-band-is-ok.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/fusion/crowded-band-is-ok.md")
 def test_three_crowded_frames_alone_are_saturated_in_a_small_roster(fleet):
     assert all(list_saturated_flags(fleet, generate_frames("crowded", 3)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/crowded-band-is-ok.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fusion/crowded-band-is-ok.md"
+)
 def test_600_equal_channels_are_saturated_in_a_small_roster():
     world = World(0, 32, wide_area_count=600, wide_area_db=(20, 20))
     assert compare_world(world, 20).saturated_count == 20
@@ -132,7 +134,7 @@ def create_band_with_spurs(channel_count, is_noiseless=False):
 
 
 SPUR_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/spurs-saturate-maps.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/fusion/spurs-saturate-maps.md"
 )
 
 

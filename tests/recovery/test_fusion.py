@@ -273,13 +273,13 @@ def test_weak_recent_channel_is_expected_under_strong_new_ones(large_band):
     assert np.mean([solution.iteration_count for solution in solutions]) < 2.1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/crowded-band-is-ok.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/fusion/crowded-band-is-ok.md")
 def test_overfull_band_equals_the_reference(large_band):
     frames = [large_band.create_frame(seed, 40)[0] for seed in range(3)]
     assert solve_frames(large_band, frames)[1] == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/one-receiver-creates-a-channel.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/fusion/one-receiver-creates-a-channel.md")
 def test_one_spur_creates_no_channel_among_20_contributors():
     band = Band(20, 64, 256)
     frames = np.array([band.create_frame(seed, 0)[0] for seed in range(200)])

@@ -50,7 +50,8 @@ def _repeat_discarded_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
 
 def _run_command(arguments: list[str]) -> None:
     match arguments:
-        # A receiver must contribute within 1 s of its start. See journal/node-start.md.
+        # A receiver must contribute within 1 s of its start.
+        # See journal/decisions/operations/node-start.md.
         case ["node", directory, name] if not any(item.startswith("-") for item in arguments):
             from spectrum_watch.cluster.nodes import run_named_node
 

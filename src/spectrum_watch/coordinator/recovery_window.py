@@ -1,7 +1,7 @@
 """Congestion control for recovery: how many frames may be in flight behind the live ones. No I/O.
 
 The signal is the live frames' latency, so it covers every shared resource: the receivers, their
-links, the aggregators and the coordinator. See journal/unrecovered-frames.md.
+links, the aggregators and the coordinator. See journal/decisions/scheduling/unrecovered-frames.md.
 """
 
 import math

@@ -1,6 +1,7 @@
 """Accepts clients. A gateway serves the first few itself, and spreads the others over relays.
 
-One process needs 10 to 20 µs to send a map to a subscriber. See journal/gateway-stream.md.
+One process needs 10 to 20 µs to send a map to a subscriber.
+See journal/decisions/gateway/gateway-stream.md.
 """
 
 import asyncio

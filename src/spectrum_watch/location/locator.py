@@ -4,7 +4,7 @@ The model is level = power - 10 * exponent * log10(distance) + normal shadowing,
 parameters unknown. A receiver that measured and is not among the strongest is a censored
 observation: its level is below the weakest listed one. The posterior over positions is integrated
 by adaptive importance sampling on a fixed spiral, so the result is deterministic.
-See journal/location.md.
+See journal/decisions/enforcement/location.md.
 """
 
 import math

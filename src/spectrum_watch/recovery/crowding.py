@@ -4,7 +4,7 @@ SOMP also stops when no one of many unfitted emitters has enough of the residual
 statistics of the unlisted channels show that: the power share of those that stand out, the
 dispersion of the others, and the sum over a window of adjacent ones. With few contributors they
 are too weak for a single-frame test, so a cumulative sum (CUSUM) pools them. None of this changes
-a map's channels. See journal/saturated-frames.md.
+a map's channels. See journal/decisions/fusion/saturated-frames.md.
 """
 
 import math

@@ -3,7 +3,7 @@
 Numba's own `cache=True` compares only the file that defines a kernel, although the machine code
 also contains the callees and constants of other files. After an upgrade in place it would load the
 old code. It names its cache files after the function, so a digest in the name separates versions.
-See journal/kernel-cache.md.
+See journal/decisions/operations/kernel-cache.md.
 """
 
 import ast

@@ -2,7 +2,7 @@
 
 The functions call the C library, and the OpenSSL that Python's `ssl` module has loaded, on that
 module's own connection. Python does not publish the connection's address, so `get_handle` checks
-the layout that it relies on. See journal/compiled-links.md.
+the layout that it relies on. See journal/decisions/receiver/compiled-links.md.
 """
 
 import _ssl

@@ -57,7 +57,8 @@ class Effort(NamedTuple):
     min_result_probability: float = math.inf
     """A state that is the result with this probability is planned with the threshold as its
     ceiling. The mean over its visits, which others get, is too high whenever SOMP stops there.
-    Set it with a `noise_scale` over 1; it is unmeasured without one (journal/planner.md)."""
+    Set it with a `noise_scale` over 1; it is unmeasured without one
+    (journal/decisions/fusion/planner.md)."""
 
 
 class Paths(NamedTuple):

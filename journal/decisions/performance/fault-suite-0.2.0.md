@@ -5,7 +5,7 @@ of every schedule, and every sampled map equalled SOMP (30 to 300 a schedule). M
 were missed, including the 200 ms of promise 5 at 800.
 
 Each cell is that one run, with mutual TLS and `mixed` traffic, on commits from a2e6c83 to 53c2bff. Those precede
-the scheduling changes behind [Performance](../docs/performance.md). The machine had 32 virtual AMD EPYC cores, of which its host
+the scheduling changes behind [Performance](../../../docs/performance.md). The machine had 32 virtual AMD EPYC cores, of which its host
 took 0 to 9 from second to second; † marks an Intel Xeon that lost none. Figures are the worst phase's p99 in
 milliseconds, unless named. **Bold** marks a failed schedule.
 
@@ -56,10 +56,10 @@ milliseconds, unless named. **Bold** marks a failed schedule.
 At 800, the receivers' shared cores limit recovery and drain. With 200 receivers and eight aggregators, the
 coordinator does: it uses 0.85 of its core to recover at twice real time.
 
-| [Simulator](../docs/simulator.md) | Commit | Seeds | Records saved | Failed |
+| [Simulator](../../../docs/simulator.md) | Commit | Seeds | Records saved | Failed |
 |---|---|---|---|---|
 | `log` | d78d09a | 100,000 | 3,578,900 | 0 |
 | `full` | d78d09a | 1,000 | 192,262 | 0 |
 | `outage` | d78d09a | 600 | 150,413 | 0 |
 
-All 16 mutants were caught on d78d09a. The [journal](fault-checks.md) has the two seeds that failed before.
+All 16 mutants were caught on d78d09a. The [journal](../testing/fault-checks.md) has the two seeds that failed before.

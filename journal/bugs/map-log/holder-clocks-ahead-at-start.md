@@ -9,7 +9,7 @@ A first fix made the second-earliest holder's clock the limit, which failed with
 **Fix.** A frame must also have ended by half of the other clocks: the coordinator's, the aggregators'
 and the connected receivers' (`aggregation/clocks.py`). A receiver reports the later of its clock and its
 newest measurement, so a fleet that boots with late clocks follows its radios. Frames that 60% of the
-radios have passed [need no clock](two-late-clocks-stopped-maps.md), so late clocks delay no map.
+radios have passed [need no clock](../scheduling/two-late-clocks-stopped-maps.md), so late clocks delay no map.
 
 The run on real processes then showed a second bug: while the holders stayed ahead, each frame timed out at
 its true end, before its measurements had arrived, so that live maps did not resume. The limit now leaves a

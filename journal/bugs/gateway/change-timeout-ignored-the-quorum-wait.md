@@ -6,7 +6,7 @@ were 7 to 12 s late. A roster change got 503 after 10 s, although it was then sa
 **Cause.** A change is confirmed with its frame's record, but its timeout ignored how long that frame may wait for a quorum.
 
 **Fix.** The timeout includes `insufficient_timeout_ms`. A log that is further behind, as in any
-[backlog](../docs/map-log.md#administrative-changes), still gives 503, and the commands repeat the request.
+[backlog](../../../docs/map-log.md#administrative-changes), still gives 503, and the commands repeat the request.
 
 **Cost.** Without a coordinator, the 503 comes that much later: 0.5 s by default.
 

@@ -35,8 +35,8 @@ verdicts for 0.4.0, from the documents, the code and the tests. It did not repea
 | Case | Verdict |
 |---|---|
 | Three damaged disks, or a restore of every holder, lose saved maps | Bounds. `guarantees.md` now has both, and its opening refers to the failure model |
-| Two pages disagreed on when a damaged disk stops counting | Bound. `map-log.md` still had the weaker rule, and now has the stronger. Only discarding a disk [waits for it](rolling-restart-waited-for-scrubs.md) |
-| A roster change or a full log lost acknowledged frames, and exclusion reasons were false | Fixed: `test_frame_is_recovered_under_its_own_roster`, `test_full_log_refuses_new_frames_and_evicts_nothing`, `test_receivers_of_a_lost_aggregator_are_never_offline`, and [late measurements](acknowledged-after-map.md), of which a narrow case is a known issue |
+| Two pages disagreed on when a damaged disk stops counting | Bound. `map-log.md` still had the weaker rule, and now has the stronger. Only discarding a disk [waits for it](../map-log/rolling-restart-waited-for-scrubs.md) |
+| A roster change or a full log lost acknowledged frames, and exclusion reasons were false | Fixed: `test_frame_is_recovered_under_its_own_roster`, `test_full_log_refuses_new_frames_and_evicts_nothing`, `test_receivers_of_a_lost_aggregator_are_never_offline`, and [late measurements](../receiver/acknowledged-after-map.md), of which a narrow case is a known issue |
 | After a power loss, some acknowledged measurements were `late` | Bound: the brief allows an explicit exclusion, and `scheduling.md` says when a backlog stops waiting. Those of receivers that keep pace are used (`test_old_backlog_waits_for_a_receiver_that_is_too_slow_for_live_frames`), and `power-loss` still requires all |
 | Wrong clocks on most holders lost frames | Fixed: `test_clocks_ahead_at_a_cold_start_close_no_future_frame`. If most other clocks are ahead with them, no node can tell: a bound |
 | A new matrix evicted measurements | Fixed: `test_each_frame_is_answered_with_the_matrix_that_measured_it` |

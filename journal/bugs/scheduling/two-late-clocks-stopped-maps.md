@@ -1,7 +1,7 @@
 # Two late holder clocks at a cold start stopped all maps
 
 **Found** by an independent tester (a model), as a regression from the [fix for clocks that are
-ahead](holder-clocks-ahead-at-start.md). With 26 of 32 radios sending, no map was saved.
+ahead](../map-log/holder-clocks-ahead-at-start.md). With 26 of 32 radios sending, no map was saved.
 
 **Cause.** Before the first live map, a frame timed out only by the second-earliest holder's clock.
 One undecided frame blocked the live maps that would have confirmed the time.

@@ -8,7 +8,7 @@ A model that wrote none of these changes read each one's diff.
 |---|---|---|
 | d78d09a | The late-receiver test lost its bound of 8 iterations, and one policy | **Weaker.** Restored as `tests/recovery/test_late_receivers.py`; at most 5 iterations |
 | c7d8752 | On lossy links, a healthy simulated map only had to exist | **Weaker.** `tests/simulator/test_healthy_fleet.py` requires p99 ≤ 200 ms and 95% over the whole roster; the worst were 142 ms and 99.4% |
-| 261a640 | A frame was due a map only under every later roster | **Weaker**, and it hid a loss. Removed with [that fix](recovery-used-later-roster.md) |
+| 261a640 | A frame was due a map only under every later roster | **Weaker**, and it hid a loss. Removed with [that fix](../../bugs/scheduling/recovery-used-later-roster.md) |
 | 1194b63 | A `saturated` map may differ from SOMP | Sound for scores. **Weaker** for channels: the whole-roster match exempts nothing, and `test_overfull_band_equals_the_reference` is an expected failure |
 | fabc276 | `quorum` kept a bound of 6 s, although its timeout had fallen from 5 s to 0.5 s | **Weaker.** The bound is the timeout plus 1 s again |
 | fabc276 | On emulated links, 98.5% participation replaced 99% full maps | **Weaker** alone, since that loss can change maps. The whole-roster match now bounds it |
@@ -32,7 +32,7 @@ A model that wrote none of these changes read each one's diff.
 | Receiver: torn writes, other refusals than `log_full`, `gc.collect()` before measuring memory | Sound. Assertions and limits are unchanged, and the property test still tears every write |
 | `test_frame_verifies_if_awaited_receivers_miss_deadlines` pins its contributors | Sound together with the coordinator's test of the pinning |
 | `test_terminates_whatever_the_sums_contain`: 1,000 iterations, not 16 | **Weaker, and necessary:** the bound of 16 published guesses. The measured maximum was 43 |
-| `test_path_of_close_contests_is_verified_in_few_iterations`: mean under 8, not 5 | **Weaker, and kept** as the [cost of a fix](reordering-accepted-wrong-state.md). Its match is still exact, and no latency limit changed |
+| `test_path_of_close_contests_is_verified_in_few_iterations`: mean under 8, not 5 | **Weaker, and kept** as the [cost of a fix](../../bugs/fusion/reordering-accepted-wrong-state.md). Its match is still exact, and no latency limit changed |
 | `test_follower.py`: slower rotation of reads, filtered subscriptions | Sound for order and the final failure. It no longer shows a retry within 60 ms |
 | `test_incidents.py`, `test_history.py` | Sound. They asserted replaced behaviour |
 | `test_evidence.py` waits for the index | Sound for evidence. An export just after a gateway's start can get a 503 |
@@ -48,7 +48,7 @@ An independent tester (a model) judged these. A third model found their repairs 
 
 | Change | Verdict and repair |
 |---|---|
-| 3bbf6fd: re-reads by hash, as above | **Weaker:** [a read could stop early](holder-reread-stopped-early.md). Each must now reach that last record |
+| 3bbf6fd: re-reads by hash, as above | **Weaker:** [a read could stop early](../../bugs/map-log/holder-reread-stopped-early.md). Each must now reach that last record |
 | Recovery ignored "the band is saturated" | **Weaker:** false saturation passed. It passes only if the frame's ground truth has at least 3M/4 active channels, a map's capacity. As in 0.2.0, one healthy status ends the wait, so intermittent false saturation is not detected |
 | Recovery ignored "expires on" | **Weaker:** an expired certificate has the same line. The date must be after today |
 | Recovery ignored "unlike most of its region" | **Weaker,** and removed. The report behind it was true: `faulty` gives receiver-11 a spur on channel N // 3, which is 170 of 512. `test_radio_fault_is_expected_only_if_the_scenario_has_it` shows that the diagnostics name only faulty radios |
@@ -136,7 +136,7 @@ A third model checked the later changes, and wrote none of them.
 
 | Change | Verdict |
 |---|---|
-| a175c16: the test of a reused spur audit has a noiseless band and a noisier sub-band | Sound. That audit now [needs an exact fit](spur-audit-cleared-regional-crowding.md). The assertion is the same, and the test fails if the audit is reused |
+| a175c16: the test of a reused spur audit has a noiseless band and a noisier sub-band | Sound. That audit now [needs an exact fit](../../bugs/fusion/spur-audit-cleared-regional-crowding.md). The assertion is the same, and the test fails if the audit is reused |
 | 98f34d4: `test_retention.py` has 200 ms frames | Sound (read, not mutated). The load is lighter, but the test asserts no time. Its frames, quorums, timeouts and assertions are the same |
 | 098a788: `test_cluster_identity.py` reads `/v1/status` instead of `/readyz` | **Narrower, and harmless:** `/readyz` does not compare the cluster id. Each command that calls it then sends a request that does |
 | 46f3722: that test also sends a change, with an admin token | Stricter. Both cases fail without the comparison |

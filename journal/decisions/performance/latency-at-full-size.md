@@ -2,7 +2,7 @@
 
 Recorded by the developers, and confirmed by an independent tester (all models). Open.
 `tests/test_full_size_latency.py` states the promises; it needs the whole machine, and has not been run as a test.
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../../../docs/performance.md) has the current figures.
 
 The exact verifier of 0.3.0 added about 8% to the receivers' CPU on `mixed` and 20% on `co-sited`, on a machine that had
 little to spare. It stays, because the old verifier saved wrong maps. The receivers, the simulated radios and the link emulator
@@ -16,9 +16,9 @@ together saturate that machine, so a little steal by its host turns 0.2 s into s
 | Loopback; `co-sited` | 0.1; 1.5; 2; 3; 4 | 218; 3,702; 3,278; 6,436; 5,462 | 2,069; 5,118; 5,243; 8,717; 7,621 |
 | Loopback; `overlapping` | 0 | 63 | 250 |
 
-Four mechanisms made an overload worse, and are fixed: [false demotions](pause-demotes-aggregator.md),
-[old hints](backlog-aged-its-hints.md), [early planning](overload-kept-planning-early.md) and
-[starved simulated radios](simulated-radios-starved.md). The worst runs of 0.4.0 are better than those of 0.3.0, but none was as good
+Four mechanisms made an overload worse, and are fixed: [false demotions](../../bugs/scheduling/pause-demotes-aggregator.md),
+[old hints](../../bugs/scheduling/backlog-aged-its-hints.md), [early planning](../../bugs/scheduling/overload-kept-planning-early.md) and
+[starved simulated radios](../../bugs/testing/simulated-radios-starved.md). The worst runs of 0.4.0 are better than those of 0.3.0, but none was as good
 as its best on `field` links, and 0.2.0 is faster than both. A later run on a host without steal gave 0.4.0 a p99 of 360 ms,
 against 633 ms for 0.2.0 with 0.9 cores of steal. That is one run each, and does not explain the slow runs with little steal.
 

@@ -1,6 +1,6 @@
 # General overload deposed leaders and demoted aggregators
 
-**Found by** the `overload` schedule of `chaos`, in [3 of 5 runs](slow-leader.md#general-overload) with 100 receivers.
+**Found by** the `overload` schedule of `chaos`, in [3 of 5 runs](../../decisions/scheduling/slow-leader.md#general-overload) with 100 receivers.
 
 **Cause.** The lease followed timer lateness. An idle standby is hardly late on an overloaded host, and the leader
 reports a long step only after it. In a trace with 48 receivers on one core, the leader's peak lateness was 30 to

@@ -46,7 +46,7 @@ until they reach their backup, against 6.25% with 16.
 
 ## Larger rosters
 
-On [separate machines](separate-machines.md), 4,000 receivers with 40 aggregators saturated the
+On [separate machines](../performance/separate-machines.md), 4,000 receivers with 40 aggregators saturated the
 coordinator: p50 769 ms, p99 1,976 ms. With 20, each at 0.8 to 0.9 core, it used 0.93 core: 240 and
 437 ms. The default count is therefore √(receivers / 10) where that is less than one per 100.
 

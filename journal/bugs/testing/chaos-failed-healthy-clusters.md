@@ -8,7 +8,7 @@ the cluster, including those that the workload causes.
 
 **Fix.** The roster and its quarantines come from the cluster's current record, before the radios start. The recovery
 check accepts a certificate's future expiry, saturation that the ground truth confirms, and each fault that `faulty`
-injects, at that receiver only. A first version accepted more: see [the verdicts](changed-checks.md).
+injects, at that receiver only. A first version accepted more: see [the verdicts](../../decisions/testing/changed-checks.md).
 
 **Cost.** A run on an external cluster starts only once it saves records.
 

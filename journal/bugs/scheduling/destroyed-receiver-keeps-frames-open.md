@@ -23,7 +23,7 @@ other measurements of those frames. With a stolen key, its answers cannot be tol
 The two tests below have the same events until the return, and a saved record's `closed` is final, so both cannot pass.
 
 Closing the frames only once the logs need their space would save some of them. But until then they would count as awaiting recovery,
-which may be for good, and [retention](../docs/upgrade.md) waits for that count to reach zero. Operators would need a further command that
+which may be for good, and [retention](../../../docs/upgrade.md) waits for that count to reach zero. Operators would need a further command that
 closes them at once, with the same risk. An operator who expects the receiver back already gets the deferral, by retiring it only.
 
 **Tests.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`,

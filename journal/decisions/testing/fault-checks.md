@@ -86,4 +86,4 @@ SOMP's, which the documented behaviour needs, and nothing else.
 ## Later changes
 
 [Changed checks](changed-checks.md) has the verdicts on later changes, and
-[this entry](chaos-passed-unchecked.md) the checks of `late`, `offline` and the whole roster.
+[this entry](../../bugs/testing/chaos-passed-unchecked.md) the checks of `late`, `offline` and the whole roster.

@@ -1,6 +1,6 @@
 # A server with a read-only disk still blocked a cold start
 
-**Found by** an independent tester (a model), who tested [the fix for full disks](full-disk-blocks-cold-start.md). Five
+**Found by** an independent tester (a model), who tested [the fix for full disks](../map-log/full-disk-blocks-cold-start.md). Five
 servers ran under `up`. After a power loss, two came back with a read-only cluster directory, and no map was saved.
 With full disks the maps resumed.
 

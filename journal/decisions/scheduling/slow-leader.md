@@ -41,4 +41,4 @@ one of its two aggregators.
 The changes were not measured separately. Not solved: with 100 receivers, 3 of the last 5 runs still had one
 or two elections, and one bypassed an aggregator. In the run that was traced, one step of the
 leader lasted over 170 ms while the idle standbys waited 10 to 20 ms. That looks the same as a frozen
-leader, which must be replaced within 500 ms. [A later change](overload-deposes-leaders.md) addresses it.
+leader, which must be replaced within 500 ms. [A later change](../../bugs/scheduling/overload-deposes-leaders.md) addresses it.

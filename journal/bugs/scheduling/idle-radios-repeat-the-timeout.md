@@ -1,6 +1,6 @@
 # Idle radios made every frame wait for `insufficient_timeout_ms`
 
-**Found by** an independent tester (a model), who reviewed [an earlier fix](demo-started-in-an-outage.md). With a timeout of 15 s and 16 of
+**Found by** an independent tester (a model), who reviewed [an earlier fix](../operations/demo-started-in-an-outage.md). With a timeout of 15 s and 16 of
 32 radios connected but idle, records stayed 15 to 28 s late. Roster changes and licence loads got 503, and live maps did not
 resume with the radios. Before that fix, only the first frames waited, and later records took 0.15 s.
 

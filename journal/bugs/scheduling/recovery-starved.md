@@ -30,7 +30,7 @@ window, because throttling gives every iteration the same delay as a queue would
 On four cores the receivers got 0.4 of a core in total, and need 0.9 for the live load alone. There 0.2.0 also fell behind, at
 0.62 times real time against 0.34. In virtual time, with ample CPU and 2 to 7 iterations per frame, a 10 s outage takes 11 s to recover. The first
 5 s measure the live latency at the minimum window. A baseline from before the outage would save them, but had
-[kept the window full](unrecovered-frames.md#at-800-receivers) at 800 receivers.
+[kept the window full](../../decisions/scheduling/unrecovered-frames.md#at-800-receivers) at 800 receivers.
 
 **Given up.** In every run above, recovery got about the rate by which the backlog drain exceeded real time, so it no longer starves beside spare
 capacity. The rest needs cheaper or fewer iterations.

@@ -11,7 +11,7 @@ a limit on latency or rate (**bold**). The host took up to 4 cores during the fi
 | `coordinator` | Latest map 277 to 496; **under 200 after 3.3 to 3.5 s** |
 | `holder-majority` | Drain at **1.97** and 2.00 times real time |
 | `power-loss` | Every acknowledged measurement used; healthy after 30 s |
-| `partition` | **Recovery at 0.87 times real time, with p99 973.** A first run **stayed unhealthy**, because [its simulated radios starved](simulated-radios-starved.md); this and the following rows have that fix |
+| `partition` | **Recovery at 0.87 times real time, with p99 973.** A first run **stayed unhealthy**, because [its simulated radios starved](../../bugs/testing/simulated-radios-starved.md); this and the following rows have that fix |
 | `overload` | No election; **one aggregator lost its receivers** |
 | `mass-restart` | **Latest map 2,206** |
 | `servers` | p99 138 to 165 |
