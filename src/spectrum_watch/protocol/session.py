@@ -14,7 +14,7 @@ from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
 
 INGEST_PROTOCOL_VERSION = 1
-NODE_PROTOCOL_VERSION = 6
+NODE_PROTOCOL_VERSION = 7
 """Raised by every release that changes the messages between nodes incompatibly."""
 PACKAGE_VERSION = metadata.version("spectrum-watch")
 KIB, MIB = 1 << 10, 1 << 20

@@ -1,0 +1,1 @@
+"""Readers of superseded formats and rules. Each runs once, when a node opens old data."""
