@@ -4,7 +4,7 @@ from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.fusion import Health, Membership
-from tests.peers import create_tiny_cluster
+from tests.peers import AGGREGATOR, create_tiny_cluster
 
 
 def test_status_follows_each_report_and_disconnection(tmp_path):
@@ -12,7 +12,8 @@ def test_status_follows_each_report_and_disconnection(tmp_path):
 
     def report_health(receiver_id, **fields):
         changes = {receiver_id: Health(bytes(64), fields.pop("problem", None), {}, **fields)}
-        fleet.apply_membership(NodeId(Role.AGGREGATOR, 0), Membership(changes, {}, {}, b"", None))
+        fleet.apply_membership(AGGREGATOR, Membership(changes, {}, {}, b"", None))
+        fleet.follow_assignments({AGGREGATOR: (2 << receiver_id) - 1})
 
     def get_status(connected):
         status = CoordinatorStatus(True, [0], (), (), {}, {})

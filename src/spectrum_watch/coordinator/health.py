@@ -32,7 +32,11 @@ class FleetHealth:
 
     def __init__(self, configuration: Configuration) -> None:
         self._sites = configuration.receivers
+        self._reports: dict[NodeId, dict[int, Health]] = {}
+        """The latest report on each link, by aggregator and receiver id."""
+        self._assignments: Mapping[NodeId, int] = {}
         self._receivers: dict[int, Health] = {}
+        """The report on the link to which each receiver is assigned, or was last."""
         self._aggregator_counters: dict[NodeId, dict[str, int]] = {}
         self._receiver_counters: Counter[str] = Counter()
         self._late_counts: Counter[int] = Counter()
@@ -69,39 +73,61 @@ class FleetHealth:
 
     def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
         self._aggregator_counters[aggregator] = membership.counters
+        reports = self._reports.setdefault(aggregator, {})
+        assigned = self._assignments.get(aggregator, 0)
         for receiver_id, health in membership.changes.items():
             if health is None:
+                reports.pop(receiver_id, None)
                 continue
-            previous = self._receivers.get(receiver_id, Health(None, None, {}))
-            self._receivers[receiver_id] = health
-            if receiver_id in self._connected_receivers:
-                self._connected_receivers[receiver_id] = health
-            for name in health.counters.keys() | previous.counters.keys():
-                change = health.counters.get(name, 0) - previous.counters.get(name, 0)
-                self._receiver_counters[f"receiver_{name}"] += change
-            self.sending &= ~(1 << receiver_id)
-            self.sending |= health.is_radio_sending << receiver_id
-            if previous.idle_radio_end_frame != health.idle_radio_end_frame:
-                self._advanced |= 1 << receiver_id
-            is_valid = health.is_radio_sending and not health.is_radio_invalid
-            self.sending_valid &= ~(1 << receiver_id)
-            self.sending_valid |= is_valid << receiver_id
-            self.with_radio &= ~(1 << receiver_id)
-            self.with_radio |= (health.is_radio_sending or health.is_radio_connected) << receiver_id
-            if (
-                previous.fingerprint is None
-                or previous.radio_condition != health.radio_condition
-                or previous.package_version != health.package_version
-            ):
-                self._diagnosed = None
-            if previous.fingerprint != health.fingerprint:
-                self._compared = None
-            self._with_matrix &= ~(1 << receiver_id)
-            if health.fingerprint is not None:
-                self._with_matrix |= 1 << receiver_id
-                self.matrices.set_fingerprints(
-                    receiver_id, health.fingerprint, health.previous_fingerprints
-                )
+            reports[receiver_id] = health
+            if assigned >> receiver_id & 1:
+                self._apply_health(receiver_id, health)
+
+    def remove_aggregator(self, aggregator: NodeId) -> None:
+        self._reports.pop(aggregator, None)
+
+    def follow_assignments(self, assignments: Mapping[NodeId, int]) -> None:
+        """Describe each receiver by the link that carries its answers.
+
+        Reports are ordered only within one link, so the latest to arrive need not be the newest.
+        """
+        previous, self._assignments = self._assignments, assignments
+        if assignments is not previous:
+            for aggregator, assigned in assignments.items():
+                for receiver_id in iterate_bits(assigned & ~previous.get(aggregator, 0)):
+                    self._apply_health(receiver_id, self._reports[aggregator][receiver_id])
+
+    def _apply_health(self, receiver_id: int, health: Health) -> None:
+        previous = self._receivers.get(receiver_id, Health(None, None, {}))
+        self._receivers[receiver_id] = health
+        if receiver_id in self._connected_receivers:
+            self._connected_receivers[receiver_id] = health
+        for name in health.counters.keys() | previous.counters.keys():
+            change = health.counters.get(name, 0) - previous.counters.get(name, 0)
+            self._receiver_counters[f"receiver_{name}"] += change
+        self.sending &= ~(1 << receiver_id)
+        self.sending |= health.is_radio_sending << receiver_id
+        if previous.idle_radio_end_frame != health.idle_radio_end_frame:
+            self._advanced |= 1 << receiver_id
+        is_valid = health.is_radio_sending and not health.is_radio_invalid
+        self.sending_valid &= ~(1 << receiver_id)
+        self.sending_valid |= is_valid << receiver_id
+        self.with_radio &= ~(1 << receiver_id)
+        self.with_radio |= (health.is_radio_sending or health.is_radio_connected) << receiver_id
+        if (
+            previous.fingerprint is None
+            or previous.radio_condition != health.radio_condition
+            or previous.package_version != health.package_version
+        ):
+            self._diagnosed = None
+        if previous.fingerprint != health.fingerprint:
+            self._compared = None
+        self._with_matrix &= ~(1 << receiver_id)
+        if health.fingerprint is not None:
+            self._with_matrix |= 1 << receiver_id
+            self.matrices.set_fingerprints(
+                receiver_id, health.fingerprint, health.previous_fingerprints
+            )
 
     def update_state(self, connected: int, roster: Roster, now: float) -> None:
         enabled = connected & roster.enabled & self._with_matrix

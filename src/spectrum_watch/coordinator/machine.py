@@ -92,6 +92,7 @@ class Coordinator(StateMachine):
             self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
             self._routing.remove_aggregator(peer, now)
+            self._health.remove_aggregator(peer)
             self._clocks.remove_peer(peer)
             self._proposer.round_trips.remove_peer(peer)
         else:
@@ -158,6 +159,7 @@ class Coordinator(StateMachine):
         if self._scheduler:
             for aggregator, receivers in lost_routes.items():
                 self._scheduler.solver.forget_routes(aggregator, receivers)
+        health.follow_assignments(routing.assignments)
         health.update_state(routing.connected, roster, now)
         usable = routing.stably_connected & health.sending_valid & ~health.duplicates
         self._proposer.eligible = roster.has_quorum(usable)
@@ -261,8 +263,8 @@ class Coordinator(StateMachine):
         status = CoordinatorStatus(
             active=self._scheduler is not None,
             aggregators=sorted(node.number for node in routing.assignments),
-            connected=convert_to_ranges(routing.connected),
-            lagging=convert_to_ranges(routing.lagging),
+            connected=convert_to_ranges(routing.linked),
+            lagging=convert_to_ranges(routing.lagging | routing.linked & ~routing.connected),
             problems={},
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
             slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
@@ -272,5 +274,5 @@ class Coordinator(StateMachine):
                 *filter(None, map(self._aggregator_refusals.get, routing.assignments)),
             ],
         )
-        status = self._health.add_reports(status, routing.connected, self.peer_versions)
+        status = self._health.add_reports(status, routing.linked, self.peer_versions)
         self.outbox += [(gateway, status) for gateway in self._gateways]

@@ -96,6 +96,8 @@ class Routing:
         """By responsive aggregator. It is replaced, never modified."""
         self.connected = 0
         """The union of `assignments`, in the roster or not."""
+        self.linked = 0
+        """The receivers with a link to any aggregator, responsive or not. The rest are offline."""
         self.stably_connected = 0
         """Those of `connected` that it also reaches without an unstable link."""
         self.lagging = 0
@@ -301,9 +303,11 @@ class Routing:
                     taken = view.members & ~self.connected & (view.primaries if is_primary else -1)
                     self.assignments[node] |= taken
                     self.connected |= taken
-        self.stably_connected = 0
-        for node in views.keys() - self._unstable:
-            self.stably_connected |= views[node].members
+        self.linked = self.stably_connected = 0
+        for node, view in self._views.items():
+            self.linked |= view.members
+            if view.is_responsive and node not in self._unstable:
+                self.stably_connected |= view.members
         for node, assigned in previous.items():
             moved = assigned & ~self.assignments.get(node, 0)
             if moved and node in views and views[node].cut_off_count >= RECURRENCE_COUNT:

@@ -344,7 +344,7 @@ class Scheduler:
         self._close_job(job, is_recoverable=True)
 
     def _close_job(self, job: Job, *, is_recoverable: bool) -> None:
-        job.record = job.create_insufficient_record(self._routing.connected)
+        job.record = job.create_insufficient_record(self._routing.linked)
         job.is_recoverable = is_recoverable
         self.solver.abandon_attempt(job)
 

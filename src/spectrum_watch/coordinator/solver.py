@@ -200,7 +200,7 @@ class Solver:
                 return
         budget.note_map(contributors, probability)
         self.wait_budget.note_map(contributors)
-        job.record = job.create_map(result, contributors, self._routing.connected)
+        job.record = job.create_map(result, contributors, self._routing.linked)
         job.unpooled_result = result
         self.abandon_attempt(job)
 

@@ -69,7 +69,7 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     aggregators: list[int]
     """The aggregators that answer this coordinator."""
     connected: Ranges
-    """The receivers that those aggregators reach."""
+    """The receivers with a link to any connected aggregator, whether that answers or not."""
     lagging: Ranges
     """Connected receivers that are too slow, or silent, to be waited for."""
     problems: dict[int, str]
