@@ -141,7 +141,7 @@ class MockPeer(StateMachine):
         super().__init__()
         self.log, self.role = log, role
         self.peers, self.sent_counts, self.changes = set(), {}, []
-        self.status_time = self.clock_offset_s = 0
+        self.status_time = 0
         self.is_frozen = self.is_recovering = self.saves_sites = False
         self.has_leader = True
 
@@ -162,7 +162,7 @@ class MockPeer(StateMachine):
             case EndQuery() if not self.is_recovering:
                 self.send(peer, EndReport(message.sent_at, self.log.end_frame, self.has_leader))
             case Change() if (
-                not self.saves_sites and decode_attachment(message.attachment).site_list
+                not self.saves_sites and decode_attachment(message.attachment).site_seed
             ):
                 self.send(peer, ChangeResult(message.request_id, 0))
             case Change():
@@ -185,7 +185,7 @@ class MockPeer(StateMachine):
                 10**9,
                 None,
                 {"commits": 7, "completed_scrubs": 1},
-                unix_time=time.time() + self.clock_offset_s,
+                unix_time=time.time(),
             )
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"receiver_refusals": 2}

@@ -17,7 +17,6 @@ from spectrum_watch.gateway.history.alerts import read_alerts
 from spectrum_watch.gateway.history.changes import (
     Attachment,
     SiteList,
-    decode_attachment,
     encode_attachment,
 )
 from spectrum_watch.gateway.history.database import compress
@@ -31,10 +30,8 @@ from tests.gateway.mock_cluster import (
     BAND,
     FIRST_FRAME,
     MemoryLog,
-    MockCluster,
     create_configuration,
     create_record,
-    wait_until,
 )
 from tests.gateway.test_history import build_index
 from tests.gateway.test_origins import (
@@ -460,22 +457,6 @@ def test_index_is_rebuilt_if_another_gateway_saves_other_sites_first(tmp_path):
     add_sites(log, 1, create_configuration().receivers)
     with pytest.raises(CorruptIndexError, match="first site list"):
         build_index(log, tmp_path)
-
-
-def test_gateway_saves_its_sites_at_start_and_after_an_edit(tmp_path):
-    with MockCluster(tmp_path) as mock:
-        mock.coordinator.saves_sites = True
-        mock.start_gateways(0)
-        wait_until(lambda: mock.log.records)
-        edited = tmp_path / "edited.toml"
-        edited.write_text((tmp_path / "cluster.toml").read_text().replace("north", "island"))
-        edited.replace(tmp_path / "cluster.toml")
-
-        def get_region(index):
-            return decode_attachment(*mock.log.records[index].attachments).site_list.sites[0].region
-
-        wait_until(lambda: get_region(-1) == "island")
-        assert get_region(0) == "north"
 
 
 def test_region_filters_include_and_mark_items_without_levels(tmp_path):

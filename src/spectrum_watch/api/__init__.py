@@ -83,3 +83,4 @@ from spectrum_watch.api.selection import (
     describe_extent,
     describe_interval,
 )
+from spectrum_watch.api.sites import SiteChange, SiteChangeSummary, SiteEntry, SiteList

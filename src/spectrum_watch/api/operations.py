@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from spectrum_watch.api.maps import ExclusionReason, MapStatus
 from spectrum_watch.api.selection import Interval
+from spectrum_watch.api.sites import SiteChangeSummary
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.records import FrameRanges
@@ -118,7 +119,10 @@ class RegionCoverage(Struct):
 
 
 class Fleet(Struct):
-    """Every configured receiver, as of the map of `frame`, which can be old unless `serving`."""
+    """Every configured receiver, as of the map of `frame`, which can be old unless `serving`.
+
+    Unless `sites_from_log`, the index is catching up, and the sites are those in `cluster.toml`.
+    """
 
     frame: int | None
     roster_size: int
@@ -128,6 +132,7 @@ class Fleet(Struct):
     regions: list[RegionCoverage]
     receivers: list[ReceiverReport]
     serving: bool
+    sites_from_log: bool = False
 
 
 class MeasurementSpan(Interval):
@@ -160,7 +165,8 @@ class RosterChange(Struct, forbid_unknown_fields=True):
 class SavedChange(Struct):
     """An administrative change that the log carries at `frame`.
 
-    Either `roster_change` or `licence_count` is set. `author` is the name of the admin token.
+    One of `roster_change`, `licence_count` and `site_change` is set. `author` is the name of the
+    admin token.
     """
 
     frame: int
@@ -168,6 +174,7 @@ class SavedChange(Struct):
     roster_change: RosterChange | None = None
     licence_count: int | None = None
     author: str = ""
+    site_change: SiteChangeSummary | None = None
 
 
 class RegionAssignment(Struct):

@@ -48,6 +48,7 @@ _PANELS = {
         "fleet": "fleet.show_fleet",
         "receiver": "fleet.show_receiver",
         "roster": "fleet.roster",
+        "sites": "sites.sites",
     },
 }
 """The commands of each help panel, with their MODULE.FUNCTION within this package."""

@@ -2,14 +2,11 @@
 
 from pathlib import Path
 
-import msgspec
-
 from spectrum_watch.cli.options import error_console, print_json
-from spectrum_watch.cli.queries import QUERY_TIMEOUT_S
 from spectrum_watch.cli.tables import replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.evidence import Bundle, Manifest, Site, verify_bundle
+from spectrum_watch.formats.evidence import Bundle, Manifest, verify_bundle
 from spectrum_watch.signatures import Authority
 
 _MAP_PREFIX = b'{"frame":'
@@ -120,21 +117,17 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
             )
     if bundle.signed_by:
         return  # The signature covers the locations, which the operator may have corrected since.
-    receivers = subscriber.get_fleet().receivers
-    sites = [Site(item.latitude, item.longitude, item.region) for item in receivers]
-    if sites[: len(manifest.receivers)] != manifest.receivers:  # A receiver may have moved since.
-        sites = _fetch_sites(subscriber, manifest.to_frame - 1)
-    for number, site in enumerate(manifest.receivers):
+    expected = [(site.latitude, site.longitude, site.region) for site in manifest.receivers]
+    sites = _fetch_sites(subscriber, manifest.to_frame - 1)
+    if sites[: len(expected)] != expected:  # Releases before 0.3.0 exported the current sites.
+        sites = _fetch_sites(subscriber, None)
+    for number, site in enumerate(expected):
         if sites[number : number + 1] != [site]:
             raise InputError(
                 f"the bundle's location of receiver {number} differs from the service's"
             )
 
 
-def _fetch_sites(subscriber: Subscriber, frame: int) -> list[Site]:
-    """Return the sites in the service's own bundle of `frame`."""
-    interval = {"from_frame": frame, "to_frame": frame + 1}
-    response = subscriber.open_response(
-        "GET", "/v1/exports/evidence", interval, timeout_s=QUERY_TIMEOUT_S, stream=False
-    )
-    return msgspec.json.decode(response.content.partition(b"\n")[0], type=Manifest).receivers
+def _fetch_sites(subscriber: Subscriber, frame: int | None) -> list[tuple[object, ...]]:
+    entries = subscriber.get_sites(frame).sites
+    return [(item.latitude, item.longitude, item.region) for item in entries]

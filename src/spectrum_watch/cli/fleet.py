@@ -36,6 +36,8 @@ _ACTION_HELP = {
     "release": "End receivers' quarantine.",
 }
 
+ReasonOption = Annotated[str, typer.Option(help="Saved in the log with the change.")]
+
 roster = typer.Typer(help="Change the roster while maps are published.", no_args_is_help=True)
 
 
@@ -121,7 +123,7 @@ def show_receiver(
 @roster.command("log")
 @inject_subscriber()
 def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
-    """List the latest roster and licence changes."""
+    """List the latest roster, licence and site changes."""
     report = subscriber.get_object("/v1/changes", ChangeList, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
         print_json(report)
@@ -146,9 +148,18 @@ def parse_receiver_ids(texts: list[str]) -> list[int]:
 def _describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
     if item := change.roster_change:
         description, reason = f"{item.action} {format_ids(item.receiver_ids)}", item.reason
+    elif sites := change.site_change:
+        description, reason = f"set sites {tables.format_ranges(sites.receiver_ids)}", sites.reason
     else:
         description, reason = f"load {change.licence_count:,} licences", ""
     return change.time, change.frame, description, change.author, reason
+
+
+def print_change(change: SavedChange, as_json: bool) -> None:
+    if as_json:
+        print_json(change)
+    else:
+        print(f"Saved at frame {change.frame} ({change.time}): {_describe_change(change)[2]}")
 
 
 def _create_roster_command(action: RosterActionName) -> queries.Command:
@@ -156,16 +167,12 @@ def _create_roster_command(action: RosterActionName) -> queries.Command:
     def change_roster(
         subscriber: Subscriber,
         ids: Annotated[list[str], typer.Argument(help="Such as 7 10-19.", show_default=False)],
-        reason: Annotated[str, typer.Option(help="Saved in the log with the change.")] = "",
+        reason: ReasonOption = "",
         as_json: JsonOption = False,
     ) -> None:
         request = RosterChange(action, parse_receiver_ids(ids), reason)
         content = queries.send_json(subscriber, "POST", "/v1/roster", request)
-        change = msgspec.json.decode(content, type=SavedChange)
-        if as_json:
-            print_json(change)
-        else:
-            print(f"Saved at frame {change.frame} ({change.time}): {_describe_change(change)[2]}")
+        print_change(msgspec.json.decode(content, type=SavedChange), as_json)
 
     return change_roster
 

@@ -22,6 +22,10 @@ from spectrum_watch.api import (
     Fleet,
     MapPage,
     OccupancyMap,
+    SavedChange,
+    SiteChange,
+    SiteEntry,
+    SiteList,
 )
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError, ProtocolError
@@ -30,6 +34,7 @@ MIN_STALL_TIMEOUT_S = 0.5
 """A stream without data for this long moves to the next gateway. Doubles until an event arrives."""
 MAX_STALL_TIMEOUT_S = 4.0
 READ_TIMEOUT_S = 5.0
+CHANGE_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
 RECONNECT_DELAY_S = 0.01
 
@@ -99,6 +104,18 @@ class Subscriber:
 
     def get_fleet(self) -> Fleet:
         return self._get_report("/v1/fleet", Fleet)
+
+    def get_sites(self, frame: int | None = None) -> SiteList:
+        """Return the receivers' sites in `frame`, or in the last saved frame."""
+        return self.get_object("/v1/sites", SiteList, {"frame": frame})
+
+    def change_sites(self, entries: Iterable[SiteEntry], reason: str = "") -> SavedChange:
+        """Save the fields that `entries` set, once, and return when the log has them."""
+        content = msgspec.json.encode(SiteChange(list(entries), reason))
+        response = self.open_response(
+            "POST", "/v1/sites", content=content, timeout_s=CHANGE_TIMEOUT_S, stream=False
+        )
+        return msgspec.json.decode(response.content, type=SavedChange)
 
     def _get_report(self, path: str, report_type: type[Report]) -> Report:
         """Return the report of a gateway whose log is current, or of any if there is none."""

@@ -1,17 +1,19 @@
-"""Reads the receivers' locations from a CSV file, one receiver per row in id order.
+"""Reads the receivers' locations from a CSV file, one receiver per row.
 
-A row's index is its receiver's id, so a row that cannot be read refuses the file.
+A row's index can be its receiver's id, so a row that cannot be read refuses the file.
 """
 
 import csv
 import logging
 import re
-import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
+from spectrum_watch.api.sites import SiteEntry, check_region_name
 from spectrum_watch.cluster.provisioning import Location
 from spectrum_watch.errors import InputError
+from spectrum_watch.formats.sites import normalize_region
 
 COLUMNS = ["id", "latitude", "longitude", "region", "calibration_db"]
 MAX_TITLE_ROW_COUNT = 50
@@ -23,10 +25,30 @@ _COLUMN_ALIASES = {
 }
 _DEGREE_UNIT = re.compile(r"[ _(\[]{0,2}(?:°|deg|degrees)[)\]]?$")
 
+T = TypeVar("T")
+
 logger = logging.getLogger(__name__)
 
 
 def read_locations(path: Path) -> list[Location]:
+    return _read_rows(path, _parse_location_row)
+
+
+def read_site_entries(path: Path, receiver_count: int) -> list[SiteEntry]:
+    """A column that the file lacks, or an empty region, changes nothing."""
+    rows = _read_rows(
+        path, lambda row, index: ("id" in row, _parse_entry(row, index, receiver_count))
+    )
+    if not rows:
+        raise InputError(f"{path} lists no receiver")
+    if not rows[0][0] and len(rows) != receiver_count:
+        raise InputError(
+            f"{path} has {len(rows)} rows for {receiver_count} receivers; add an id column"
+        )
+    return [entry for _, entry in rows]
+
+
+def _read_rows(path: Path, parse_row: Callable[[Mapping[str, str], int], T]) -> list[T]:
     try:
         with path.open(encoding="utf-8-sig") as file:
             lines = list(file)
@@ -38,7 +60,7 @@ def read_locations(path: Path) -> list[Location]:
     reader = csv.reader(
         lines[header_line:], delimiter=delimiter, skipinitialspace=True, strict=True
     )
-    locations: list[Location] = []
+    items: list[T] = []
     region_spellings: dict[str, str] = {}
     try:
         for cells in reader:
@@ -46,11 +68,12 @@ def read_locations(path: Path) -> list[Location]:
                 continue
             if len(cells) != len(header):  # An unquoted decimal comma shifts every later column.
                 raise InputError(f"the row has {len(cells)} cells, the header {len(header)}")
-            locations.append(_parse_row(dict(zip(header, cells, strict=True)), len(locations)))
-            _check_region(locations[-1][2], region_spellings)
+            row = dict(zip(header, cells, strict=True))
+            items.append(parse_row(row, len(items)))
+            _check_region(row.get("region", "").strip() or "default", region_spellings)
     except (csv.Error, InputError) as error:
         raise InputError(f"{path}, line {header_line + reader.line_num}: {error}") from None
-    return locations
+    return items
 
 
 def _find_header(path: Path, lines: Sequence[str]) -> tuple[int, str, list[str]]:
@@ -67,9 +90,27 @@ def _find_header(path: Path, lines: Sequence[str]) -> tuple[int, str, list[str]]
     )
 
 
-def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
-    if "id" in row and not re.fullmatch(rf"0*{receiver_id}([.,]0+)?", row["id"].strip()):
-        raise InputError(f"id is {row['id']!r}, expected {receiver_id}: ids count up from 0")
+def _parse_id(row: Mapping[str, str], index: int) -> int | None:
+    match = re.fullmatch(r"0*([0-9]{1,9})([.,]0+)?", row.get("id", str(index)).strip())
+    return int(match[1]) if match else None
+
+
+def _parse_location_row(row: Mapping[str, str], index: int) -> Location:
+    if _parse_id(row, index) != index:
+        raise InputError(f"id is {row['id']!r}, expected {index}: ids count up from 0")
+    return _parse_location(row)
+
+
+def _parse_entry(row: Mapping[str, str], index: int, receiver_count: int) -> SiteEntry:
+    if (receiver_id := _parse_id(row, index)) is None or receiver_id >= receiver_count:
+        text = row.get("id", str(index))[:80]
+        raise InputError(f"no receiver has id {text!r}: ids are 0 to {receiver_count - 1}")
+    location = _parse_location(row)
+    calibrated = len(location) > 3 if "calibration_db" in row else None
+    return SiteEntry(receiver_id, *location[:2], row.get("region", "").strip() or None, calibrated)
+
+
+def _parse_location(row: Mapping[str, str]) -> Location:
     region = row.get("region", "").strip() or "default"
     latitude = _parse_number(row, "latitude", 90, "decimal degrees")
     location = latitude, _parse_number(row, "longitude", 180, "decimal degrees"), region
@@ -79,11 +120,8 @@ def _parse_row(row: Mapping[str, str], receiver_id: int) -> Location:
 
 
 def _check_region(region: str, spellings: dict[str, str]) -> None:
-    """A misspelled region has one receiver, whose absence would make every map partial."""
-    if any(unicodedata.category(character) == "Cc" for character in region):
-        raise InputError(f"region {region!r} has a control character")
-    key = re.sub(r"[\s._-]", "", unicodedata.normalize("NFKC", region).casefold())
-    if (spelling := spellings.setdefault(key, region)) != region:
+    check_region_name(region)
+    if (spelling := spellings.setdefault(normalize_region(region), region)) != region:
         raise InputError(f"region {region!r} is spelled {spelling!r} in an earlier row")
 
 

@@ -15,6 +15,7 @@ import msgspec
 import tomlkit
 from msgspec.structs import replace
 
+from spectrum_watch.api import SiteEntry
 from spectrum_watch.cluster import certificates
 from spectrum_watch.cluster.files import create_directory, lock_configuration, write_file
 from spectrum_watch.configuration import (
@@ -90,8 +91,7 @@ def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
     configuration = _validate(replace(configuration, receivers=(*configuration.receivers, site)))
     extended = Cluster(cluster.directory, configuration)
-    text = (cluster.directory / "cluster.toml").read_text("utf-8-sig")
-    document: Any = tomlkit.parse(text.removesuffix("\n") + "\n")  # tomlkit adds no line break.
+    document = _read_document(cluster)
     document["receivers"].append(msgspec.to_builtins(site))
     if configuration.tls:
         if not cluster.authority_path.exists():  # A new authority would split the cluster.
@@ -100,6 +100,26 @@ def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster
         nodes = [NodeId(Role.RECEIVER, number), NodeId(Role.RADIO, number)]
         certificates.issue_certificates(extended, nodes, renews_others=False)
     return _save(extended, document.as_string().encode())
+
+
+def write_sites(directory: Path, entries: Sequence[SiteEntry]) -> list[int]:
+    """Set the locations and regions in `cluster.toml`. Return the ids of the changed receivers."""
+    with lock_configuration(directory):
+        cluster = Cluster.load(directory)
+        document, changed_ids = _read_document(cluster), set()
+        for site, entry in zip(cluster.configuration.receivers, entries, strict=False):
+            for name in ("latitude", "longitude", "region"):
+                if getattr(site, name) != getattr(entry, name):
+                    document["receivers"][entry.id][name] = getattr(entry, name)
+                    changed_ids.add(entry.id)
+        if changed_ids:
+            _save(cluster, document.as_string().encode())
+    return sorted(changed_ids)
+
+
+def _read_document(cluster: Cluster) -> Any:
+    text = (cluster.directory / "cluster.toml").read_text("utf-8-sig")
+    return tomlkit.parse(text.removesuffix("\n") + "\n")  # tomlkit adds no line break.
 
 
 def choose_aggregator_count(receiver_count: int) -> int:

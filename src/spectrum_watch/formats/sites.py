@@ -1,10 +1,14 @@
 """A receiver's site, as the map log keeps it."""
 
-from collections.abc import Sequence
+import re
+import unicodedata
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec import UNSET
+from msgspec.structs import astuple
 
+from spectrum_watch.api import SiteEntry
 from spectrum_watch.configuration import ReceiverSite
 
 
@@ -20,3 +24,27 @@ def describe_sites(receivers: Sequence[ReceiverSite]) -> list[Site]:
         Site(item.latitude, item.longitude, item.region, item.calibration_db is not UNSET)
         for item in receivers
     ]
+
+
+def describe_entries(sites: Sequence[Site]) -> list[SiteEntry]:
+    return [SiteEntry(number, *site) for number, site in enumerate(sites)]
+
+
+def apply_entries(sites: Sequence[Site], entries: Iterable[SiteEntry]) -> dict[int, Site]:
+    """Return the sites that `entries` change, by receiver id. Ids past `sites` are ignored."""
+    changed = {}
+    for entry in entries:
+        if entry.id < len(sites):
+            pairs = zip(astuple(entry)[1:], sites[entry.id], strict=True)
+            site = Site._make(old if new is None else new for new, old in pairs)
+            if site != sites[entry.id]:
+                changed[entry.id] = site
+    return changed
+
+
+def normalize_region(region: str) -> str:
+    """Return a key that is equal for spellings of one name.
+
+    A misspelled region has one receiver, whose absence would make every map partial.
+    """
+    return re.sub(r"[\s._-]", "", unicodedata.normalize("NFKC", region).casefold())

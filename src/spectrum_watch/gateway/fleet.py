@@ -10,7 +10,7 @@ from spectrum_watch.protocol.records import compute_quorum
 
 
 def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
-    configuration, follower = gateway.load_configuration(), gateway.log.follower
+    follower = gateway.log.follower
     record = follower.tail.get_last_record()
     states: dict[int, api.ReceiverState] = {}
     if record is not None:
@@ -34,7 +34,7 @@ def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
             active.round_trips_ms.get(number),
             active.late_shares.get(number, 0.0),
         )
-        for number, site in enumerate(configuration.receivers)
+        for number, site in enumerate(gateway.sites.list_sites())
     ]
     members = defaultdict(list)
     for item in receivers:
@@ -45,8 +45,8 @@ def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
     quorum = compute_quorum(roster_size)
     count = api.count_ids(record.contributors) if record else 0
     frame = record.end_frame - 1 if record else None
-    serving = follower.is_serving(now)
-    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers, serving)
+    flags = follower.is_serving(now), bool(gateway.sites.list_saved())
+    return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers, *flags)
 
 
 def _describe_region(name: str, members: list[api.ReceiverReport]) -> api.RegionCoverage:

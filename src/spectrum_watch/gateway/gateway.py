@@ -14,8 +14,7 @@ from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.revocation import TokenWatcher
-from spectrum_watch.gateway.site_edit_times import SiteEditTimes
-from spectrum_watch.gateway.site_publisher import SitePublisher
+from spectrum_watch.gateway.sites import SiteRegistry
 from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.webhook import Webhook
@@ -40,13 +39,7 @@ class Gateway:
         self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
-        self.site_publisher = SitePublisher(
-            node.number,
-            self.log,
-            self.load_configuration,
-            lambda: self._modified_at_ns / 1e9,
-            SiteEditTimes(cluster.get_data_directory(node)),
-        )
+        self.sites = SiteRegistry(self.log, self.index, self.load_configuration)
         self.token_watcher = TokenWatcher(cluster)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
@@ -56,7 +49,7 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
-        self._site_task = self.site_publisher.start()
+        self._site_task = asyncio.create_task(self.sites.seed_until_saved())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),

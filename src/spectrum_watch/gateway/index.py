@@ -31,6 +31,8 @@ class Index:
         self.end_frame = 0
         """Zero until the indexer has checked the stored index against the log."""
         self.problem: str | None = None
+        self.site_data = b""
+        """The stored `SiteHistory`, from when the index last reached the log's end."""
         self.changed = Signal()
         self._unrecovered: FrameRanges = ()
         self._log = context.log
@@ -114,7 +116,8 @@ class Index:
                 arguments = must_rebuild, not self.end_frame
                 has_written = must_rebuild
                 async for progress in self._indexer_pool.iterate(follow_log, *arguments):
-                    self.end_frame, self._unrecovered = progress
+                    self.end_frame, self._unrecovered, site_data = progress
+                    self.site_data = site_data or self.site_data
                     # The first item is the stored position, which even a full disk can supply.
                     if has_written or self.end_frame >= self._log.follower.saved_end_frame:
                         self.problem = None

@@ -7,7 +7,6 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from statistics import median_low
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -79,24 +78,6 @@ class MapLog:
             if is_abandoned() or now > (self._isolated_since or now) + ISOLATION_TIMEOUT_S:
                 self.require_holder()
             await self.changed.wait()
-
-    async def wait_for_clock_offset(self) -> float:
-        """Return the median of the holders' Unix times minus the local monotonic time."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(LAG_TIMEOUT_S):
-                while not (offsets_s := self._list_clock_offsets(time.monotonic())):
-                    await self.changed.wait()
-                return median_low(offsets_s)
-        raise UnavailableError("this gateway has no recent status of a serving holder")
-
-    def _list_clock_offsets(self, now: float) -> list[float]:
-        """A status that can have waited in a buffer, as after a pause, is no sample."""
-        return [
-            holder.status.unix_time - holder.status_received_at
-            for holder in self.follower.holders
-            if holder.status and holder.status.unix_time and holder.is_reachable(now)
-            if holder.status_received_at - holder.status_created_after < LAG_TIMEOUT_S
-        ]
 
     async def wait_for_frame(self, frame: int) -> None:
         """Return once `frame` is known to be saved. Failure does not mean that it is not."""

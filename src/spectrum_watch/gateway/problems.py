@@ -37,6 +37,13 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     else:
         problems.append(describe_first_frame(configuration, unix_time))
     problems += list_certificate_problems(gateway.cluster, node, unix_time)
+    problems += describe_receiver_problems(
+        dict.fromkeys(
+            gateway.sites.list_differing_ids(),
+            f"the site in the cluster.toml of {node} differs from the map log's, which applies; "
+            "`sites sync` updates the file, and `sites load` the log",
+        )
+    )
     if gateway.webhook.problem:
         problems.append(f"{node}: the webhook fails: {gateway.webhook.problem}")
     index_lag = follower.saved_end_frame - max(gateway.index.end_frame, status.first_frame)

@@ -32,7 +32,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     last_frame = _get_last_frame(configuration, follower.tail.end_frame)
     active_number, active = follower.get_active_coordinator(now), follower.get_fleet_status(now)
     reachable = follower.get_coordinators(now)
-    regions = Regions([site.region for site in gateway.load_configuration().receivers])
+    regions = Regions([site.region for site in gateway.sites.list_sites()])
     uncovered = regions.get_coverage(record).uncovered_regions if record else ()
     status = api.ClusterStatus(
         cluster_id=configuration.cluster_id,

@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 
 class SiteList(msgspec.Struct, array_like=True):
-    """The receivers in one gateway's `cluster.toml`."""
+    """The receivers in one gateway's `cluster.toml`, as releases 0.3.0 to 0.6.0 saved them."""
 
     gateway_number: int
     sites: list[Site]
@@ -62,6 +62,9 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     delivered_incident_id: str | None = None
     """The `delivery_key` of the last incident that the webhook accepted."""
     site_list: SiteList | None = None
+    site_seed: list[Site] | None = None
+    """The sites in a gateway's `cluster.toml`. They apply only to receivers that the log lacks."""
+    site_change: api.SiteChange | None = None
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
@@ -93,12 +96,12 @@ def is_legacy_frame(database: sqlite3.Connection, frame: int) -> bool:
 
 
 def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:
-    """Return the attachments that were not saved before, except site lists."""
+    """Return the attachments that were not saved before, except site lists and seeds."""
     added = []
     for data, attachment in iterate_attachments(record):
         statement = "INSERT OR IGNORE INTO attachment_versions VALUES (?, ?)"
         database.execute(statement, (attachment.version, record.frame))
-        if attachment.site_list:
+        if attachment.site_list or attachment.site_seed:
             continue
         licences = attachment.licences
         count = attachment.licence_count if licences is None else len(licences)
@@ -121,5 +124,7 @@ def _iterate_changes(database: sqlite3.Connection, band: Band) -> Iterator[api.S
     query = "SELECT frame, licence_count, attachment FROM changes ORDER BY rowid DESC"
     for frame, count, data in database.execute(query):
         attachment, time = decode_attachment(data), band.format_time(frame)
-        if count is not None or attachment.roster_change:
-            yield api.SavedChange(frame, time, attachment.roster_change, count, attachment.author)
+        roster_change, author = attachment.roster_change, attachment.author
+        sites = attachment.site_change.summarize_entries() if attachment.site_change else None
+        if count is not None or roster_change or sites:
+            yield api.SavedChange(frame, time, roster_change, count, author, sites)

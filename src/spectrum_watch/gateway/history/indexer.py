@@ -20,7 +20,12 @@ from spectrum_watch.gateway.history.database import (
     write_position,
 )
 from spectrum_watch.gateway.history.observation import index_unrecoverable
-from spectrum_watch.gateway.history.sites import index_sites, initialize_sites, read_regions
+from spectrum_watch.gateway.history.sites import (
+    index_sites,
+    initialize_sites,
+    read_regions,
+    read_site_data,
+)
 from spectrum_watch.gateway.history.strips import HOUR_MINUTES, write_strips
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import (
@@ -40,21 +45,31 @@ MAX_BATCH_DURATION_MS = 600_000
 
 def follow_log(
     reader: LogReader, must_rebuild: bool, must_verify: bool
-) -> Iterator[tuple[int, FrameRanges]]:
-    """Index the log forever. After each commit, yield the end frame and the unrecovered frames."""
+) -> Iterator[tuple[int, FrameRanges, bytes]]:
+    """Index the log forever. After each commit, yield the end frame and the unrecovered frames.
+
+    The third item is the stored `SiteHistory`, or empty while the index is catching up.
+    """
     if must_rebuild:
         delete_index(reader.data_directory)
     with open_writer(reader.data_directory) as database:
         if must_verify:
             verify_index(reader)
         position = load_position(reader, database)
-        yield position.end_frame, position.unrecovered
+        yield _describe_progress(database, position, reader.get_end_frame())
         while True:
             if position.end_frame < (end_frame := reader.get_end_frame()):
                 position = index_batch(reader, database, position, end_frame)
-                yield position.end_frame, position.unrecovered
+                yield _describe_progress(database, position, end_frame)
             if position.end_frame >= end_frame:
                 time.sleep(POLL_INTERVAL_S)
+
+
+def _describe_progress(
+    database: sqlite3.Connection, position: Position, end_frame: int
+) -> tuple[int, FrameRanges, bytes]:
+    site_data = read_site_data(database) if position.end_frame >= end_frame else b""
+    return position.end_frame, position.unrecovered, site_data
 
 
 def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:

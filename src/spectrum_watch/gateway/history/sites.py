@@ -1,73 +1,54 @@
-"""The receivers' locations and regions at each frame, from the site lists that gateways save.
+"""The receivers' locations and regions at each frame, from the log's seeds and site changes.
 
-The log's first list also describes all earlier frames. A later one changes, from its frame on, the
-entries that it adds, and those that differ from its own gateway's previous list. So an outdated
-`cluster.toml` reverts nothing. If two gateways edit one entry, the later edit wins, in whichever
-order they are saved.
+The log's first seed also describes all earlier frames. A later one only adds receivers, so an
+outdated `cluster.toml` reverts nothing. Changes apply in log order, each from its own frame.
 
-The first list can differ from the sites with which earlier releases raised alerts. The incident ids
+The first seed can differ from the sites with which earlier releases raised alerts. The incident ids
 in the attachments before it (`issued_ids`) prove those alerts, whatever the sites.
 """
 
-import logging
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import lru_cache
-from itertools import groupby
-from typing import NamedTuple
-
-import msgspec
 
 from spectrum_watch import api
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.formats.sites import Site, describe_sites
+from spectrum_watch.formats.sites import Site, apply_entries, describe_entries, describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
 from spectrum_watch.gateway.history.blocks import parse_key
-from spectrum_watch.gateway.history.changes import SiteList, iterate_attachments
+from spectrum_watch.gateway.history.changes import Attachment, iterate_attachments
 from spectrum_watch.gateway.history.database import (
     decode_blob,
     encode_blob,
     fetch_blob,
     open_snapshot,
 )
+from spectrum_watch.gateway.history.site_history import SiteChange, SiteHistory
+from spectrum_watch.gateway.history.site_lists import convert_site_list
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
-logger = logging.getLogger(__name__)
-
-
-class SiteChange(NamedTuple):
-    frame: int
-    entries: dict[int, Site]
-    """The changed and added entries, by receiver id."""
-    edit_frame: int
-    gateway_number: int = -1
-    confirmed_ids: tuple[int, ...] = ()
-    """The entries that were edited to their current site. They still supersede earlier edits."""
-
-
-class SiteHistory(msgspec.Struct, array_like=True):
-    initial_sites: list[Site]
-    changes: list[SiteChange] = []
-    """In log order."""
-
-    def find_change_frame(self, frame: int) -> int:
-        """Return the frame of the last change up to `frame`, or 0."""
-        frames = (item.frame for item in self.changes if item.entries and item.frame <= frame)
-        return max(frames, default=0)
-
-    def list_sites(self, frame: int) -> list[Site]:
-        sites = dict(enumerate(self.initial_sites))
-        for change_frame, entries, *_ in self.changes:
-            if change_frame <= frame:
-                sites |= entries
-        return list(sites.values())
-
 
 def read_site_history(database: sqlite3.Connection) -> SiteHistory:
     return _decode_history(fetch_blob(database, "SELECT data FROM sites"))[0]
+
+
+def read_site_data(database: sqlite3.Connection) -> bytes:
+    """Return the argument of `decode_current_sites`, which is empty until a record is indexed."""
+    return b"".join(row[0] for row in database.execute("SELECT data FROM sites"))
+
+
+@lru_cache(maxsize=1)
+def decode_current_sites(data: bytes) -> list[Site]:
+    return decode_blob(data, SiteHistory).list_sites(FRAME_LIMIT)
+
+
+def read_sites(reader: LogReader, frame: int) -> bytes:
+    with open_snapshot(reader, frame + 1) as database:
+        sites = read_site_history(database).list_sites(frame)
+    return encode_json(api.SiteList(frame, describe_entries(sites)))
 
 
 def read_regions(database: sqlite3.Connection) -> Regions:
@@ -97,7 +78,7 @@ def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
 
 
 def initialize_sites(reader: LogReader, database: sqlite3.Connection, end_frame: int) -> None:
-    """Search the log for its first site list. `cluster.toml` substitutes until it has one."""
+    """Search the log for its first seed. `cluster.toml` substitutes until it has one."""
     sites = _find_first_sites(reader, database, end_frame)
     _write_history(database, SiteHistory(sites or describe_sites(reader.list_receivers())))
 
@@ -111,8 +92,8 @@ def _find_first_sites(
         with suppress(UnavailableError):
             for record in reader.iterate_records(frame, end_frame):
                 for _, attachment in iterate_attachments(record):
-                    if attachment.site_list:
-                        return attachment.site_list.sites
+                    if sites := _get_seed(attachment):
+                        return sites
                     action = attachment.incident_action
                     if incident_id := action[0] if action else attachment.delivered_incident_id:
                         statement = "INSERT OR IGNORE INTO issued_ids VALUES (?, ?)"
@@ -121,85 +102,35 @@ def _find_first_sites(
     return None
 
 
+def _get_seed(attachment: Attachment) -> list[Site] | None:
+    return attachment.site_list.sites if attachment.site_list else attachment.site_seed
+
+
 def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> None:
-    for frame, version, item in _iterate_site_lists(records):
-        history = read_site_history(database)
-        lists = {row[0]: row[1:] for row in database.execute("SELECT * FROM site_lists")}
-        if not lists and item.sites != history.initial_sites:
-            raise CorruptIndexError("the log's first site list differs from cluster.toml")
-        change_count, data = lists.get(item.gateway_number, (0, None))
-        previous = decode_blob(data, list[Site]) if data else []
-        current = history.list_sites(FRAME_LIMIT)
-        edited = {
-            number: site
-            for number, site in enumerate(item.sites)
-            if number >= len(current) or (number < len(previous) and site != previous[number])
-        }
-        for part, entries in _split_by_edit_frame(item, edited):
-            unchanged = [
-                number for number, site in enumerate(current) if entries.get(number) == site
-            ]
-            entries = _omit_entries(entries, unchanged)
-            if version >= 3 and (numbers := _find_superseded(history, change_count, part, entries)):
-                entries = _omit_entries(entries, numbers)
-                message = "frame %d: ignored gateway-%d's superseded sites of receivers %s"
-                logger.warning(message, frame, item.gateway_number, sorted(numbers))
-            confirmed_ids = tuple(unchanged) if version >= 5 and not part.is_from_start else ()
-            if entries or confirmed_ids:
-                edit_frame = min(part.edit_frame, frame)
-                change = SiteChange(frame, entries, edit_frame, item.gateway_number, confirmed_ids)
-                history = SiteHistory(history.initial_sites, [*history.changes, change])
-                _write_history(database, history)
-        data = encode_blob(item.sites + previous[len(item.sites) :])
-        row = item.gateway_number, len(history.changes), data
-        database.execute("REPLACE INTO site_lists VALUES (?, ?, ?)", row)
+    for record in records:
+        for _, attachment in iterate_attachments(record) if record.attachments else ():
+            if _get_seed(attachment) or attachment.site_change:
+                _index_attachment(database, record.frame, attachment)
 
 
-def _split_by_edit_frame(
-    item: SiteList, entries: dict[int, Site]
-) -> Iterator[tuple[SiteList, dict[int, Site]]]:
-    """Yield each run of `entries` that shares an edit, with that edit's time and kind.
-
-    The runs are in id order, because added receivers must extend the list without a gap.
-    """
-    for edit_frame, numbers in groupby(entries, item.entry_edit_frames.get):
-        part = item if edit_frame is None else SiteList(item.gateway_number, [], edit_frame, False)
-        yield part, {number: entries[number] for number in numbers}
-
-
-def _omit_entries(entries: dict[int, Site], numbers: Iterable[int]) -> dict[int, Site]:
-    return {number: entries[number] for number in sorted(entries.keys() - numbers)}
-
-
-def _find_superseded(
-    history: SiteHistory, change_count: int, item: SiteList, entries: dict[int, Site]
-) -> set[int]:
-    """Return the ids in `entries` whose edit precedes another gateway's change.
-
-    A list from a gateway's start follows its previous list, and so the first `change_count`.
-    Its file's modification time also advances with a copy or an unrelated edit, so a site that a
-    later change replaced is superseded whatever that time.
-    """
-    sites, numbers = dict(enumerate(history.initial_sites)), set()
-    for index, change in enumerate(history.changes):
-        is_other = change.gateway_number != item.gateway_number
-        can_be_later = index >= change_count if item.is_from_start else is_other
-        edited_ids = {*change.entries, *change.confirmed_ids}
-        for number in edited_ids.intersection(entries) if can_be_later else ():
-            was_replaced = item.is_from_start and sites.get(number) == entries[number]
-            if was_replaced or change.edit_frame > item.edit_frame:
-                numbers.add(number)
-        sites |= change.entries
-    return numbers
+def _index_attachment(database: sqlite3.Connection, frame: int, attachment: Attachment) -> None:
+    history, seed = read_site_history(database), _get_seed(attachment)
+    if seed and not history.is_seeded and seed != history.initial_sites:
+        raise CorruptIndexError("the log's first site list differs from cluster.toml")
+    sites, changes = history.list_sites(FRAME_LIMIT), []
+    if attachment.site_list:
+        changes = convert_site_list(database, history, frame, attachment)
+    elif seed and (added := dict(enumerate(seed[len(sites) :], len(sites)))):
+        changes = [SiteChange(frame, added, frame)]
+    elif (command := attachment.site_change) and not history.has_command(attachment.id):
+        entries = apply_entries(sites, command.sites)
+        unchanged_ids = tuple(item.id for item in command.sites if item.id not in entries)
+        changes = [SiteChange(frame, entries, frame, -1, unchanged_ids, attachment.id)]
+    is_seeded = history.is_seeded or bool(seed)
+    _write_history(
+        database, SiteHistory(history.initial_sites, history.changes + changes, is_seeded)
+    )
 
 
 def _write_history(database: sqlite3.Connection, history: SiteHistory) -> None:
     database.execute("REPLACE INTO sites VALUES (0, ?)", (encode_blob(history),))
-
-
-def _iterate_site_lists(records: Iterable[MapRecord]) -> Iterator[tuple[int, int, SiteList]]:
-    """Yield each list with its frame and its attachment's version."""
-    for record in records:
-        for _, attachment in iterate_attachments(record) if record.attachments else ():
-            if attachment.site_list:
-                yield record.frame, attachment.version, attachment.site_list

@@ -39,7 +39,7 @@ async def change_roster(
     identity = await client.identify_change(msgspec.json.encode(change))
     attachment = encode_attachment(identity.id, roster_change=change, author=author)
     if action is RosterAction.ADD:
-        await gateway.site_publisher.publish_sites()  # Its region counts from its first frame.
+        await gateway.sites.seed_sites()  # Its region counts from its first frame.
     frame = await gateway.log.save_change(attachment, identity, action, ids)
     return JsonResponse(
         SavedChange(frame, configuration.band.format_time(frame), change, author=author)
