@@ -18,9 +18,9 @@ from threadpoolctl import threadpool_limits
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.protocol.ingest import Matrix, Measurement
+from spectrum_watch.receiver.data_files import LOG_FILE
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.ingest import Ingest
-from spectrum_watch.receiver.storage import LOG_FILE
 
 COMMIT_FRAME_COUNT = 50
 HEALTHY_FRAME_COUNT = 60_000

@@ -1,7 +1,7 @@
 import os
 
+from spectrum_watch.receiver.data_files import LOG_FILE, MATRIX_FILE, Write
 from spectrum_watch.receiver.disk import Disk
-from spectrum_watch.receiver.storage import LOG_FILE, MATRIX_FILE, Write
 
 
 def test_commit_syncs_each_file_once_before_it_writes_the_next(tmp_path, monkeypatch):

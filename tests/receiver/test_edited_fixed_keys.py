@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal
-from spectrum_watch.receiver.storage import GENERATION_FILES
+from spectrum_watch.receiver.data_files import GENERATION_FILES
 from tests.peers import BAND
 from tests.receiver.ingest_driver import IngestDriver
 

@@ -24,8 +24,9 @@ from spectrum_watch.protocol.ingest import (
     RefusalReason,
     Skip,
 )
-from spectrum_watch.receiver import storage
-from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, LOG_FILE
+from spectrum_watch.receiver import data_files, measurement_log
+from spectrum_watch.receiver.data_files import LOG_FILE
+from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT
 from tests.peers import generate_matrix
 from tests.receiver.ingest_driver import (
     CONFIGURATION,
@@ -419,7 +420,7 @@ def test_new_matrix_measures_frames_that_await_recovery():
 
 
 def test_matrix_beyond_the_limit_is_refused_and_evicts_nothing():
-    driver, count = IngestDriver(), storage.MAX_GENERATION_COUNT
+    driver, count = IngestDriver(), data_files.MAX_GENERATION_COUNT
     driver.observe_cluster(0, 100)
     for index in range(count):
         driver.send_messages(Matrix(generate_matrix(index).tobytes()), create_measurement(index))
@@ -509,7 +510,7 @@ def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(
     configuration = Cluster.load(VERSION_1_DIRECTORY).configuration
     paths = (VERSION_1_DIRECTORY / "data" / "receiver-0").iterdir()
     files = {path.name: path.read_bytes() for path in paths}
-    expected = storage.read_version_1_log(files, 64)
+    expected = measurement_log.read_version_1_log(files, 64)
     assert len(expected) > 50
     driver = IngestDriver(files, **asdict(configuration) | {"measurement_log_frames": 50})
     driver.observe_cluster(0, max(expected) + 1)

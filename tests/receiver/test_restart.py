@@ -8,9 +8,9 @@ import pytest
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Matrix
+from spectrum_watch.receiver.data_files import LOG_FILE, MATRIX_FILE, Write
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.state_file import STATE_FILES
-from spectrum_watch.receiver.storage import LOG_FILE, MATRIX_FILE, Write
 from tests.peers import generate_matrix
 from tests.receiver.ingest_driver import START_FRAME, IngestDriver, create_measurement
 

@@ -9,8 +9,13 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
 from spectrum_watch.receiver.absences import Absences
-from spectrum_watch.receiver.storage import BLOCK_FRAME_COUNT, Write
-from spectrum_watch.receiver.store import OVERFLOW_FRAME_COUNT, Generation, MeasurementStore
+from spectrum_watch.receiver.data_files import Write
+from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT
+from spectrum_watch.receiver.measurement_store import (
+    OVERFLOW_FRAME_COUNT,
+    Generation,
+    MeasurementStore,
+)
 
 MAX_COMMIT_FRAME_COUNT = 16_384
 SPARE_BLOCK_COUNT = 256

@@ -10,8 +10,8 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
+from spectrum_watch.receiver.data_files import GENERATION_FILES, VERSION_1_LOG_FILES, Write
 from spectrum_watch.receiver.state_file import STATE_FILES
-from spectrum_watch.receiver.storage import GENERATION_FILES, VERSION_1_LOG_FILES, Write
 
 READ_RETRY_PERIOD_S = 5.0
 

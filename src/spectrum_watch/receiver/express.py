@@ -16,7 +16,7 @@ import numpy as np
 from spectrum_watch.protocol.fusion import Task
 from spectrum_watch.receiver import express_kernel as kernel
 from spectrum_watch.receiver.ingest import Ingest, Window
-from spectrum_watch.receiver.store import CACHED_FRAME_COUNT
+from spectrum_watch.receiver.measurement_store import CACHED_FRAME_COUNT
 from spectrum_watch.recovery.pursuit import LocalPursuit
 
 NEW_FRAME_COUNT = 128

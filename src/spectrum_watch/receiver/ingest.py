@@ -31,11 +31,11 @@ from spectrum_watch.receiver.arrivals import Arrivals
 from spectrum_watch.receiver.clock import ReceiverClock
 from spectrum_watch.receiver.clock_check import Arrival, ClockCheck
 from spectrum_watch.receiver.commit import GroupCommit
+from spectrum_watch.receiver.data_files import Files, Write, format_owner
 from spectrum_watch.receiver.diagnostics import RadioDiagnostics
+from spectrum_watch.receiver.measurement_store import MeasurementStore
 from spectrum_watch.receiver.radio_sequence import RadioSequence
 from spectrum_watch.receiver.state_file import StateFile
-from spectrum_watch.receiver.storage import Files, Write
-from spectrum_watch.receiver.store import MeasurementStore
 from spectrum_watch.receiver.valid_measurements import ValidMeasurements
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
@@ -83,7 +83,7 @@ class Ingest:
         self._measurement_bytes = 4 * band.projection_count
         self._reply = reply
         self._counters = counters
-        owner = f"receiver-{receiver_id} of cluster {configuration.cluster_id}"
+        owner = format_owner(receiver_id, configuration.cluster_id)
         self._state_file = state = StateFile(files, owner, boot_id)
         self._store = MeasurementStore(band, files, owner, state.exists)
         self._arrivals = Arrivals(

@@ -29,11 +29,11 @@ from spectrum_watch.protocol.ingest import Matrix, Measurement
 from spectrum_watch.protocol.levels import LevelRequest, get_window_size
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import MAX_SECONDS
+from spectrum_watch.receiver.data_files import Files, Write
 from spectrum_watch.receiver.express import Express
 from spectrum_watch.receiver.ingest import Ingest
 from spectrum_watch.receiver.levels import LevelMeter
-from spectrum_watch.receiver.storage import Files, Write
-from spectrum_watch.receiver.store import CACHED_FRAME_COUNT
+from spectrum_watch.receiver.measurement_store import CACHED_FRAME_COUNT
 
 MAX_HELD_COUNT = 1024
 """The oldest held tasks beyond this are dropped, and count as late."""

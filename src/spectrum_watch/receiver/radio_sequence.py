@@ -1,7 +1,7 @@
 """Which measurement precedes a frame, so that a repeated buffer can be detected. No I/O."""
 
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver.store import MeasurementStore
+from spectrum_watch.receiver.measurement_store import MeasurementStore
 
 
 class RadioSequence:

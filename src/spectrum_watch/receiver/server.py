@@ -17,7 +17,7 @@ from spectrum_watch.receiver.express_loop import (
     follow_requests,
 )
 from spectrum_watch.receiver.machine import Receiver
-from spectrum_watch.receiver.storage import LogReadError
+from spectrum_watch.receiver.measurement_log import LogReadError
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.transport.compiled_link import (

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from spectrum_watch.protocol.records import FrameRanges
 from spectrum_watch.receiver.absences import StoredAbsences
 from spectrum_watch.receiver.arrivals import Arrivals, Run
-from spectrum_watch.receiver.storage import FORMAT_VERSION, Files, Write, check_identity
+from spectrum_watch.receiver.data_files import FORMAT_VERSION, Files, Write, check_identity
 
 STATE_FILES = ("state-0", "state-1")
 WALL_OFFSET_RESOLUTION_S = 0.1
@@ -110,6 +110,7 @@ class StateFile:
         runs = tuple(arrivals.runs)
         state = replace(
             self._stored,
+            format_version=FORMAT_VERSION,
             boot_id=self._boot_id if runs else "",
             runs=runs,
             disputed=arrivals.disputed.list_ranges(),

@@ -4,7 +4,7 @@ import itertools
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.receiver.arrivals import Arrivals
-from spectrum_watch.receiver.store import Generation, MeasurementStore
+from spectrum_watch.receiver.measurement_store import Generation, MeasurementStore
 
 
 class ValidMeasurements:

@@ -12,15 +12,9 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import FingerprintRanges
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver import storage
-from spectrum_watch.receiver.storage import (
-    BLOCK_FRAME_COUNT,
-    GENERATION_FILES,
-    Files,
-    GenerationFiles,
-    MeasurementLog,
-    Write,
-)
+from spectrum_watch.receiver import data_files, measurement_log
+from spectrum_watch.receiver.data_files import GENERATION_FILES, Files, GenerationFiles, Write
+from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT, MeasurementLog
 from spectrum_watch.recovery.matrix import compute_fingerprint
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 
@@ -180,7 +174,7 @@ class MeasurementStore:
         if generation is None:
             names = self._select_files(digest)
             generation = Generation(self._band, self._files, names, values)
-            data = storage.encode_matrix_header(self._owner, values) + values
+            data = data_files.encode_matrix_header(self._owner, values) + values
             name = names.matrix
             generation.matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
         else:
@@ -286,7 +280,9 @@ class MeasurementStore:
         """Append the stored generation, if it is usable, and return its matrix."""
         band, files = self._band, self._files
         try:
-            matrix = storage.read_matrix(files, names.matrix, self._owner, self._is_owner_verified)
+            matrix = data_files.read_matrix(
+                files, names.matrix, self._owner, self._is_owner_verified
+            )
         except OSError:
             self.unreadable.add(names)
             return b""
@@ -304,7 +300,7 @@ class MeasurementStore:
 
     def _start_migration(self, generation: Generation, matrix: bytes) -> None:
         """Make the next successful commit convert the data directory from format version 1."""
-        stored = storage.read_version_1_log(self._files, 4 * self._band.projection_count)
+        stored = measurement_log.read_version_1_log(self._files, 4 * self._band.projection_count)
         generation.unwritten, generation.migrated_frames = stored, set(stored)
         generation.valid = {
             frame: values
@@ -312,6 +308,6 @@ class MeasurementStore:
             if values != stored.get(frame - 1) and is_valid_measurement(values)
         }
         generation.migration_writes = [
-            Write(generation.names.matrix, 0, storage.encode_matrix_header(self._owner, matrix)),
-            *(Write(name, 0, b"") for name in storage.VERSION_1_LOG_FILES),
+            Write(generation.names.matrix, 0, data_files.encode_matrix_header(self._owner, matrix)),
+            *(Write(name, 0, b"") for name in data_files.VERSION_1_LOG_FILES),
         ]
