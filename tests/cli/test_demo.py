@@ -39,7 +39,7 @@ def test_backlog_restarts_with_a_smaller_load_and_says_so(monkeypatch, capsys, c
     caplog.set_level("WARNING")  # Restores the level that the command raises.
     attempts = []
 
-    def run_cluster(load, tally, duration_s, *, may_shrink):
+    def run_cluster(load, tally, duration_s, base_port, *, may_shrink):
         attempts.append(load)
         if may_shrink:
             raise BacklogError

@@ -15,6 +15,7 @@ import pytest
 
 from spectrum_watch.recovery.reference import Reference
 from tests.live_cluster import run_command, start_command, stop_command, wait_until
+from tests.ports import reserve_ports
 
 RECEIVER_COUNT, FRAME_COUNT = 32, 30
 ROLE_COUNTS = {
@@ -177,7 +178,10 @@ def test_verify_accepts_a_replay_and_detects_wrong_or_missing_maps(replayed, tmp
 
 
 def test_demo_shows_maps_and_their_accuracy():
-    result = run_command("demo", "--receivers", 32, "--duration", 1)
+    result = run_command(
+        "demo", "--receivers", 32, "--duration", 1, "--base-port", port := reserve_ports()
+    )
+    assert f"Dashboard: http://127.0.0.1:{port}/" in result.stdout
     output = result.stdout
     assert '"level"' not in result.stderr
     assert "Dashboard: http://127.0.0.1:" in output

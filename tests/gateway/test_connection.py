@@ -112,6 +112,13 @@ def test_request_that_offers_an_upgrade_keeps_its_body(body):
     assert b"\r\n\r\nbodyHTTP/1.1 200 OK" in response
 
 
+def test_request_that_offers_an_upgrade_and_closes_is_answered_despite_further_data():
+    head = HEAD + b"Connection: Upgrade, close\r\nUpgrade: h2c\r\n\r\n"
+    response = asyncio.run(exchange(head + HEAD + b"\r\n"))
+    assert response.startswith(b"HTTP/1.1 200 OK")
+    assert response.count(b"HTTP/1.1") == 1
+
+
 def test_disconnection_is_seen_before_the_request_is_read():
     server_socket, client_socket = socket.socketpair()
     transport = Mock(is_closing=bool, get_extra_info=lambda _: server_socket)

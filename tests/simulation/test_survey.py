@@ -144,6 +144,19 @@ def test_narrow_signal_survives_merging_bins(tmp_path):
     assert list_channels(survey) == [[17]]
 
 
+def test_status_lines_between_sweeps_are_skipped(tmp_path):
+    sweeps = format_sweep([3]), format_sweep([5])
+    status = "1 total sweeps completed, 0.99 sweeps/second\n\nExiting...\n"
+    expected = list_channels(parse_survey(tmp_path, "".join(sweeps)))
+    assert list_channels(parse_survey(tmp_path, status.join(["", *sweeps, ""]))) == expected
+
+
+def test_file_in_another_encoding_is_refused_with_the_fix(tmp_path):
+    (path := tmp_path / "survey.csv").write_text(format_sweep([3]), encoding="utf-16")
+    with pytest.raises(InputError, match="save it as UTF-8"):
+        read_survey(path)
+
+
 def test_file_saved_by_a_spreadsheet(tmp_path):
     text = "Roof survey\n\n" + format_sweep({7}).replace(", ", ";").replace(".", ",") + ";;;\n"
     assert list_channels(parse_survey(tmp_path, text)) == [[7]]

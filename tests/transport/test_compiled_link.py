@@ -71,6 +71,13 @@ def test_interpreter_completes_a_record_that_compiled_code_started(links):
     assert data + link.read() == DATA[:1000]
 
 
+def test_earlier_openssl_error_does_not_make_a_partial_record_corrupt(links):
+    link, peer = links
+    link.socket.sendall(capture_stream(link, b"measurement")[:8])
+    assert not compiled_link._openssl.BIO_new_file(b"/nonexistent", b"r")
+    assert read_compiled(peer) in (b"", b"measurem")
+
+
 def test_data_of_several_records_precedes_the_end_of_the_stream(links):
     link, peer = links
     peer.write(DATA)

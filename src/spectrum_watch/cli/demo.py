@@ -76,6 +76,9 @@ def run_demo(
         float | None, typer.Option(help="Seconds. Default: until Ctrl-C in a terminal, else 20.")
     ] = None,
     seed: SeedOption = 0,
+    base_port: Annotated[
+        int | None, typer.Option(min=1, help="The first of its ports. Default: a free range.")
+    ] = None,
 ) -> None:
     """Run a temporary cluster with simulated radios, and show maps as they arrive."""
     from spectrum_watch.simulation.evaluation import Tally
@@ -95,7 +98,7 @@ def run_demo(
     for load in loads:
         tally = Tally(source, SAMPLE_COUNT)
         try:
-            _run_cluster(load, tally, duration, may_shrink=load != loads[-1])
+            _run_cluster(load, tally, duration, base_port, may_shrink=load != loads[-1])
             break
         except BacklogError:
             console.print(f"\nThis machine falls behind with {load}, so the demo shrinks.")
@@ -134,7 +137,9 @@ def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[T
         yield item, latency_ms
 
 
-def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_shrink: bool) -> None:
+def _run_cluster(
+    load: Load, tally: "Tally", duration_s: float | None, base_port: int | None, *, may_shrink: bool
+) -> None:
     from spectrum_watch.cluster.provisioning import Layout, create_cluster
     from spectrum_watch.simulation.geography import create_locations
     from spectrum_watch.simulation.harness import SimulatedCluster
@@ -142,7 +147,7 @@ def _run_cluster(load: Load, tally: "Tally", duration_s: float | None, *, may_sh
     band = Band(frame_period_ms=load.frame_period_ms)
     frame_count = None if duration_s is None else count_frames(duration_s, band)
     timing = Timing.from_tick_period(load.frame_period_ms)
-    layout = Layout(create_locations(range(load.receiver_count)), band, timing)
+    layout = Layout(create_locations(range(load.receiver_count)), band, timing, base_port=base_port)
     console.print(f"Starting {load}. The first run also compiles for a minute or two.")
     with tempfile.TemporaryDirectory(prefix="spectrum-watch-") as directory:
         cluster = create_cluster(Path(directory), layout)

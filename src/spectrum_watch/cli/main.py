@@ -11,6 +11,9 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 
 INTERRUPT_RETRY_DELAY_S = 0.01
+INTERRUPTED_STATUS = 128 + signal.SIGINT
+SERVICE_COMMANDS = (["node"], ["up"])
+"""A signal is their normal end, at any stage. systemd counts another status than 0 as a failure."""
 
 
 def main() -> None:
@@ -26,8 +29,10 @@ def main() -> None:
     logging.getLogger("httpx").setLevel(logging.WARNING)
     try:
         _run_command(sys.argv[1:])
-    except KeyboardInterrupt:
-        sys.exit(128 + signal.SIGINT)
+    except (KeyboardInterrupt, SystemExit) as error:  # Typer converts the former to the latter.
+        status = error.code if isinstance(error, SystemExit) else INTERRUPTED_STATUS
+        is_stopped_service = status == INTERRUPTED_STATUS and sys.argv[1:2] in SERVICE_COMMANDS
+        sys.exit(0 if is_stopped_service else status)
     except UnicodeEncodeError as error:
         print(f"error: {error.object!a} is not valid {error.encoding} text", file=sys.stderr)
         sys.exit(2)

@@ -108,6 +108,7 @@ class HttpConnection(HttpToolsProtocol):
         lines += [b"%b: %b" % header for header in self.headers if header[0] != b"upgrade"]
         self.flow.unparsed[:0] = b"\r\n".join([*lines, b"", remainder])
         self.parser = httptools.HttpRequestParser(self)
+        self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # As uvicorn's own.
 
     def _expire_head(self) -> None:
         if self.pipeline:  # The rest of the head is not being read.

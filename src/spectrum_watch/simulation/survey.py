@@ -92,7 +92,9 @@ def read_survey(
         candidates = (_detect_bins(rows, threshold_db) for rows in _group_sweeps(_read_rows(path)))
         sweeps = list(islice(filter(None, candidates), max_sweep_count))
         band = _infer_band(sweeps, max_channel_count, projection_count)
-    except (OSError, UnicodeDecodeError, csv.Error, InputError) as error:
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
+    except (OSError, csv.Error, InputError) as error:
         raise InputError(f"{path}: {error}") from None
     positions = np.random.default_rng(0).random((band.channel_count, 2))
     return Survey(band, [_create_emitters(sweep, band, positions) for sweep in sweeps])
@@ -123,6 +125,8 @@ def _read_rows(path: Path) -> Iterator[_Row]:
             if delimiter is None or not line.strip(',;" \t\n') or line.startswith("#"):
                 continue
             text = line.rstrip(",; \t\n")
+            if text.count(delimiter) < 3 and not _ROW_START.match(text.lstrip()):
+                continue  # A status line, which `2>&1` puts between the rows.
             cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
             cells = [cell.replace(",", ".") for cell in cells[2:]]
             # An interrupted capture stops in mid-row, and "-17.44" cut to "-1" would be a signal.

@@ -108,6 +108,7 @@ def read_link(handle: Handle, buffer: Bytes) -> int:
     _bio_write(incoming, address, size)
     size = 0
     while _count_pending(incoming):
+        _clear_errors()  # `SSL_get_error` would report an earlier error of this thread.
         result = _ssl_read(connection, buffer[size:].ctypes.data, len(buffer) - size)
         if result <= 0:
             is_partial = _get_error(connection, result) == _WANT_READ

@@ -13,10 +13,10 @@ _STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 
 @contextmanager
 def exit_on_stop_signal() -> Iterator[None]:
-    """Exit at once instead of raising `KeyboardInterrupt`, which can crash the kernel compiler."""
+    """Exit with status 0 instead of raising `KeyboardInterrupt`, which can crash the compiler."""
     numbers = [n for n in _STOP_SIGNALS if signal.getsignal(n) is signal.default_int_handler]
     for number in numbers:
-        signal.signal(number, lambda *_: os._exit(128 + signal.SIGINT))
+        signal.signal(number, lambda *_: os._exit(0))
     try:
         yield
     finally:

@@ -26,6 +26,7 @@ from spectrum_watch.gateway.routes.parameters import (
     Frame,
     Hertz,
     IntervalParameters,
+    LastEventId,
     Parameters,
     SpectrumParameters,
     StreamParameters,
@@ -35,7 +36,6 @@ from spectrum_watch.gateway.routes.parameters import (
     refuse_parameters,
 )
 from spectrum_watch.gateway.routes.queries import (
-    LastEventId,
     count_frames,
     get_staleness,
     open_feed,
@@ -211,13 +211,13 @@ async def stream_alerts(
     gateway: CurrentGateway,
     request: Request,
     query: Annotated[StreamParameters, Query()],
-    last_event_id: LastEventId = None,
+    last_event_id: LastEventId = "",
 ) -> Response:
     """Send one server-sent event per alert.
 
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next frame that is saved.
     """
-    return await open_feed(gateway, request, gateway.alerts, query.from_frame, last_event_id)
+    return await open_feed(gateway, request, gateway.alerts, query, last_event_id)
 
 
 @router.get("/v1/recovered-maps", responses=describe_responses(api.RecoveredMapPage))
@@ -241,15 +241,13 @@ async def stream_recovered_maps(
     gateway: CurrentGateway,
     request: Request,
     query: Annotated[StreamParameters, Query()],
-    last_event_id: LastEventId = None,
+    last_event_id: LastEventId = "",
 ) -> Response:
     """Send one server-sent event per recovered map, in the order in which they were saved.
 
     Starts after `Last-Event-ID`, else at log position `from_frame`, else at the log's end.
     """
-    return await open_feed(
-        gateway, request, gateway.recovered_maps, query.from_frame, last_event_id
-    )
+    return await open_feed(gateway, request, gateway.recovered_maps, query, last_event_id)
 
 
 @router.get(

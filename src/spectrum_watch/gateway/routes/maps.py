@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Query, Request, Response
+from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field
 
 from spectrum_watch.api import FROM_FRAME_HEADER, MapPage, OccupancyMap
@@ -11,6 +11,7 @@ from spectrum_watch.gateway.maps import read_page
 from spectrum_watch.gateway.routes.parameters import (
     MAP_HORIZON_S,
     IntervalParameters,
+    LastEventId,
     StreamParameters,
     refuse_future,
 )
@@ -57,20 +58,21 @@ async def stream_maps(
     gateway: CurrentGateway,
     request: Request,
     query: Annotated[StreamParameters, Query()],
-    last_event_id: Annotated[int | None, Header(ge=0, lt=2**63)] = None,
+    last_event_id: LastEventId = "",
 ) -> Response:
     """Send one server-sent event per map, with the frame as its id.
 
     Starts after `Last-Event-ID`, else at `from_frame`, else at the next map that is saved.
     """
     log = gateway.log
+    event_id = query.get_event_id(last_event_id, "[0-9]{1,18}")
     await log.wait_for_holder(request.state.stream.transport.is_closing)
     from_frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
-    if last_event_id is not None:
-        from_frame = last_event_id + 1
+    if event_id:
+        from_frame = int(event_id) + 1
     from_frame = max(from_frame, log.configuration.first_frame)
     refuse_future(log, from_frame, MAP_HORIZON_S)
     events = gateway.maps.generate_events(from_frame, request.state.stream)
-    needs_id = is_event_source(request) and query.from_frame is None and last_event_id is None
+    needs_id = is_event_source(request) and query.from_frame is None and not event_id
     preamble = encode_position(request, from_frame - 1) if needs_id else b""
     return EventResponse(gateway, events, {FROM_FRAME_HEADER: str(from_frame)}, preamble)

@@ -1,12 +1,13 @@
 """Query parameters that select frames and channels. An unknown parameter is refused."""
 
 import math
+import re
 import time
 from datetime import datetime, timedelta
 from typing import Annotated, TypeVar
 
 import msgspec
-from fastapi import HTTPException, Query, Request
+from fastapi import Header, HTTPException, Query, Request
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 from spectrum_watch.api import convert_to_frame
@@ -37,6 +38,7 @@ def _parse_time(text: str) -> datetime:
 
 Time = Annotated[datetime, BeforeValidator(_parse_time)]
 Frame = Annotated[int, Field(ge=0, le=END_OF_LOG)]
+LastEventId = Annotated[str, Header()]
 Hertz = Annotated[float, Field(ge=0, le=1e13)]
 
 
@@ -72,6 +74,17 @@ async def read_json(request: Request, body_type: type[T], limit_bytes: int) -> T
 
 class StreamParameters(Parameters):
     from_frame: Frame | None = Field(None, description="Default: the next frame that is saved.")
+    resume_id: str = Field(
+        "", alias="lastEventId", description="For a client that cannot send Last-Event-ID."
+    )
+
+    def get_event_id(self, header: str, pattern: str) -> str:
+        """Return the id after which the stream resumes, or an empty string."""
+        event_id = header or self.resume_id
+        if event_id and not re.fullmatch(pattern, event_id):
+            name = "last-event-id" if header else "lastEventId"
+            raise InputError(f"{name}: {event_id[:80]!r} is not the id of an event of this stream")
+        return event_id
 
 
 class IntervalParameters(Parameters):

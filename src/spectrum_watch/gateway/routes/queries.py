@@ -3,9 +3,9 @@
 import math
 import time
 from collections.abc import Callable
-from typing import Annotated, Concatenate, ParamSpec
+from typing import Concatenate, ParamSpec
 
-from fastapi import Header, Request, Response
+from fastapi import Request, Response
 
 from spectrum_watch.api import FROM_FRAME_HEADER
 from spectrum_watch.gateway.gateway import Gateway
@@ -15,13 +15,13 @@ from spectrum_watch.gateway.problems import get_stale_age
 from spectrum_watch.gateway.routes.parameters import (
     MAP_HORIZON_S,
     IntervalParameters,
+    StreamParameters,
     refuse_future,
 )
 from spectrum_watch.gateway.routes.responses import EventResponse, JsonResponse, encode_position
 from spectrum_watch.gateway.worker import LogReader
 
 P = ParamSpec("P")
-LastEventId = Annotated[str | None, Header(pattern=KEY_PATTERN)]
 
 
 def count_frames(gateway: Gateway, duration_s: float) -> int:
@@ -56,14 +56,14 @@ async def open_feed(
     gateway: Gateway,
     request: Request,
     feed: IndexFeed,
-    from_frame: int | None,
-    last_event_id: str | None,
+    query: StreamParameters,
+    last_event_id: str,
 ) -> Response:
-    log = gateway.log
+    log, event_id = gateway.log, query.get_event_id(last_event_id, KEY_PATTERN)
     await log.wait_for_holder(request.state.stream.transport.is_closing)
-    cursor = log.follower.saved_end_frame if from_frame is None else from_frame, 0
-    if last_event_id:
-        frame, number = parse_key(last_event_id)
+    cursor = log.follower.saved_end_frame if query.from_frame is None else query.from_frame, 0
+    if event_id:
+        frame, number = parse_key(event_id)
         cursor = (frame + 1, 0) if number == MAX_KEY_NUMBER else (frame, number + 1)
     cursor = max(cursor, (log.configuration.first_frame, 0))
     refuse_future(log, cursor[0], MAP_HORIZON_S)

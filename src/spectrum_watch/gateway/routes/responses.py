@@ -116,8 +116,10 @@ class EventResponse(ChunkedResponse):
 
 
 def is_event_source(request: Request) -> bool:
-    """Return whether the client is a standard `EventSource`, which sends exactly this header."""
-    return request.headers.get("accept") == EVENT_STREAM and request.url.path.endswith("/stream")
+    """Return whether the client asks a stream for events by name, as an `EventSource` does."""
+    ranges = ",".join(request.headers.getlist("accept")).lower().split(",")
+    is_listed = any(item.partition(";")[0].strip() == EVENT_STREAM for item in ranges)
+    return is_listed and request.url.path.endswith("/stream")
 
 
 def encode_position(request: Request, event_id: object) -> bytes:
