@@ -1,8 +1,11 @@
 """The licence register."""
 
 from datetime import datetime
+from typing import Literal
 
 from msgspec import Struct
+
+TermKind = Literal["column", "status", "placeholder"]
 
 
 class Licence(Struct, frozen=True, gc=False):
@@ -20,6 +23,32 @@ class Licence(Struct, frozen=True, gc=False):
     latitude: float | None = None
     longitude: float | None = None
     radius_km: float | None = None
+
+
+class RegisterChoices(Struct, forbid_unknown_fields=True):
+    """The meanings that a request states for a register's terms, each by the term's text."""
+
+    columns: dict[str, str] = {}
+    """A recognized column name such as `valid until` or `low (MHz)`, or `ignore`."""
+    statuses: dict[str, str] = {}
+    """A recognized status such as `active` or `cancelled`."""
+    placeholders: dict[str, Literal["empty", "date"]] = {}
+
+
+class SavedChoice(Struct, frozen=True):
+    """`author` is the name of the admin token that stated `meaning`."""
+
+    kind: TermKind
+    text: str
+    meaning: str
+    author: str
+
+
+class RegisterLayout(Struct):
+    """The choices that a table was read with. They are reused for a file with an equal `header`."""
+
+    header: list[str]
+    choices: list[SavedChoice]
 
 
 class LicenceList(Struct):

@@ -31,7 +31,8 @@ export async function sendRequest(path, parameters, options = {}) {
     if (response.ok) return response;
     if (![401, 403].includes(response.status)) {
       const body = await response.json().catch(() => ({}));
-      throw new Error(body.detail ?? `HTTP status ${response.status}`, { cause: response });
+      const message = body.detail ?? `HTTP status ${response.status}`;
+      throw Object.assign(new Error(message, { cause: response }), { body });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
       await (pendingToken ??= promptForToken(token, Boolean(options.method)));

@@ -23,11 +23,12 @@ class _ChangeClient:
     def __init__(self, request: Request, change_id: str | None) -> None:
         self._request, self._change_id = request, change_id
 
-    async def identify_change(self, body: bytes) -> ChangeRequest:
+    async def identify_change(self, body: bytes, options: bytes = b"") -> ChangeRequest:
+        """`options` encodes the parameters that affect what `body` saves."""
         is_abandoned = partial(is_disconnected, self._request.state.stream)
         if self._change_id is None:
             return ChangeRequest(is_abandoned)
-        digest = hashlib.sha256(f"{self._change_id} {self._request.url.path} ".encode())
+        digest = hashlib.sha256(f"{self._change_id} {self._request.url.path} ".encode() + options)
         await asyncio.to_thread(digest.update, body)
         from_frame = int(self._change_id.partition("-")[0])
         return ChangeRequest(is_abandoned, digest.digest()[:16], from_frame)
