@@ -101,9 +101,9 @@ def test_oversized_block_is_refused_without_decompressing_it(declares_size):
     [
         {"score_tenths": (0,) * 32_769},
         {"contributors": ((0, 2**40),)},
-        {"excluded": ((0, ()),) * 6},
+        {"excluded": ((0, ()),) * (len(Exclusion) + 1)},
         {"receiver_runs": (6,)},
-        {"receiver_runs": (13,)},
+        {"receiver_runs": (14,), "excluded": ((Exclusion.LATE, ((1, 1),)),)},
         {"receiver_runs": (2**40,)},
         {"attachments": (b"",) * 9},
     ],

@@ -10,7 +10,9 @@ from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 MapStatus = Literal["ok", "saturated", "insufficient"]
-ExclusionReason = Literal["offline", "late", "no_measurement", "invalid", "quarantined"]
+ExclusionReason = Literal[
+    "offline", "late", "no_measurement", "invalid", "quarantined", "radio_silent", "unproven_time"
+]
 STATUS_NAMES = {status: cast(MapStatus, status.name.lower()) for status in Status}
 REASON_NAMES = {reason: cast(ExclusionReason, reason.name.lower()) for reason in Exclusion}
 
@@ -75,6 +77,8 @@ class RecoveredMap(OccupancyMap, frozen=True, gc=False):
     """The map of an `insufficient` frame. The record at `log_frame` holds it, and has `hash`."""
 
     log_frame: int
+    unproven_contributors: Ranges = ()
+    """Those whose radios may have labelled the measurement with a frame that had not begun."""
 
 
 class RecoveredMapPage(Struct):

@@ -119,6 +119,7 @@ class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
     hash: str | None = None
     record: bytes | None = None
     recovered: "list[_MapLine] | None" = None
+    unproven_contributors: Ranges | None = None
 
 
 class _RawRecord(msgspec.Struct):
@@ -185,6 +186,7 @@ def _describe_map(band: Band, record: MapRecord) -> _MapLine:
         record.contributors,
         {REASON_NAMES[reason]: ranges for reason, ranges in record.excluded},
         recovered=[_describe_map(band, item) for item in record.recovered] or None,
+        unproven_contributors=record.unproven_contributors or None,
     )
 
 

@@ -44,12 +44,17 @@ class Exclusion(IntEnum):
     OFFLINE = 0
     LATE = 1
     NO_MEASUREMENT = 2
+    """The radio skipped the frame, or had its measurement refused."""
     INVALID = 3
     QUARANTINED = 4
+    RADIO_SILENT = 5
+    """Nothing had arrived from the radio when the receiver was asked. It may arrive later."""
+    UNPROVEN_TIME = 6
+    """The receiver cannot prove that the measurement arrived after its frame had begun."""
 
 
 _CONTRIBUTOR, _OUTSIDE_ROSTER, _STATE_COUNT = 6, 7, 8
-"""A run's state is one of the first two, or an `Exclusion`."""
+"""A run's state is one of the first two, or a lower `Exclusion`."""
 
 
 class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -76,7 +81,8 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Maps of earlier `insufficient` frames. Each frame has at most one in the whole log."""
     receiver_runs: Annotated[tuple[int, ...], Meta(max_length=MAX_RECEIVER_COUNT)] = ()
     """Only in the encoding, where it replaces `contributors` and `excluded`: one integer,
-    8 * length + state, for each run of ids with the same state, from id 0."""
+    8 * length + state, for each run of ids with the same state, from id 0. A reason that has no
+    state stays in `excluded`, and the runs treat its receivers as outside the roster."""
     levels: Annotated[bytes, Meta(max_length=65_536)] = b""
     """An encoded `LevelReport` about earlier frames. Only gateways interpret it."""
     checkpoint: Annotated[bytes, Meta(max_length=65_536)] = b""
@@ -90,6 +96,8 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     `unrecovered` is not empty, except in the records of release 0.3.0 and earlier."""
     unrecovered_page: _FrameRanges = ()
     """Consecutive ranges from within a merged one. No frame between them can get a map."""
+    unproven_contributors: _Ranges = ()
+    """The contributors whose time labels were unproven. Only a recovered map has any."""
 
     @property
     def end_frame(self) -> int:
@@ -109,7 +117,7 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 _Excluded = tuple[tuple[Exclusion, Ranges], ...]
-_REASONS = tuple(Exclusion)
+_RUN_REASONS = tuple(Exclusion)[:_CONTRIBUTOR]
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(MapRecord)
 
@@ -142,7 +150,8 @@ def _pack_receivers(record: MapRecord) -> MapRecord:
     if not record.excluded:
         return record
     runs = _convert_to_runs(record.contributors, record.excluded)
-    return replace(record, contributors=(), excluded=(), receiver_runs=runs)
+    others = tuple(item for item in record.excluded if item[0] not in _RUN_REASONS)
+    return replace(record, contributors=(), excluded=others, receiver_runs=runs)
 
 
 def _unpack_receivers(record: MapRecord) -> MapRecord:
@@ -153,11 +162,15 @@ def _unpack_receivers(record: MapRecord) -> MapRecord:
     if not record.receiver_runs:
         return record
     contributors, excluded = _convert_from_runs(record.receiver_runs)
+    if record.excluded:
+        if any(reason in _RUN_REASONS for reason, _ in record.excluded):
+            raise ProtocolError("malformed record: `excluded` has a reason of `receiver_runs`")
+        excluded += record.excluded
     return replace(record, contributors=contributors, excluded=excluded, receiver_runs=())
 
 
 def _convert_to_runs(contributors: Ranges, excluded: _Excluded) -> tuple[int, ...]:
-    groups = (_CONTRIBUTOR, contributors), *excluded
+    groups = (_CONTRIBUTOR, contributors), *(item for item in excluded if item[0] in _RUN_REASONS)
     runs, next_id = [], 0
     for first, last, state in sorted((*item, state) for state, ranges in groups for item in ranges):
         if first < next_id:
@@ -176,9 +189,9 @@ def _convert_from_runs(runs: tuple[int, ...]) -> tuple[Ranges, _Excluded]:
     for run in runs:
         first, next_id = next_id, next_id + run // _STATE_COUNT
         groups[run % _STATE_COUNT].append((first, next_id - 1))
-    if min(runs) < _STATE_COUNT or next_id > MAX_RECEIVER_COUNT or groups[len(_REASONS)]:
-        raise ProtocolError("malformed record: `receiver_runs` has an invalid length or state")
-    excluded = [(reason, tuple(groups[reason])) for reason in _REASONS if groups[reason]]
+    if min(runs) < _STATE_COUNT or next_id > MAX_RECEIVER_COUNT:
+        raise ProtocolError("malformed record: `receiver_runs` has an invalid length")
+    excluded = [(reason, tuple(groups[reason])) for reason in _RUN_REASONS if groups[reason]]
     return tuple(groups[_CONTRIBUTOR]), tuple(excluded)
 
 

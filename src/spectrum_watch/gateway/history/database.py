@@ -1,4 +1,4 @@
-"""The index file (version 6): one SQLite database, which can be deleted at any time.
+"""The index file (version 7): one SQLite database, which can be deleted at any time.
 
 Invariant: its contents are a function of the log before `Position.end_frame`.
 """
@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.checksums import find_damage, install_trigge
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 FILE_NAME = "index.sqlite3"
 MAX_LAG_MS = 2000
 

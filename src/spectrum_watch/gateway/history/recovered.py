@@ -128,7 +128,11 @@ def _decode_row(data: bytes, log_hash: bytes, log_frame: int) -> SavedMap:
 def _describe_recovered(band: Band, item: SavedMap) -> api.RecoveredMap:
     assert item.log_frame is not None
     (occupancy_map,) = describe_maps(band, SavedMap(item.record, item.hash))
-    return api.RecoveredMap(**asdict(occupancy_map), log_frame=item.log_frame)
+    return api.RecoveredMap(
+        **asdict(occupancy_map),
+        log_frame=item.log_frame,
+        unproven_contributors=item.record.unproven_contributors,
+    )
 
 
 def _clip_record(record: MapRecord, frames: range) -> range:
