@@ -5,8 +5,8 @@ import sys
 import time
 from contextlib import ExitStack
 
-from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster
+from spectrum_watch.simulation.harness import connect_subscriber
 from tests.ports import reserve_ports
 
 COMMAND = [sys.executable, "-m", "spectrum_watch"]
@@ -57,10 +57,7 @@ class LiveCluster:
             stack.callback(stop_command, self.supervisor)
             self.radios = start_command("simulate", self.directory, "--scenario", self._scenario)
             stack.callback(stop_command, self.radios)
-            authority = self.cluster.authority_path if self.cluster.configuration.tls else None
-            self.subscriber = stack.enter_context(
-                Subscriber(self.urls, authority_path=authority, retry_timeout_s=120)
-            )
+            self.subscriber = stack.enter_context(connect_subscriber(self.cluster, 120))
             self.wait_for_contributors(RECEIVER_COUNT)
             self._stack = stack.pop_all()
         return self

@@ -3,7 +3,6 @@
 import ipaddress
 import math
 import os
-from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
@@ -14,6 +13,7 @@ import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from spectrum_watch.errors import InputError
+from spectrum_watch.tokens import read_token_file
 
 MAX_RECEIVER_COUNT = 16_384
 MAX_FRAMES_PER_TICK = 32
@@ -254,26 +254,19 @@ class Cluster:
         return self.directory / "tokens" / access
 
     def read_tokens(self, access: Literal["read", "admin"]) -> dict[str, str]:
-        """Return each token in this copy of the directory, with the `#` comment on its line."""
-        path = self.get_token_path(access)
-        try:
-            data = path.read_bytes()
-            errors = "strict" if data.startswith((BOM_UTF16_LE, BOM_UTF16_BE)) else "replace"
-            lines = data.decode("utf-8-sig", errors).splitlines()
-        except FileNotFoundError:
-            return {}
-        except UnicodeDecodeError as error:
-            raise InputError(f"{path}: {error}") from None
-        entries = (line.partition("#") for line in lines)
-        return {
-            token.strip(): comment.strip()
-            for token, _, comment in entries
-            if token.strip() and "\N{REPLACEMENT CHARACTER}" not in token
-        }
+        """Return each valid token in this copy of the directory, with its name."""
+        return read_token_file(self.get_token_path(access)).names
+
+    def list_token_problems(self) -> list[str]:
+        paths = self.get_token_path("read"), self.get_token_path("admin")
+        return [problem for path in paths for problem in read_token_file(path).problems]
 
     def read_token(self, access: Literal["read", "admin"]) -> str | None:
-        """Return a token for a client."""
-        return next(iter(self.read_tokens(access)), None)
+        """Return a token for a client. Raise if it needs one, and the file has only bad ones."""
+        names, problems = read_token_file(self.get_token_path(access))
+        if problems and not names and (self.configuration.tls or access == "admin"):
+            raise InputError(problems[0])
+        return next(iter(names), None)
 
     def get_api_urls(self) -> list[str]:
         scheme = "https" if self.configuration.tls else "http"

@@ -12,7 +12,7 @@ from spectrum_watch.cli.export import save_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.records import Status
 from tests.formats.bundles import create_bundle
-from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MemoryLog, MockCluster
+from tests.gateway.mock_cluster import ADMIN_TOKEN, BAND, FIRST_FRAME, MemoryLog, MockCluster
 from tests.live_cluster import wait_until
 
 FRAME_COUNT = 3000
@@ -48,7 +48,7 @@ def mock(tmp_path_factory):
 @pytest.fixture
 def run(mock):
     def run_command(*arguments, is_connected=True):
-        connection = ["--url", mock.urls[0], "--token", "admin-token"] * is_connected
+        connection = ["--url", mock.urls[0], "--token", ADMIN_TOKEN] * is_connected
         texts = [str(argument) for argument in (*arguments, *connection)]
         result = CliRunner().invoke(create_app(), texts, catch_exceptions=False)
         assert result.exit_code == 0, result.output

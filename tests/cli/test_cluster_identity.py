@@ -3,7 +3,7 @@ import pytest
 
 from spectrum_watch.cli.options import create_subscriber
 from spectrum_watch.errors import InputError
-from tests.gateway.mock_cluster import MockCluster
+from tests.gateway.mock_cluster import ADMIN_TOKEN, MockCluster
 
 
 @pytest.mark.parametrize(
@@ -18,6 +18,6 @@ def test_directory_of_another_cluster_on_the_same_ports_is_refused(tmp_path, met
         (tmp_path / "archive/cluster.toml").write_bytes(msgspec.toml.encode(other))
         with (
             pytest.raises(InputError, match="another cluster"),
-            create_subscriber(tmp_path / "archive", None, "admin-token", None) as subscriber,
+            create_subscriber(tmp_path / "archive", None, ADMIN_TOKEN, None) as subscriber,
         ):
             subscriber.open_response(method, path)

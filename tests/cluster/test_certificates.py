@@ -1,12 +1,16 @@
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
+import msgspec
+import pytest
 from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.cluster.provisioning import add_receiver
-from spectrum_watch.configuration import Cluster, Role
+from spectrum_watch.cluster.packaging import write_package
+from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.configuration import Cluster, Endpoint, Role
+from spectrum_watch.errors import InputError
 from tests.live_cluster import run_command
 from tests.peers import create_tiny_cluster
 
@@ -52,3 +56,27 @@ def test_certify_fails_under_an_expiring_authority(tmp_path, monkeypatch):
         assert result.returncode == 2
         assert "the authority expires" in result.stderr
         assert "is current" not in result.stdout
+
+
+@pytest.mark.parametrize("tls", [False, True])
+@pytest.mark.parametrize("holder_count", [1, 4, 6])
+def test_changed_number_of_holders_is_not_certified_or_packaged(tmp_path, tls, holder_count):
+    layout = Layout([(0, 0, "north")] * 32, base_port=20_000, tls=tls)
+    configuration = create_cluster(tmp_path, layout).configuration
+    holders = (*configuration.holders, Endpoint("127.0.0.1", 19_999))[:holder_count]
+    edited = Cluster(tmp_path, msgspec.structs.replace(configuration, holders=holders))
+    expected_files = {path: path.read_bytes() for path in tmp_path.glob("tls/*")}
+    message = f"lists {holder_count} holders, but .*holder-0.pem was issued for 5"
+    with pytest.raises(InputError, match=message):
+        certificates.issue_certificates(edited)
+    with pytest.raises(InputError, match=message):
+        write_package(edited, configuration.list_nodes(Role.COORDINATOR), tmp_path / "server.tar")
+    assert {path: path.read_bytes() for path in tmp_path.glob("tls/*")} == expected_files
+    for path in tmp_path.glob("tls/authority.*"):
+        path.unlink()
+    with pytest.raises(InputError, match=message):
+        certificates.issue_certificates(edited)
+    for path in tmp_path.glob("tls/holder-*.pem"):
+        path.unlink()
+    issued = certificates.issue_certificates(edited)
+    assert sum(node.role is Role.HOLDER for node in issued) == holder_count

@@ -92,23 +92,6 @@ def test_ports_avoid_the_ephemeral_range(
     assert ("ip_local_reserved_ports" in caplog.text) == (ephemeral_range == "1024\t65535")
 
 
-def test_client_token_skips_comments(cluster):
-    text = "# Revoked: old\n\nfirst  # The analysts.\nsecond\n"
-    cluster.get_token_path("read").write_text(text, encoding="utf-8-sig")
-    assert cluster.read_token("read") == "first"
-
-
-def test_latin_1_byte_in_a_token_file_affects_only_its_own_token(cluster):
-    cluster.get_token_path("read").write_text("first # Büro\né\nsecond\n", encoding="latin-1")
-    assert list(cluster.read_tokens("read")) == ["first", "second"]
-
-
-def test_token_file_in_another_encoding_is_named(cluster):
-    cluster.get_token_path("read").write_text("token", encoding="utf-16")
-    with pytest.raises(InputError, match="tokens/read: 'utf-8' codec"):
-        cluster.read_token("read")
-
-
 def test_ipv6_gateway_has_a_valid_url(tmp_path):
     cluster = create_cluster(tmp_path, Layout(LOCATIONS, BAND, hosts=["::1"], base_port=20_000))
     assert cluster.get_api_urls()[0] == "http://[::1]:20000"

@@ -4,7 +4,7 @@ from contextlib import contextmanager
 
 import httpx
 
-from tests.gateway.mock_cluster import wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, wait_until
 
 
 def refuse_request(route):
@@ -29,7 +29,7 @@ def load_licence(mock):
     httpx.put(
         f"{mock.urls[0]}/v1/licences",
         content="id,low MHz,high MHz\nL1,100,101",
-        headers={"authorization": "Bearer admin-token"},
+        headers={"authorization": f"Bearer {ADMIN_TOKEN}"},
         trust_env=False,
         timeout=30,
     ).raise_for_status()

@@ -23,7 +23,7 @@ from spectrum_watch.configuration import (
     Role,
 )
 from spectrum_watch.gateway.history.changes import decode_attachment
-from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus
+from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
     EndQuery,
@@ -46,6 +46,7 @@ from spectrum_watch.transport.server import Server
 FIRST_FRAME = 179_938_080_017
 RECEIVER_COUNT = 40
 BAND = Band(start_hz=100e6, width_hz=64e6, channel_count=64, projection_count=16)
+READ_TOKEN, ADMIN_TOKEN = "read-token-0123456789abc", "admin-token-0123456789abc"
 GATEWAY_PROGRAM = """
 import sys, pathlib
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -188,7 +189,7 @@ class MockPeer(StateMachine):
                 unix_time=time.time(),
             )
             if self.role is Role.COORDINATOR:
-                problems, counters = {3: "disk full"}, {"receiver_refusals": 2}
+                problems, counters = {3: "disk full"}, {"coordinator_elections": 1}
                 status = CoordinatorStatus(
                     True,
                     [0],
@@ -199,6 +200,7 @@ class MockPeer(StateMachine):
                     slow_aggregators=[0],
                     round_trips_ms={5: 20, 6: 140, 7: 30},
                     late_shares={6: 0.25, 7: 0.05},
+                    fleet_counters={"receiver-3": ProcessCounters(1, {"refusals": 2})},
                 )
             for peer in self.peers:
                 self.send(peer, status)
@@ -222,8 +224,8 @@ class MockCluster:
             issue_certificates(self.cluster, [])
             self._context = ssl.create_default_context(cafile=self.cluster.authority_path)
         (directory / "tokens").mkdir()
-        for access in ("read", "admin"):
-            self.cluster.get_token_path(access).write_text(f"# revoked\n{access}-token  # note\n")
+        for access, token in ("read", READ_TOKEN), ("admin", ADMIN_TOKEN):
+            self.cluster.get_token_path(access).write_text(f"# revoked\n{token}  # note\n")
         self.urls = self.cluster.get_api_urls()
         self.log = MemoryLog(configuration)
         self.gateways = {}
@@ -260,7 +262,8 @@ class MockCluster:
         assert self.gateways[number].poll() is None
         try:
             url = f"{self.urls[number]}/v1/status"
-            status = httpx.get(url, trust_env=False, verify=self._context).json()
+            headers = {"authorization": f"Bearer {READ_TOKEN}"}
+            status = httpx.get(url, headers=headers, trust_env=False, verify=self._context).json()
         except httpx.TransportError:
             return False
         return status["serving"] and status["active_coordinator"] == 0

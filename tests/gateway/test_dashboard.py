@@ -14,7 +14,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.protocol.records import Status
 from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request, stop_clock
-from tests.gateway.mock_cluster import MockCluster, wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster, wait_until
 
 BAND = Band()
 FIRST_FRAME = BAND.get_frame(time.time() - 7200)
@@ -192,7 +192,7 @@ def test_fleet(page):
 def test_token_entry_and_download(page, tmp_path):
     page.set_extra_http_headers({"x-forwarded-for": "127.0.0.1"})  # A proxied read needs a token.
     page.goto("/#export?from=-1d")
-    for token in ("wrong", "read-token"):
+    for token in ("wrong", READ_TOKEN):
         expect(page.get_by_text("refused that token")).to_be_visible(visible=token != "wrong")
         enter_token(page, token)
     with page.expect_download() as download:
@@ -204,7 +204,7 @@ def test_token_entry_and_download(page, tmp_path):
 def test_sign_out_forgets_the_token(page):
     page.set_extra_http_headers({"x-forwarded-for": "127.0.0.1"})
     page.goto("/#fleet")
-    enter_token(page, "read-token")
+    enter_token(page, READ_TOKEN)
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
     expect(page.locator("main")).to_be_empty()
@@ -281,9 +281,9 @@ def test_fleet_refresh_keeps_the_focus_and_the_row_under_the_pointer(page, mock)
 def test_quarantine_asks_for_an_admin_token(page, mock):
     page.goto("/#fleet?receiver=7")
     page.get_by_role("button", name="Quarantine").click()
-    enter_token(page, "read-token")
+    enter_token(page, READ_TOKEN)
     expect(page.get_by_text("refused that token")).to_be_visible()
-    enter_token(page, "admin-token")
+    enter_token(page, ADMIN_TOKEN)
     expect(page.locator("main")).to_contain_text("Saved.")
     assert mock.coordinator.changes[-1].receiver_ids == (7,)
 
@@ -294,7 +294,7 @@ def test_licences_are_checked_loaded_searched_and_saved_as_text(page):
     file = {"name": "licences.csv", "mimeType": "text/csv", "buffer": text.encode()}
     page.get_by_label("CSV file").set_input_files(file)
     page.get_by_role("button", name="Check").click()
-    enter_token(page, "admin-token")
+    enter_token(page, ADMIN_TOKEN)
     expect(page.locator("main")).to_contain_text("Nothing was saved.Ignored columns: site")
     page.get_by_role("button", name="Replace all licences").click()
     expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
@@ -323,7 +323,7 @@ def test_ongoing_incident_is_listed_and_acknowledged(page, mock):
     expect(page.locator("main")).to_contain_text("no levels are saved")
     page.get_by_label("Note").fill(HOLDER)
     page.get_by_role("button", name="Acknowledge").click()
-    enter_token(page, "admin-token")
+    enter_token(page, ADMIN_TOKEN)
     expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
     expect(page.get_by_role("row", name="976.807")).to_contain_text("acknowledged")
 

@@ -5,7 +5,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, refuse_request
-from tests.gateway.mock_cluster import MockCluster, wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, MockCluster, wait_until
 
 DURATION_LABEL = "Suppress its channels for"
 
@@ -31,7 +31,7 @@ def view_urls(mock):
 
 @pytest.fixture(autouse=True)
 def store_admin_token(page):
-    page.add_init_script("sessionStorage.setItem('spectrum-watch-token', 'admin-token')")
+    page.add_init_script(f"sessionStorage.setItem('spectrum-watch-token', '{ADMIN_TOKEN}')")
 
 
 def lose_response(route):
@@ -204,7 +204,7 @@ def test_repeat_of_a_saved_and_undone_action_is_not_called_saved(
 ):
     def lose_response_and_undo(route):
         lose_response(route)
-        headers = {"authorization": "Bearer admin-token"}
+        headers = {"authorization": f"Bearer {ADMIN_TOKEN}"}
         assert page.request.post(route.request.url, data=opposite, headers=headers).ok
 
     change_count = len(mock.coordinator.changes)

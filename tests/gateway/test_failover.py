@@ -9,7 +9,7 @@ import pytest
 from spectrum_watch.api import CHANGE_ID_HEADER
 from spectrum_watch.gateway.tail import TAIL_RECORD_COUNT
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, FIRST_FRAME, READ_TOKEN, MockCluster, wait_until
 from tests.gateway.test_http import ADMIN, LICENCES, create_client, list_children
 
 
@@ -78,7 +78,7 @@ def test_revoked_token_loses_its_stream(mock, client):
         headers = {"host": "example.org", "authorization": f"Bearer {token}"}
         return client.stream("GET", "/v1/maps/stream", headers=headers)
 
-    with open_stream("read-token") as revoked, open_stream("admin-token") as retained:
+    with open_stream(READ_TOKEN) as revoked, open_stream(ADMIN_TOKEN) as retained:
         mock.cluster.get_token_path("read").write_text("")
         with pytest.raises((httpx.RemoteProtocolError, httpx.ReadError)):
             next(revoked.iter_lines())

@@ -17,11 +17,18 @@ from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.gateway.problems import describe_map_age
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until
+from tests.gateway.mock_cluster import (
+    ADMIN_TOKEN,
+    BAND,
+    FIRST_FRAME,
+    READ_TOKEN,
+    MockCluster,
+    wait_until,
+)
 from tests.live_cluster import run_command
 
-ADMIN = {"authorization": "Bearer admin-token"}
-READ = {"authorization": "Bearer read-token"}
+ADMIN = {"authorization": f"Bearer {ADMIN_TOKEN}"}
+READ = {"authorization": f"Bearer {READ_TOKEN}"}
 LICENCES = "id;holder;low (MHz);high (MHz)\r\nL1;Müller;105;106\r\n".encode("utf-8-sig")
 END_FRAME = FIRST_FRAME + 6000
 
@@ -154,7 +161,7 @@ def test_status_fleet_and_metrics_describe_the_cluster(client):
     }
     assert samples["spectrum_watch_quorum_margin",] == 14
     assert samples["spectrum_watch_events_total", "commits", "holder-2"] == 7
-    assert samples["spectrum_watch_events_total", "receiver_refusals", "coordinator-0"] == 2
+    assert samples["spectrum_watch_events_total", "receiver_refusals", "receiver-3"] == 2
     assert samples["spectrum_watch_aggregator_slow", "0"] == 1
     assert samples["spectrum_watch_receiver_late_ratio", "6"] == 0.25
     assert samples["spectrum_watch_region_round_trip_seconds", "north"] == 0.03

@@ -9,7 +9,13 @@ from spectrum_watch.api import Licence
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.licences import PART_BYTES, LicenceQuery, read_licences
-from tests.gateway.mock_cluster import MemoryLog, MockCluster, create_configuration, wait_until
+from tests.gateway.mock_cluster import (
+    ADMIN_TOKEN,
+    MemoryLog,
+    MockCluster,
+    create_configuration,
+    wait_until,
+)
 from tests.gateway.test_history import build_index
 
 HEADER = "id,holder,frequency (Hz),site\n"
@@ -18,7 +24,7 @@ HEADER = "id,holder,frequency (Hz),site\n"
 def test_large_table_is_saved_in_parts_searched_and_cleared(tmp_path):
     rows = (f"L{n},Holder {n**5 % 999_983},{101_000_000 + 100 * n},x\n" for n in range(30_000))
     options = {
-        "headers": {"authorization": "Bearer admin-token"},
+        "headers": {"authorization": f"Bearer {ADMIN_TOKEN}"},
         "trust_env": False,
         "timeout": 60,
     }

@@ -15,7 +15,14 @@ import pytest
 
 from spectrum_watch.gateway.listener import CLIENTS_PER_RELAY, MAX_DIRECT_CLIENT_COUNT
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, wait_until
+from tests.gateway.mock_cluster import (
+    ADMIN_TOKEN,
+    BAND,
+    FIRST_FRAME,
+    READ_TOKEN,
+    MockCluster,
+    wait_until,
+)
 
 
 class BusyGateway:
@@ -28,6 +35,7 @@ class BusyGateway:
             self.context = ssl.create_default_context(cafile=mock.cluster.authority_path)
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=0)
         options = {"trust_env": False, "timeout": 30, "verify": self.context or True}
+        options["headers"] = {"authorization": f"Bearer {READ_TOKEN}"}
         self.client = httpx.Client(base_url=mock.urls[0], limits=limits, **options)
         stack.enter_context(self.client)
         self.direct_streams = [self.open_stream() for _ in range(MAX_DIRECT_CLIENT_COUNT)]
@@ -44,7 +52,9 @@ class BusyGateway:
         connection = self.open_socket()
         if self.context:
             connection = self.context.wrap_socket(connection, server_hostname="127.0.0.1")
-        connection.sendall(head + b"\r\nHost: localhost\r\n\r\n")
+        connection.sendall(
+            head + f"\r\nAuthorization: Bearer {READ_TOKEN}\r\nHost: localhost\r\n\r\n".encode()
+        )
         return self._stack.enter_context(connection)
 
     def count_subscribers(self):
@@ -94,12 +104,15 @@ def test_streams_that_stop_reading_resume_exactly(gateway):
 
 def test_requests_are_authorized_and_complete(gateway):
     client = gateway.client
-    assert client.get("/v1/status", headers={"host": "example.org"}).status_code == 401
+    assert (
+        client.get("/v1/status", headers={"host": "example.org", "authorization": ""}).status_code
+        == 401
+    )
     wait_until(lambda: client.get("/v1/status").json()["last_indexed_frame"])
     export = client.get(f"/v1/exports/csv?to_frame={FIRST_FRAME + 20_000}")
     assert len(export.text.splitlines()) == 20_001
     rows = "".join(f"L{number},{'x' * 200},1,2\n" for number in range(10_000))
-    headers = {"authorization": "Bearer admin-token"}
+    headers = {"authorization": f"Bearer {ADMIN_TOKEN}"}
     body = "id,holder,low (MHz),high (MHz)\n" + rows
     response = client.put("/v1/licences?dry_run=1", content=body, headers=headers)
     assert response.json()["licence_count"] == 10_000

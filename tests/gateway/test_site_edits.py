@@ -16,6 +16,7 @@ from spectrum_watch.gateway.history.database import compress, open_snapshot
 from spectrum_watch.gateway.history.site_history import SiteChange, SiteHistory
 from spectrum_watch.gateway.history.sites import read_site_history
 from tests.gateway.mock_cluster import (
+    ADMIN_TOKEN,
     FIRST_FRAME,
     MemoryLog,
     MockCluster,
@@ -96,7 +97,7 @@ def test_bundle_has_the_sites_of_its_last_frame_and_verifies_against_the_service
             mock.log.append(attachments=[encode_attachment(site_list=site_list)])
         mock.start_gateways(0)
         path = tmp_path / "a.evidence.jsonl"
-        with Subscriber(mock.urls[:1], token="admin-token") as subscriber:
+        with Subscriber(mock.urls[:1], token=ADMIN_TOKEN) as subscriber:
             for frame, expected in enumerate((sites, moved), FIRST_FRAME):
                 interval = {"from_frame": frame, "to_frame": frame + 1}
                 path.write_bytes(

@@ -13,6 +13,7 @@ from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.listener import Listener
 from spectrum_watch.gateway.problems import (
     describe_first_frame,
+    describe_latency,
     describe_receiver_problems,
 )
 from spectrum_watch.gateway.status import build_status, estimate_growth
@@ -152,3 +153,22 @@ def test_first_frame_in_the_future_is_reported(tmp_path):
     configuration = create_tiny_cluster(tmp_path).configuration
     assert describe_first_frame(configuration, time.time()) is None
     assert "wrong clock" in describe_first_frame(configuration, time.time() - 3600)
+
+
+@pytest.mark.parametrize(("late_count", "is_reported"), [(9, False), (10, True), (1000, True)])
+def test_p99_over_the_latency_budget_is_a_problem(tmp_path, late_count, is_reported):
+    gateway = Gateway(create_tiny_cluster(tmp_path), GATEWAY)
+    gateway.log.latencies_ms.extend([2900] * late_count + [200] * (1000 - late_count))
+    problems = build_status(gateway, 0).problems
+    assert any("budget of 200 ms: p99 is 2,900 ms" in text for text in problems) == is_reported
+    gateway.log.latencies_ms.extend([200] * 1000)
+    assert not any("budget" in text for text in build_status(gateway, 0).problems)
+
+
+@pytest.mark.parametrize(("delay_s", "is_reported"), [(0.19, False), (0.21, True), (1.4, True)])
+def test_overdue_map_is_a_problem_before_it_has_a_latency(tmp_path, delay_s, is_reported):
+    cluster = create_tiny_cluster(tmp_path)
+    configuration, status = cluster.configuration, build_status(Gateway(cluster, GATEWAY), 0)
+    status.last_saved_frame = configuration.first_frame
+    unix_time = configuration.band.get_start_time(configuration.first_frame + 2) + delay_s
+    assert bool(describe_latency(configuration, status, unix_time)) == is_reported

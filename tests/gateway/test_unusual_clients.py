@@ -14,7 +14,7 @@ from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.listener import MAX_DIRECT_CLIENT_COUNT
 from spectrum_watch.gateway.replay import ReplayCache
-from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, FIRST_FRAME, MockCluster, wait_until
 
 
 @pytest.fixture
@@ -70,8 +70,8 @@ def test_abandoned_upload_logs_no_traceback(tmp_path, capfd):
         mock.start_gateways(0)
         with open_connection(mock) as client:
             client.sendall(
-                b"POST /v1/roster HTTP/1.1\r\nAuthorization: Bearer admin-token\r\n"
-                b"Host: localhost\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n"
+                f"POST /v1/roster HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n".encode()
+                + b"Host: localhost\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n"
             )
             assert b"100 Continue" in client.recv(100)
         mock.gateways[0].terminate()

@@ -160,6 +160,26 @@ def test_nodes_that_disagree_on_a_fixed_key_refuse_each_other(cluster, start_ser
     assert listener.events == dialer.events == []
 
 
+@pytest.mark.parametrize(
+    "name", ["coordinators", "holders", "gateways", "aggregators", "receivers"]
+)
+@pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
+def test_other_node_list_is_reported_while_the_link_is_open(cluster, start_server, node, name):
+    *endpoints, last = getattr(cluster.configuration, name)
+    edit = {name: (*endpoints, replace(last, host="127.0.0.9"))}
+    edited = Cluster(cluster.directory, replace(cluster.configuration, **edit))
+    listener = start_server(cluster).machine
+    dialer = Server(edited, node, Recorder(), dial=[AGGREGATOR])
+    with run_in_thread(dialer):
+        wait_until(lambda: listener.events and dialer.machine.events)
+        problems = listener.node_list_problems + dialer.machine.node_list_problems
+    is_compared = name == "aggregators" if node == RECEIVER else name != "receivers"
+    assert len(problems) == is_compared
+    for text in problems:
+        assert f"list of {name}" in text and str(node) in text and str(AGGREGATOR) in text
+    wait_until(lambda: not listener.node_list_problems)
+
+
 @pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
 def test_aggregator_refuses_a_node_with_another_number_of_holders(cluster, start_server, node):
     configuration = replace(cluster.configuration, holders=cluster.configuration.holders[:1])

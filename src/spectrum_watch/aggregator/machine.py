@@ -161,7 +161,8 @@ class Aggregator(StateMachine):
     def _handle_health(self, peer: NodeId, health: Health, now: float) -> None:
         if health.unix_time is not None:
             self._clocks.add_reading(peer, ClockReading(health.unix_time), now)
-        health = replace(health, package_version=self.peer_versions.get(peer, ""), unix_time=None)
+        version, instance = self.peer_versions.get(peer, ""), self.peer_instances.get(peer, 0)
+        health = replace(health, package_version=version, instance=instance, unix_time=None)
         if (link := self._links.get(peer.number)) is None:
             link = self._links[peer.number] = _ReceiverLink(peer, health, self._table.next_id)
         elif link.health == health:
@@ -318,7 +319,7 @@ class Aggregator(StateMachine):
             encode_bitmap(stalled),
             sent_at,
             median_low(samples_s) if is_leader and samples_s and self._assigned else None,
-            min(self.peer_refusals.values(), default=None),
+            min(self.peer_refusals.values() or self.node_list_problems, default=None),
             self._get_path_delay_s() if is_leader else 0.0,
             self._clocks.compute_reading(now),
             self._contention.timeout_factor,

@@ -19,6 +19,8 @@ def is_expected_problem(problem: str, status: ClusterStatus, source: Workload) -
     if problem.startswith("the band is saturated") and status.last_saved_frame is not None:
         shape = Shape(source.scenario.projection_count, source.scenario.channel_count)
         return len(source.get_active_channels(status.last_saved_frame)) >= shape.max_support_size
+    if problem.startswith("maps miss the latency budget"):
+        return True  # Its window includes the fault. The testbed times the latest maps itself.
     return "disk is full in" in problem
 
 

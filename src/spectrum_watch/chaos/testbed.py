@@ -144,12 +144,7 @@ class Testbed:
         for family in text_string_to_metric_families(text):
             for sample in family.samples if family.name.endswith("_events") else ():
                 role, event = sample.labels["node"].split("-")[0], sample.labels["event"]
-                if role != Role.COORDINATOR:
-                    counters[f"{role}_{event}"] += int(sample.value)
-                elif event.startswith(role):
-                    counters[event] += int(sample.value)
-                else:  # Every coordinator reports the same totals of the fleet.
-                    counters[event] = max(counters[event], int(sample.value))
+                counters[f"{role}_{event.removeprefix(f'{role}_')}"] += int(sample.value)
         return counters
 
     def _list_problems(self, since: float, contributors: set[int]) -> list[str]:

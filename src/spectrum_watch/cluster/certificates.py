@@ -2,6 +2,7 @@
 
 import ipaddress
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.signatures import HOLDER_COUNT_PREFIX
+from spectrum_watch.signatures import HOLDER_COUNT_PREFIX, Signer
 
 VALIDITY = timedelta(days=3653)
 BACKDATING = timedelta(days=1)
@@ -37,6 +38,7 @@ def issue_certificates(
     only holders and gateways need one, to sign evidence. Without `renews_others`, only `replaced`
     gets certificates.
     """
+    check_holder_count(cluster)
     if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
         _create_authority(cluster)
     authority, authority_key = _load_authority(cluster)
@@ -69,6 +71,25 @@ def issue_certificates(
         write_file(path, data, private=True)
         issued.append(node)
     return issued
+
+
+def check_holder_count(cluster: Cluster) -> None:
+    """Raise if a holder's certificate states another number of holders than `cluster.toml`.
+
+    Holders refuse to start with another number, and it defines the majority that signs evidence.
+    """
+    holder_count = len(cluster.configuration.holders)
+    for path in sorted(cluster.authority_path.parent.glob(f"{Role.HOLDER}-*.pem")):
+        certified_count = None
+        with suppress(InputError):  # `certify` replaces an unreadable file.
+            certified_count = Signer(path).identity.holder_count
+        if certified_count not in (None, holder_count):
+            raise InputError(
+                f"cluster.toml lists {holder_count} holders, but {path} was issued for "
+                f"{certified_count}, and a map log's number of holders never changes; undo the "
+                f"edit. Only if no holder has run with {certified_count}, delete tls/holder-*.pem "
+                "and run `certify`"
+            )
 
 
 def check_authority_expiry(cluster: Cluster) -> None:

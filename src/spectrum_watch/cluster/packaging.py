@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from io import BytesIO
 from pathlib import Path
 
+from spectrum_watch.cluster.certificates import check_holder_count
 from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -17,6 +18,7 @@ def write_package(cluster: Cluster, nodes: Sequence[NodeId], path: Path) -> None
     """Write a tar archive, to be extracted into the cluster directory of the nodes' machine."""
     if path.exists():
         raise InputError(f"{path} already exists")
+    check_holder_count(cluster)
     content = BytesIO()
     with tarfile.open(fileobj=content, mode="w") as archive:
         for member in _list_paths(cluster, nodes):
@@ -33,6 +35,8 @@ def _list_paths(cluster: Cluster, nodes: Sequence[NodeId]) -> list[Path]:
     # Without TLS, only holders and gateways have keys, with which they sign evidence.
     paths += [path for path in tls_paths if cluster.configuration.tls or path.exists()]
     if any(node.role is Role.GATEWAY for node in nodes):
+        if problems := cluster.list_token_problems():
+            raise InputError("\n".join(problems))
         tokens = [cluster.get_token_path("read"), cluster.get_token_path("admin")]
         paths += [tokens[0].parent, *tokens, *tokens[0].parent.glob("webhook")]
     return paths

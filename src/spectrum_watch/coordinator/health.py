@@ -10,7 +10,7 @@ from spectrum_watch.coordinator.duplicates import MatrixHistory
 from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_faults
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
-from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
@@ -38,7 +38,8 @@ class FleetHealth:
         self._receivers: dict[int, Health] = {}
         """The report on the link to which each receiver is assigned, or was last."""
         self._aggregator_counters: dict[NodeId, dict[str, int]] = {}
-        self._receiver_counters: Counter[str] = Counter()
+        self._with_counters = 0
+        """The receivers that have ever reported an event."""
         self._late_counts: Counter[int] = Counter()
         self._late_shares: dict[int, float] = {}
         self._map_count = 0
@@ -85,6 +86,7 @@ class FleetHealth:
 
     def remove_aggregator(self, aggregator: NodeId) -> None:
         self._reports.pop(aggregator, None)
+        self._aggregator_counters.pop(aggregator, None)
 
     def follow_assignments(self, assignments: Mapping[NodeId, int]) -> None:
         """Describe each receiver by the link that carries its answers.
@@ -102,9 +104,8 @@ class FleetHealth:
         self._receivers[receiver_id] = health
         if receiver_id in self._connected_receivers:
             self._connected_receivers[receiver_id] = health
-        for name in health.counters.keys() | previous.counters.keys():
-            change = health.counters.get(name, 0) - previous.counters.get(name, 0)
-            self._receiver_counters[f"receiver_{name}"] += change
+        if health.counters:
+            self._with_counters |= 1 << receiver_id
         self.sending &= ~(1 << receiver_id)
         self.sending |= health.is_radio_sending << receiver_id
         if previous.idle_radio_end_frame != health.idle_radio_end_frame:
@@ -167,13 +168,23 @@ class FleetHealth:
             self._late_shares = {key: round(count / self._map_count, 3) for key, count in counts}
             self._late_counts, self._map_count = Counter(), 0
 
+    def list_counters(
+        self, connected: int, peer_instances: Mapping[NodeId, int]
+    ) -> dict[str, ProcessCounters]:
+        """Return each node's own counts. A total would fall whenever one of its nodes restarts."""
+        counters = {
+            str(aggregator): ProcessCounters(peer_instances.get(aggregator, 0), counts)
+            for aggregator, counts in self._aggregator_counters.items()
+        }
+        for receiver_id in iterate_bits(connected & self._with_counters):
+            health, name = self._receivers[receiver_id], f"{Role.RECEIVER}-{receiver_id}"
+            counters[name] = ProcessCounters(health.instance, health.counters)
+        return counters
+
     def add_reports(
         self, status: CoordinatorStatus, connected: int, peer_versions: Mapping[NodeId, str]
     ) -> CoordinatorStatus:
         """Return `status` with what the `connected` receivers and the aggregators report."""
-        counters = Counter(status.counters) + self._receiver_counters
-        for totals in self._aggregator_counters.values():
-            counters.update({f"aggregator_{name}": count for name, count in totals.items()})
         if connected != self._diagnosed:
             self._diagnose_receivers(connected)
         receivers = self._connected_receivers
@@ -193,7 +204,6 @@ class FleetHealth:
             status,
             versions=group_versions(peer_versions, self._versions),
             problems=problems,
-            counters=dict(counters),
             late_shares=self._late_shares,
             radio_faults=kinds,
             clock_offsets_ms={

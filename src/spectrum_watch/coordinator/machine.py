@@ -268,9 +268,11 @@ class Coordinator(StateMachine):
             problems={},
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
             slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
+            fleet_counters=self._health.list_counters(routing.linked, self.peer_instances),
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
+                *self.node_list_problems,
                 *filter(None, map(self._aggregator_refusals.get, routing.assignments)),
             ],
         )

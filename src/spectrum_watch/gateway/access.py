@@ -1,7 +1,6 @@
-"""Bearer tokens. Every change needs an admin token, and every read from off the host a token.
+"""Bearer tokens. A change needs an admin token, and a read any token unless it is plain and local.
 
-Token files have one token per line, and a `#` comment after a token is its name. They are read on
-each request, so removing a line revokes its token at once.
+The token files are read on each request, so removing a line revokes its token at once.
 """
 
 import hashlib
@@ -16,6 +15,7 @@ from spectrum_watch.api import CLUSTER_ID_HEADER
 from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.tokens import find_token_defect
 
 MAX_NAME_LENGTH = 100
 _PROXY_HEADERS = ("forwarded", "x-forwarded-for", "x-real-ip", "via")
@@ -47,7 +47,7 @@ async def require_read(request: Request, gateway: CurrentGateway, credentials: C
     if _is_local(request, gateway):
         return
     if credentials is None or _identify_token(gateway.cluster, credentials) is None:
-        raise _create_challenge("a read or admin")
+        raise _create_challenge("a read or admin", credentials)
     gateway.token_watcher.tokens[request.state.stream] = credentials.credentials
 
 
@@ -57,7 +57,7 @@ async def require_admin(
     _check_cluster_id(request, gateway)
     identity = _identify_token(gateway.cluster, credentials)
     if identity is None:
-        raise _create_challenge("an admin")
+        raise _create_challenge("an admin", credentials)
     if identity.access != "admin":
         raise HTTPException(403, "this request needs an admin token, not a read token")
 
@@ -71,16 +71,21 @@ TokenName = Annotated[str, Depends(get_token_name)]
 """Who sent the request. It grants nothing: the route's own dependency checks access."""
 
 
-def _create_challenge(kind: str) -> HTTPException:
+def _create_challenge(kind: str, credentials: HTTPAuthorizationCredentials | None) -> HTTPException:
     detail = f"this request needs {kind} token in the header `Authorization: Bearer TOKEN`"
+    if credentials and (defect := find_token_defect(credentials.credentials)):
+        detail += f"; a token {defect}"
     return HTTPException(401, detail, {"www-authenticate": "Bearer"})
 
 
 def _is_local(request: Request, gateway: Gateway) -> bool:
     """Return whether the request comes from a program on this host that addresses this host.
 
-    The Host header exposes a page that rebinds its own DNS name to loopback.
+    The Host header exposes a page that rebinds its own DNS name to loopback. A reverse proxy can
+    look like such a program, so no request is local in a cluster with TLS.
     """
+    if gateway.cluster.configuration.tls:
+        return False
     listener = gateway.cluster.configuration.get_endpoint(gateway.node)
     hosts = listener.host, request.client.host if request.client else "", _get_host(request)
     is_proxied = any(name in request.headers for name in _PROXY_HEADERS)

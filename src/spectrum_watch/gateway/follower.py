@@ -18,6 +18,7 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.fleet_counters import FleetCounters
 from spectrum_watch.gateway.tail import Tail
 from spectrum_watch.protocol.control import (
     Change,
@@ -104,6 +105,7 @@ class Follower(StateMachine):
         self.saved_end_frame = configuration.first_frame
         """Every earlier frame is known to be saved. Ahead of the tail while a gap is filled."""
         self.holders = [HolderView() for _ in configuration.holders]
+        self.fleet_counters = FleetCounters()
         self.results: list[tuple[int, Result]] = []
         """(request id, outcome) of finished requests. The driver clears it."""
         self._coordinators: dict[int, tuple[float, CoordinatorStatus]] = {}

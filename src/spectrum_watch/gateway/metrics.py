@@ -54,12 +54,17 @@ class ClusterCollector(Collector):
     def _collect_events(self, now: float) -> Metric:
         follower = self._gateway.log.follower
         counters: dict[str, dict[str, int]] = {str(self._gateway.node): follower.counters}
-        for number, coordinator in follower.get_coordinators(now).items():
+        coordinators = follower.get_coordinators(now)
+        for number, coordinator in coordinators.items():
             counters[f"coordinator-{number}"] = coordinator.counters
+        follower.fleet_counters.merge_statuses(coordinators.values())
+        for name, process in follower.fleet_counters.processes.items():
+            role = name.partition("-")[0]
+            counters[name] = {f"{role}_{event}": count for event, count in process.counts.items()}
         for number, holder in enumerate(follower.holders):
             if holder.status is not None and holder.is_reachable(now):
                 counters[f"holder-{number}"] = holder.status.counters
-        description = "Events since the node started. Coordinators also total their fleet's."
+        description = "Events since the node started."
         family = CounterMetricFamily(PREFIX + "events", description, labels=["node", "event"])
         for node, events in counters.items():
             for event, count in events.items():

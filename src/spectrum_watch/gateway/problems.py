@@ -27,6 +27,9 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
         *list_log_problems(follower.holders, now, unix_time, gateway.log.list_blocked_holders(now)),
         *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
         *follower.get_fleet_status(now).refusals,
+        *follower.node_list_problems,
+        *(f"{node}: {problem}" for problem in gateway.cluster.list_token_problems()),
+        describe_latency(configuration, status, unix_time),
     ]
     problems += [
         f"holder-{number} is {lag_s:.0f} s behind the log; check its link to the coordinator"
@@ -50,6 +53,25 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     if gateway.index.problem or index_lag > MAX_INDEX_LAG:
         problems.append(f"{node}: {gateway.index.problem or 'the index is catching up'}")
     return list(filter(None, problems))
+
+
+def describe_latency(
+    configuration: Configuration, status: api.ClusterStatus, unix_time: float
+) -> str | None:
+    """Return a problem if over 1% of the recent records missed the budget, or the next one has."""
+    budget_ms = configuration.timing.latency_budget_ms
+    prefix = f"maps miss the latency budget of {budget_ms:g} ms"
+    if (latency := status.latency) and latency.p99_ms > budget_ms:
+        return (
+            f"{prefix}: p99 is {latency.p99_ms:,.0f} ms and p50 {latency.p50_ms:,.0f} ms over the "
+            f"last {latency.sample_count:,} records at this gateway"
+        )
+    frame = status.last_saved_frame
+    if frame is not None and get_stale_age(configuration, frame, unix_time) is None:
+        delay_ms = 1000 * (unix_time - configuration.band.get_start_time(frame + 2))
+        if delay_ms > budget_ms:
+            return f"{prefix}: the first frame without a map ended {delay_ms:,.0f} ms ago"
+    return None
 
 
 def describe_first_frame(configuration: Configuration, unix_time: float) -> str | None:

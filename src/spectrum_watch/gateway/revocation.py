@@ -1,11 +1,9 @@
 """Ends the streams and downloads of a token that has been removed from the token files."""
 
 import asyncio
-from contextlib import suppress
 from weakref import WeakKeyDictionary
 
 from spectrum_watch.configuration import Cluster
-from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.connection import Stream
 
 CHECK_INTERVAL_S = 0.25
@@ -24,10 +22,7 @@ class TokenWatcher:
                 self._abort_revoked()
 
     def _abort_revoked(self) -> None:
-        accepted: set[str] = set()
-        for access in ("admin", "read"):
-            with suppress(InputError, OSError):  # An unreadable file authorizes nothing.
-                accepted.update(self._cluster.read_tokens(access))
+        accepted = self._cluster.read_tokens("admin") | self._cluster.read_tokens("read")
         for stream, token in list(self.tokens.items()):
             if stream.response_complete or stream.disconnected:
                 del self.tokens[stream]

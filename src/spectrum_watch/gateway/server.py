@@ -49,8 +49,11 @@ def run_gateway(cluster: Cluster, node: NodeId) -> None:
 
 async def _serve(cluster: Cluster, node: NodeId, listener: Listener) -> None:
     gateway = Gateway(cluster, node)
+    for problem in cluster.list_token_problems():
+        logger.warning("%s", problem)
     if not cluster.read_tokens("read") and not cluster.read_tokens("admin"):
-        logger.warning("%s has no token, so only local reads work", cluster.get_token_path("read"))
+        served = "no request works" if cluster.configuration.tls else "only local reads work"
+        logger.warning("%s has no valid token, so %s", cluster.get_token_path("read"), served)
     settings = uvicorn.Config(
         create_application(gateway),
         http=HttpConnection,

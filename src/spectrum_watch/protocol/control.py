@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import Annotated
 
-from msgspec import Meta, field
+from msgspec import Meta, Struct, field
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -62,6 +62,13 @@ class ChangeResult(Message, frozen=True, tag=51):
     error: str | None = None
 
 
+class ProcessCounters(Struct, array_like=True, frozen=True):
+    instance: int
+    """Identifies the process, as in its `Hello`."""
+    counts: dict[str, int]
+    """Its events since it started."""
+
+
 class CoordinatorStatus(Message, frozen=True, tag=52):
     """Sent by every coordinator to every connected gateway each 250 ms."""
 
@@ -75,7 +82,7 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     problems: dict[int, str]
     """What is wrong, by receiver id: a full disk, a skewed clock, a duplicate matrix."""
     counters: dict[str, int]
-    """Event totals, prefixed with the role: `coordinator_`, `aggregator_` or `receiver_`."""
+    """This coordinator's events since it started, prefixed with `coordinator_`."""
     slow_aggregators: list[int] = field(default_factory=list)
     """Those whose receivers have moved to their backups."""
     round_trips_ms: dict[int, int] = field(default_factory=dict)
@@ -88,7 +95,9 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     versions: VersionGroups = field(default_factory=dict)
     """Of the connected receivers and of this coordinator's peers."""
     refusals: list[str] = field(default_factory=list)
-    """Why this coordinator or its aggregators currently have no link to some nodes."""
+    """Why this coordinator or its aggregators have no link to a node, or other node lists."""
+    fleet_counters: dict[str, ProcessCounters] = field(default_factory=dict)
+    """Of the connected aggregators and receivers, by node name, unless a receiver never had any."""
 
 
 GatewayToCoordinator = Change

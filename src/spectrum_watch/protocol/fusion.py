@@ -146,6 +146,8 @@ class Health(Message, frozen=True, tag=24):
     """None of the measurements in the latest group commit that had any was valid."""
     idle_radio_end_frame: int = 0
     """The first frame that the radio has neither sent nor skipped, or 0 while it is sending."""
+    instance: int = 0
+    """Identifies the process that `counters` belong to. Set like `package_version`."""
 
 
 class Poll(Message, frozen=True, tag=25):
@@ -168,7 +170,7 @@ class Membership(Message, frozen=True, tag=26):
     queueing_s: Annotated[float, Meta(ge=0)] | None = None
     """By how much the median recent answer exceeded its link's shortest round trip."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
-    """Why the aggregator currently refuses one of its peers."""
+    """Why the aggregator currently refuses one of its peers, or which have other node lists."""
     path_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     """The median of the receiver links' shortest recent round trips."""
     clock: ClockReading | None = None

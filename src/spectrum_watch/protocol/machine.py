@@ -21,6 +21,10 @@ class StateMachine(ABC):
         self.counters: Counter[str] = Counter()
         self.peer_versions: dict[NodeId, str] = {}
         """Each connected node's package version. A driver sets it before `handle_connect`."""
+        self.peer_instances: dict[NodeId, int] = {}
+        """Likewise, the random number that identifies each connected node's process."""
+        self.node_list_problems: list[str] = []
+        """Which connected nodes started with other lists of servers. A driver maintains it."""
         self.peer_refusals: dict[NodeId, str] = {}
         """Why the handshakes with each of these nodes currently fail. A driver maintains it."""
 

@@ -12,6 +12,7 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
+from spectrum_watch.protocol.node_lists import compute_list_checksums
 
 INGEST_PROTOCOL_VERSION = 1
 NODE_PROTOCOL_VERSION = 7
@@ -55,6 +56,8 @@ class Hello(IngestHello, frozen=True, tag=0):
     """Absent on a radio's link, and from nodes of version 0.1.0."""
     fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
     """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
+    list_checksums: dict[Role, int] = msgspec.field(default_factory=dict)
+    """Of the lists of servers with which the sender started."""
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -99,7 +102,8 @@ def create_hello(
     if Role.AGGREGATOR in (node.role, peer_role):
         # Other holders can elect a second leader, whose records would close the receivers' frames.
         fixed_keys["the number of holders"] = len(configuration.holders)
-    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys)
+    checksums = compute_list_checksums(configuration, node.role)
+    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, checksums)
 
 
 def create_reader() -> MessageReader:

@@ -20,6 +20,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.node_lists import NodeListComparison
 from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
@@ -53,6 +54,8 @@ class Server:
         self.dialers = {peer: Dialer(peer, configuration.get_endpoint(peer)) for peer in dial}
         self.last_refusal: str | None = None
         self._refusal_times: dict[NodeId, float] = {}
+        self._node_lists = NodeListComparison(configuration, node)
+        machine.node_list_problems = self._node_lists.problems
         self._create_hello = partial(
             session.create_hello, configuration, node, secrets.randbits(63)
         )
@@ -276,6 +279,8 @@ class Server:
         link.peer, link.peer_instance = peer, hello.instance
         self.peers[peer] = link
         self.machine.peer_versions[peer] = hello.package_version
+        self.machine.peer_instances[peer] = hello.instance
+        self._node_lists.add_peer(peer, hello.list_checksums)
         self.handle_open(peer, now)
 
     def close_link(self, link: Link, error: Exception, now: float) -> None:
@@ -292,6 +297,8 @@ class Server:
         if link.peer is not None:
             logger.debug("lost %s: %s", link.peer, error)
             del self.peers[link.peer], self.machine.peer_versions[link.peer]
+            del self.machine.peer_instances[link.peer]
+            self._node_lists.remove_peer(link.peer)
             self.machine.handle_disconnect(link.peer, now)
         if link.peer or link.dialed:  # Step again at once: the machine or the dialer has work.
             self.maintenance_time = now

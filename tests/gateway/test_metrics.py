@@ -1,0 +1,79 @@
+"""The counters of `/metrics` follow Prometheus's rule: only their own process's restart resets."""
+
+import time
+from collections import Counter, deque
+from random import Random
+
+import pytest
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.metrics import ClusterCollector
+from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.fusion import Health, Membership
+from tests.peers import create_tiny_cluster
+
+AGGREGATORS = [NodeId(Role.AGGREGATOR, number) for number in range(2)]
+RECEIVERS = [NodeId(Role.RECEIVER, number) for number in range(4)]
+ALL_RECEIVERS = (1 << len(RECEIVERS)) - 1
+MAX_DELAY_STEPS = 3
+
+
+def scrape_counters(gateway):
+    return {
+        (sample.labels["node"], sample.labels["event"]): sample.value
+        for family in ClusterCollector(gateway).collect()
+        if family.type == "counter"
+        for sample in family.samples
+    }
+
+
+def create_status(configuration, history, random, is_active):
+    """Return the status of a new coordinator, whose two links each have a random delay."""
+    fleet, instances = FleetHealth(configuration), {}
+    for aggregator in AGGREGATORS:
+        processes = random.choice(history)
+        changes = {
+            node.number: Health(None, None, {"errors": count}, instance=instance)
+            for node, (instance, count) in processes.items()
+            if node in RECEIVERS
+        }
+        instances[aggregator], count = processes[aggregator]
+        fleet.apply_membership(aggregator, Membership(changes, {"errors": count}, {}, b"", None))
+    first = random.getrandbits(len(RECEIVERS))
+    fleet.follow_assignments(dict(zip(AGGREGATORS, (first, ALL_RECEIVERS & ~first), strict=True)))
+    counters = fleet.list_counters(ALL_RECEIVERS, instances)
+    return CoordinatorStatus(is_active, [0, 1], (), (), {}, {}, fleet_counters=counters)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_counter_falls_only_when_its_own_node_restarts(tmp_path, seed):
+    cluster, random = create_tiny_cluster(tmp_path), Random(seed)
+    gateway = Gateway(cluster, NodeId(Role.GATEWAY, 0))
+    follower, history = gateway.log.follower, deque(maxlen=MAX_DELAY_STEPS)
+    processes, previous = dict.fromkeys(AGGREGATORS + RECEIVERS, (0, 0)), Counter()
+    for step in range(1, 200 + MAX_DELAY_STEPS):
+        if step < 200:
+            processes = {
+                node: (step, 0)
+                if random.random() < 0.02
+                else (instance, count + random.randrange(3))
+                for node, (instance, count) in processes.items()
+            }
+        history.append(processes)
+        leader = random.randrange(3)
+        for number in range(3):
+            coordinator = NodeId(Role.COORDINATOR, number)
+            follower.handle_disconnect(coordinator, time.monotonic())
+            if number == leader or random.random() < 0.5:
+                status = create_status(cluster.configuration, history, random, number == leader)
+                follower.handle_message(coordinator, status, time.monotonic() + 60)
+        counters = scrape_counters(gateway)
+        for node, (started_at, _) in processes.items():
+            key = str(node), f"{node.role}_errors"
+            assert counters[key] >= previous[key] or step - started_at < MAX_DELAY_STEPS
+        previous = counters
+    assert counters == {
+        (str(node), f"{node.role}_errors"): count for node, (_, count) in processes.items()
+    }
