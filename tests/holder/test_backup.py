@@ -1,8 +1,10 @@
 import os
 import shutil
-import socket
 import sqlite3
+import time
 from contextlib import closing, contextmanager, nullcontext
+from functools import partial
+from random import Random
 
 import msgspec
 import pytest
@@ -15,6 +17,7 @@ from spectrum_watch.cli.backup import back_up_log, replace_holder, restore_log
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, Endpoint
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S
 from spectrum_watch.gateway.history.changes import encode_attachment, index_attachments
 from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.holder.backup import create_backup
@@ -23,7 +26,6 @@ from spectrum_watch.holder.store import DATABASE_NAME, get_genesis
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import encode_record
 from spectrum_watch.protocol.replication import Position
-from spectrum_watch.transport.sockets import EndpointUse, get_endpoint_use
 from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
 from tests.holder.test_store import (
@@ -34,17 +36,24 @@ from tests.holder.test_store import (
     write_forged_block,
 )
 
+back_up_offline = partial(back_up_log, offline=True)
 
-def get_configured_use(endpoint):
-    """The ports and host names of `CONFIGURATION` belong to no test."""
-    return EndpointUse.FREE if endpoint.is_loopback else EndpointUse.REMOTE
+
+def set_saved_end(monkeypatch, saved_end):
+    """Replace the gateways, since the ports of `CONFIGURATION` belong to no test."""
+
+    def fetch_saved_end(*_):
+        if saved_end is None:
+            raise InputError("connection refused")
+        return saved_end
+
+    monkeypatch.setattr(backup_source, "fetch_saved_end", fetch_saved_end)
 
 
 @pytest.fixture
 def directory(tmp_path, monkeypatch):
     """A stopped cluster, of which only holder-0 has data here."""
-    monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: None)
-    monkeypatch.setattr(backup_source, "get_endpoint_use", get_configured_use)
+    set_saved_end(monkeypatch, None)
     monkeypatch.setattr(backup_source, "CATCH_UP_TIMEOUT_S", 0)
     directory = tmp_path / "cluster #1?"
     create_history(directory / "data/holder-0", 1600)
@@ -58,7 +67,7 @@ def test_backup_of_an_open_database_restores_to_another_holder(directory, capsys
         log.append(map(encode_record, generate_records(5, GENESIS.frame + 1600)))
         log.window.commit(log.window.end)
         log.flush()  # Only in the write-ahead log.
-        back_up_log(directory, directory / "backups/maps.backup", 0)
+        back_up_offline(directory, directory / "backups/maps.backup", 0)
         expected = read_all(store)
     assert "1,605 saved frames" in capsys.readouterr().out
     restore_log(directory, directory / "backups/maps.backup", 2)
@@ -73,7 +82,7 @@ def test_receivers_that_the_configuration_lacks_are_named(directory, capsys, rec
     sites = tuple(msgspec.structs.replace(site, port=10_000 + n) for n in range(receiver_count))
     configuration = msgspec.structs.replace(CONFIGURATION, receivers=sites)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
-    back_up_log(directory, directory / "maps.backup", 0)
+    back_up_offline(directory, directory / "maps.backup", 0)
     restore_log(directory, directory / "maps.backup", 2)
     output, expected_count = capsys.readouterr().out, 2 * (receiver_count < 800)
     assert output.count("outdated") == output.count("lacks receivers 798-799") == expected_count
@@ -81,9 +90,9 @@ def test_receivers_that_the_configuration_lacks_are_named(directory, capsys, rec
 
 def test_nothing_is_overwritten(directory):
     path = directory / "maps.backup"
-    back_up_log(directory, path, 0)
+    back_up_offline(directory, path, 0)
     with pytest.raises(InputError, match="already exists"):
-        back_up_log(directory, path, 0)
+        back_up_offline(directory, path, 0)
     with pytest.raises(InputError, match="already exists"):
         restore_log(directory, path, 0)
     descriptor = lock_directory(directory / "data/holder-1")
@@ -103,7 +112,7 @@ def test_nothing_is_overwritten(directory):
 )
 def test_damaged_backup_is_not_installed(directory, statement, message):
     path = directory / "maps.backup"
-    back_up_log(directory, path, 0)
+    back_up_offline(directory, path, 0)
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute(statement)
     with pytest.raises(InputError, match=message):
@@ -120,19 +129,19 @@ def test_file_that_appears_during_the_copy_is_not_overwritten(directory):
 
 def test_lagging_holder_is_copied_only_on_request(directory, capsys):
     create_history(directory / "data/holder-2", 1700)
-    back_up_log(directory, directory / "whole")
+    back_up_offline(directory, directory / "whole")
     assert "1,700 saved frames" in capsys.readouterr().out
-    back_up_log(directory, directory / "continued", 0)
+    back_up_offline(directory, directory / "continued", 0)
     output = capsys.readouterr().out
     assert "using holder-2" in output
     assert "1,700 saved frames" in output
-    back_up_log(directory, directory / "short", 0, allow_incomplete=True)
+    back_up_offline(directory, directory / "short", 0, allow_incomplete=True)
     assert "1,600 saved frames" in capsys.readouterr().out
 
 
 def test_longer_log_on_another_chain_does_not_replace_the_named_holder(directory, capsys):
     write_history(CONFIGURATION, directory / "data/holder-2", generate_records(1700, seed=1))
-    back_up_log(directory, directory / "maps.backup", 0)
+    back_up_offline(directory, directory / "maps.backup", 0)
     assert "1,600 saved frames" in capsys.readouterr().out
 
 
@@ -157,7 +166,7 @@ def test_holder_on_a_read_only_disk_is_copied(directory, monkeypatch, capsys, ha
     shutil.rmtree(source)
     block_shared_memory(path)
     monkeypatch.setattr(os, "access", lambda *_: False)
-    back_up_log(directory, directory / "maps.backup", 1)
+    back_up_offline(directory, directory / "maps.backup", 1)
     assert "1,605 saved frames" in capsys.readouterr().out
 
 
@@ -167,7 +176,7 @@ def test_backup_on_a_full_disk_deletes_no_write_ahead_log(directory, size):
     block_shared_memory(path := directory / "data/holder-0" / DATABASE_NAME)
     (log_path := path.with_name(f"{path.name}-wal")).write_bytes(bytes(size))
     with pytest.raises(InputError) if size else nullcontext():
-        back_up_log(directory, directory / "maps.backup", 0)
+        back_up_offline(directory, directory / "maps.backup", 0)
     assert log_path.exists()
 
 
@@ -178,19 +187,14 @@ def test_configuration_with_fewer_holders_shows_no_majority(directory):
         log.holder_count = 5
         log.flush()
     with pytest.raises(InputError, match="lists 3 holders, but a map log here was created with 5"):
-        back_up_log(directory, directory / "maps.backup")
+        back_up_offline(directory, directory / "maps.backup")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="this machine's files and network are those of a stopped cluster",
-)
 def test_majority_that_moved_is_not_trusted_with_the_previous_configuration(directory, tmp_path):
     create_history(directory / "data/holder-1", 1600)
     for number in range(3):
         create_history(tmp_path / f"new server/data/holder-{number}", 1700)
-    with pytest.raises(InputError):
+    with pytest.raises(InputError, match=r"no gateway confirms.*connection refused.*--offline"):
         back_up_log(directory, directory / "maps.backup")
 
 
@@ -198,38 +202,77 @@ def test_damaged_holder_is_skipped(directory, capsys):
     create_history(directory / "data/holder-1", 1600)
     with closing(sqlite3.connect(directory / "data/holder-0" / DATABASE_NAME)) as connection:
         connection.executescript("UPDATE blocks SET data = x'00'")
-    back_up_log(directory, directory / "maps.backup")
+    back_up_offline(directory, directory / "maps.backup")
     assert "1,600 saved frames" in capsys.readouterr().out
 
 
-def test_minority_of_a_stopped_cluster_is_not_copied_by_default(directory, monkeypatch):
-    monkeypatch.setattr(
-        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
-    )
-    with pytest.raises(InputError, match="no gateway confirms"):
-        back_up_log(directory, directory / "maps.backup")
+def test_minority_of_a_stopped_cluster_is_copied_only_by_name(directory, capsys):
+    with pytest.raises(InputError, match="only 1 of 3 logs are here"):
+        back_up_offline(directory, directory / "maps.backup")
+    back_up_offline(directory, directory / "maps.backup", 0)
+    assert "only 1 of 3 logs are here" in capsys.readouterr().out
 
 
-def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path, monkeypatch):
+@pytest.mark.parametrize("tls", [False, True])
+def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path, monkeypatch, tls):
     monkeypatch.setattr(backup_source, "CATCH_UP_TIMEOUT_S", 0)
-    with MockCluster(tmp_path) as mock:
+    path = tmp_path / "maps.backup"
+    with MockCluster(tmp_path, tls=tls) as mock:
         for _ in range(20):
             mock.log.append([9])
-        mock.start_gateways(0)
+        mock.start_gateways(1)
         expected = LogWindow(get_genesis(mock.cluster.configuration))
         expected.extend(map(encode_record, mock.log.records))
-        wait_until(lambda: backup_source.fetch_saved_end(mock.cluster) == expected.end)
+        wait_until(lambda: backup_source.fetch_saved_end(mock.cluster, None) == expected.end)
         arguments = mock.cluster.configuration, tmp_path / "data/holder-0"
         write_history(*arguments, mock.log.records[:19])
-        with pytest.raises(InputError, match="has saved later maps"):
-            back_up_log(tmp_path, tmp_path / "maps.backup", 0)
+        for is_offline in False, True:
+            with pytest.raises(InputError, match="has saved later maps"):
+                back_up_log(tmp_path, path, 0, offline=is_offline)
         write_history(*arguments, mock.log.records[19:])
-        back_up_log(tmp_path, tmp_path / "maps.backup")
+        mock.cluster.get_token_path("read").unlink()  # As on a server without a gateway.
+        with pytest.raises(InputError, match="Give --token") if tls else nullcontext():
+            back_up_log(tmp_path, tmp_path / "anonymous.backup")
+        back_up_log(tmp_path, path, token=mock.cluster.read_token("admin"))
+        mock.coordinator.is_frozen = True
+        time.sleep(STATUS_TIMEOUT_S)
+        with pytest.raises(InputError, match="reaches no active coordinator"):
+            backup_source.fetch_saved_end(mock.cluster, mock.cluster.read_token("admin"))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_backup_without_offline_has_every_saved_map(directory, monkeypatch, seed):
+    """The local logs are absent, stale, current, ahead or superseded, in any combination."""
+    random, path = Random(seed), directory / "maps.backup"
+    shutil.rmtree(directory / "data")
+    saved_count = random.choice([20, 30, 600])
+    records, has_whole_log = generate_records(saved_count + 5), False
+    for number in random.sample(range(3), random.randint(1, 3)):
+        count = saved_count + random.choice([-15, -1, 0, 0, 5])
+        shared_count = random.choice([count, count, count, 0, min(count, saved_count) - 1])
+        superseded = generate_records(count - shared_count, GENESIS.frame + shared_count, seed=1)
+        local_records = records[:shared_count] + superseded
+        write_history(CONFIGURATION, directory / f"data/holder-{number}", local_records)
+        has_whole_log |= shared_count >= saved_count
+    expected = list(map(encode_record, records[:saved_count]))
+    has_gateway, holder = random.random() < 0.7, random.choice([None, number])
+    set_saved_end(monkeypatch, LogWindow(GENESIS, expected).end if has_gateway else None)
+    try:
+        back_up_log(directory, path, holder)
+    except InputError:
+        assert not path.exists()
+        assert not (has_gateway and has_whole_log and holder is None)
+    else:
+        assert has_gateway
+        shutil.rmtree(directory / "data")
+        restore_log(directory, path, 0)
+        with open_store(directory / "data/holder-0") as store:
+            assert read_all(store)[:saved_count] == expected
 
 
 def test_damaged_free_list_is_not_restored(directory):
     path = directory / "maps.backup"
-    back_up_log(directory, path, 0)
+    back_up_offline(directory, path, 0)
     with closing(sqlite3.connect(path)) as connection:
         connection.executescript("CREATE TABLE t AS SELECT zeroblob(50000); DROP TABLE t")
     data = bytearray(path.read_bytes())
@@ -244,15 +287,15 @@ def test_damaged_free_list_is_not_restored(directory):
 
 def test_wrong_source_is_named(directory):
     with pytest.raises(InputError, match=f"{DATABASE_NAME} does not exist"):
-        back_up_log(directory, directory / "maps.backup", 1)
+        back_up_offline(directory, directory / "maps.backup", 1)
     with pytest.raises(InputError, match="no holder-7"):
-        back_up_log(directory, directory / "maps.backup", 7)
+        back_up_offline(directory, directory / "maps.backup", 7)
     with pytest.raises(InputError, match="not a database"):
         restore_log(directory, directory / "cluster.toml", 1)
 
 
 def test_restore_names_the_changes_that_it_discards(directory, capsys):
-    back_up_log(directory, directory / "maps.backup", 0)
+    back_up_offline(directory, directory / "maps.backup", 0)
     (directory / "data/gateway-1").mkdir()
     with open_writer(directory / "data/gateway-1") as database, database:
         for action, offset in ("release", 1599), ("quarantine", 1600):
@@ -277,7 +320,7 @@ def test_refused_host_leaves_the_configuration_unchanged(directory):
 
 
 def test_restore_deletes_the_copy_of_a_killed_one(directory):
-    back_up_log(directory, directory / "maps.backup", 0)
+    back_up_offline(directory, directory / "maps.backup", 0)
     (directory / "data/holder-1/.partial-1").mkdir(parents=True)
     restore_log(directory, directory / "maps.backup", 1)
     assert [path.name for path in (directory / "data/holder-1").iterdir()] == [DATABASE_NAME]
@@ -285,7 +328,7 @@ def test_restore_deletes_the_copy_of_a_killed_one(directory):
 
 @pytest.mark.parametrize("statement", KEY_DAMAGE_STATEMENTS)
 def test_restore_repairs_a_damaged_row_key(directory, statement):
-    back_up_log(directory, directory / "maps.backup", 0)
+    back_up_offline(directory, directory / "maps.backup", 0)
     execute_statement(directory / "maps.backup", statement)
     restore_log(directory, directory / "maps.backup", 1)
     query, rows = "SELECT frame, data FROM blocks UNION ALL SELECT * FROM records", []
@@ -315,10 +358,7 @@ def test_databases_of_moved_holders_are_no_majority(directory, monkeypatch, save
         holders[number] = Endpoint(f"server-{number}.example", holders[number].port)
     configuration = msgspec.structs.replace(CONFIGURATION, holders=tuple(holders), tls=True)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
-    monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: saved_end)
-    monkeypatch.setattr(
-        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
-    )
+    set_saved_end(monkeypatch, saved_end)
     with pytest.raises(InputError, match=message):
         back_up_log(directory, directory / "maps.backup")
 
@@ -329,34 +369,22 @@ def write_configuration(directory, holders):
 
 
 @pytest.mark.parametrize("holder", [None, 0])
-def test_majority_that_moved_to_one_other_machine_is_not_trusted(directory, monkeypatch, holder):
+def test_majority_that_moved_to_one_other_machine_is_not_trusted(directory, holder):
     for number in 1, 2:
         create_history(directory / f"data/holder-{number}", 1600)
     write_configuration(directory, [Endpoint("server.example", 200 + port) for port in range(3)])
-    monkeypatch.setattr(
-        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
-    )
     with pytest.raises(InputError, match="no gateway confirms"):
         back_up_log(directory, directory / "maps.backup", holder)
     back_up_log(directory, directory / "maps.backup", holder, allow_incomplete=True)
 
 
-def test_holder_that_runs_on_another_directory_is_not_trusted(directory, monkeypatch):
+@pytest.mark.parametrize("holder", [None, 0])
+def test_local_holder_that_runs_confirms_nothing(directory, holder):
     create_history(directory / "data/holder-1", 1600)
-    monkeypatch.setattr(backup_source, "get_endpoint_use", get_endpoint_use)
-    monkeypatch.setattr(
-        "time.time", lambda: CONFIGURATION.band.get_start_time(GENESIS.frame + 2000)
-    )
-    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as unused:
-        unused.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        unused.bind(("127.0.0.1", 0))
-        holders = [Endpoint(*item.getsockname()) for item in (unused, listener)]
-        write_configuration(directory, [*holders, CONFIGURATION.holders[2]])
-        with pytest.raises(InputError, match="no gateway confirms"):
-            back_up_log(directory, directory / "maps.backup")
-        descriptor = lock_directory(directory / "data/holder-1")
-        back_up_log(directory, directory / "maps.backup")
-        os.close(descriptor)
+    descriptor = lock_directory(directory / "data/holder-1")
+    with pytest.raises(InputError, match="no gateway confirms"):
+        back_up_log(directory, directory / "maps.backup", holder)
+    os.close(descriptor)
 
 
 @pytest.mark.parametrize("has_gateway", [False, True])
@@ -364,14 +392,14 @@ def test_longer_log_on_another_chain_is_not_copied(directory, monkeypatch, capsy
     write_history(CONFIGURATION, directory / "data/holder-2", generate_records(1700, seed=1))
     if has_gateway:
         end = LogWindow(GENESIS, map(encode_record, generate_records(1600))).end
-        monkeypatch.setattr(backup_source, "fetch_saved_end", lambda _: end)
+        set_saved_end(monkeypatch, end)
     else:
         with pytest.raises(InputError, match="holder-0 and holder-2 differ"):
-            back_up_log(directory, directory / "maps.backup")
+            back_up_offline(directory, directory / "maps.backup")
         create_history(directory / "data/holder-1", 1600)
     with pytest.raises(InputError, match="holder-2 differ from the cluster's"):
-        back_up_log(directory, directory / "maps.backup", 2)
-    back_up_log(directory, directory / "maps.backup")
+        back_up_offline(directory, directory / "maps.backup", 2)
+    back_up_offline(directory, directory / "maps.backup")
     assert "1,600 saved frames" in capsys.readouterr().out
 
 
@@ -379,8 +407,8 @@ def test_longer_log_on_another_chain_is_not_copied(directory, monkeypatch, capsy
 def test_log_with_an_unreadable_end_is_copied_only_on_request(directory, capsys, holder):
     execute_statement(directory / "data/holder-0" / DATABASE_NAME, KEY_DAMAGE_STATEMENTS[-1])
     with pytest.raises(InputError, match="cannot read where the log of holder-0 ends"):
-        back_up_log(directory, directory / "maps.backup", holder)
-    back_up_log(directory, directory / "maps.backup", holder, allow_incomplete=True)
+        back_up_offline(directory, directory / "maps.backup", holder)
+    back_up_offline(directory, directory / "maps.backup", holder, allow_incomplete=True)
     assert "1,600 saved frames" in capsys.readouterr().out
 
 

@@ -11,7 +11,7 @@ import typer
 from msgspec.structs import asdict
 
 from spectrum_watch.cli.cluster import check_hosts
-from spectrum_watch.cli.options import ClusterArgument, console, show_progress
+from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, show_progress
 from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.cluster.files import lock_configuration, lock_directory, write_file
 from spectrum_watch.cluster.nodes import run_named_node
@@ -38,13 +38,20 @@ def back_up_log(
     allow_incomplete: Annotated[
         bool, typer.Option("--allow-incomplete", help="Copy a log that may lack saved maps.")
     ] = False,
+    offline: Annotated[
+        bool,
+        typer.Option("--offline", help="State that the cluster saves no maps, on any machine."),
+    ] = False,
+    token: TokenOption = None,
 ) -> None:
-    """Copy a holder's map log to a new file and verify the copy. The holder may be running."""
+    """Copy a holder's map log to a new file and verify the copy. A gateway confirms its end."""
     from spectrum_watch.cli.backup_source import select_sources
     from spectrum_watch.holder.backup import DamagedSourceError, create_backup
 
     cluster = Cluster.load(directory)
-    sources = select_sources(cluster, holder, allow_incomplete)
+    sources = select_sources(
+        cluster, holder, token, allow_incomplete=allow_incomplete, is_offline=offline
+    )
     for source in sources:
         try:
             _run_copy(create_backup, cluster, _get_data_directory(cluster, source), path)

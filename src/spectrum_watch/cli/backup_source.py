@@ -1,6 +1,5 @@
 """Chooses the holders that `backup` may copy: those that have every map saved before it began."""
 
-import os
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -8,7 +7,7 @@ from itertools import permutations
 from pathlib import Path
 
 from spectrum_watch.cli.options import create_subscriber
-from spectrum_watch.cluster.files import lock_directory
+from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.blocks import DamagedBlockError
@@ -23,18 +22,25 @@ from spectrum_watch.holder.store import (
 from spectrum_watch.protocol.replication import Position
 from spectrum_watch.replication.adoption import find_outvoted_holders
 from spectrum_watch.replication.quorum import compute_majority
-from spectrum_watch.transport.sockets import EndpointUse, get_endpoint_use
 
 CATCH_UP_TIMEOUT_S = 5.0
+GATEWAY_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.1
 _READ_ERRORS = InputError, StoreError, CorruptStoreError, DamagedBlockError
 
 
-def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool) -> list[int]:
+def select_sources(
+    cluster: Cluster,
+    holder: int | None,
+    token: str | None,
+    *,
+    allow_incomplete: bool,
+    is_offline: bool,
+) -> list[int]:
     """Return `holder` if its log is whole, or else the usable local holders with the best first.
 
-    A majority's logs or a gateway show where the saved log ends. Without either, a log is known
-    to be whole only once it reaches the current frame.
+    Only a gateway shows where the saved log ends. The local logs of a majority do too if the
+    operator states `is_offline`: a stopped cluster looks like one that runs on other machines.
     """
     configuration = cluster.configuration
     numbers = range(len(configuration.holders))
@@ -58,27 +64,34 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
             f"cluster.toml lists {len(numbers)} holders, but a map log here was created with "
             f"{counts.pop()}; use the cluster's current file, or give --allow-incomplete"
         )
-    saved_end = fetch_saved_end(cluster)
-    current = [number for number in logs if not _has_moved(cluster, number)]
+    try:
+        saved_end = fetch_saved_end(cluster, token)
+    except InputError as error:
+        if not is_offline:
+            raise InputError(
+                f"no gateway confirms where the saved log ends ({error}). Give --token if this "
+                "machine has no tokens/read, or --offline if the cluster saves no maps on any "
+                "machine"
+            ) from None
+        saved_end = None
     logs = _drop_diverged_logs(cluster, logs, holder, saved_end)
+    if saved_end is None and len(logs) < compute_majority(len(numbers)):
+        risk = f"only {len(logs)} of {len(numbers)} logs are here, so another may have later maps"
+        if holder is None:
+            raise InputError(f"{risk}; name the holder with the longest log in --holder")
+        print(f"No gateway confirms the end of holder-{holder}, and {risk}.")
     ranking = _rank_holders(logs)
     candidates = ranking if holder is None else [holder]
     positions = [_find_required_position(logs, ranking[0], len(numbers))]
-    end_frame, cause = positions[0].frame, "another holder's log on this machine is longer"
+    cause = "another holder's log on this machine is longer"
     if saved_end is not None:
         positions.append(saved_end)
-        if saved_end.frame > end_frame:
+        if saved_end.frame > positions[0].frame:
             cause = "the cluster has saved later maps"
-    elif len(logs.keys() & current) < compute_majority(len(numbers)):
-        if holder in current:
-            print(f"No gateway confirms that holder-{holder} has the latest saved maps.")
-        else:
-            end_frame = configuration.band.get_frame(time.time())
-            cause = "no gateway confirms that the holders on other machines have no later maps"
-    if sources := _wait_for_logs(cluster, candidates, positions, end_frame):
+    if sources := _wait_for_logs(cluster, candidates, positions):
         return sources
     end_time = configuration.band.format_time(logs[candidates[0]].window.end.frame)
-    if sources := _list_complete_logs(cluster, ranking, positions, end_frame):
+    if sources := _list_complete_logs(cluster, ranking, positions):
         print(f"The log of holder-{candidates[0]} ends at {end_time}; using holder-{sources[0]}.")
         return sources
     raise InputError(
@@ -87,31 +100,32 @@ def select_sources(cluster: Cluster, holder: int | None, allow_incomplete: bool)
     )
 
 
-def fetch_saved_end(cluster: Cluster) -> Position | None:
-    """Return the end of the saved log, if a gateway of the running cluster answers."""
-    with (
-        suppress(InputError, OSError),
-        create_subscriber(cluster.directory, None, None, None) as subscriber,
-    ):
-        status = subscriber.get_status()
-        is_current = status.serving and status.active_coordinator is not None
-        is_same_cluster = status.cluster_id == cluster.configuration.cluster_id
-        if is_current and is_same_cluster and (frame := status.last_saved_frame) is not None:
-            (last_map,) = subscriber.get_maps(frame, frame + 1)
-            return Position(frame + 1, bytes.fromhex(last_map.hash))
-    return None
+def fetch_saved_end(cluster: Cluster, token: str | None) -> Position:
+    """Return the end of the saved log, or raise with the reason why each gateway does not."""
+    causes = []
+    for url in cluster.get_api_urls():
+        try:
+            with create_subscriber(
+                cluster.directory, [url], token, None, retry_timeout_s=GATEWAY_TIMEOUT_S
+            ) as subscriber:
+                return _request_saved_end(cluster, subscriber, url)
+        except (InputError, OSError) as error:
+            causes.append(str(error))
+    raise InputError("; ".join(dict.fromkeys(causes)))
 
 
-def _has_moved(cluster: Cluster, holder: int) -> bool:
-    """Return whether `holder` belongs on another machine, or runs on another data directory."""
-    node = NodeId(Role.HOLDER, holder)
-    use = get_endpoint_use(cluster.configuration.get_endpoint(node))
-    if use is not EndpointUse.IN_USE:
-        return use is EndpointUse.REMOTE
-    with suppress(InputError):
-        os.close(lock_directory(cluster.get_data_directory(node)))
-        return True
-    return False
+def _request_saved_end(cluster: Cluster, subscriber: Subscriber, url: str) -> Position:
+    status = subscriber.get_status()
+    if status.cluster_id != cluster.configuration.cluster_id:
+        raise InputError(f"{url} belongs to another cluster")
+    if not status.serving:
+        raise InputError(f"{url} reaches no holder that knows the end")
+    if status.active_coordinator is None:  # Without a leader, the holders' commit indexes lag.
+        raise InputError(f"{url} reaches no active coordinator")
+    if (frame := status.last_saved_frame) is None:
+        return get_genesis(cluster.configuration)
+    (last_map,) = subscriber.get_maps(frame, frame + 1)
+    return Position(frame + 1, bytes.fromhex(last_map.hash))
 
 
 def _drop_diverged_logs(
@@ -191,27 +205,23 @@ def _find_required_position(logs: dict[int, HolderLog], best: int, holder_count:
     return window.saved
 
 
-def _wait_for_logs(
-    cluster: Cluster, holders: list[int], positions: list[Position], end_frame: int
-) -> list[int]:
-    """Return the `holders` whose logs reach `positions` and `end_frame`, once there are any."""
-    period_s = cluster.configuration.band.frame_period_ms / 1000
-    deadline = time.monotonic() + CATCH_UP_TIMEOUT_S + period_s
+def _wait_for_logs(cluster: Cluster, holders: list[int], positions: list[Position]) -> list[int]:
+    """Return the `holders` whose logs reach `positions`, once there are any."""
+    deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
     while True:
-        sources = _list_complete_logs(cluster, holders, positions, end_frame)
+        sources = _list_complete_logs(cluster, holders, positions)
         if sources or time.monotonic() >= deadline:
             return sources
         time.sleep(POLL_INTERVAL_S)
 
 
 def _list_complete_logs(
-    cluster: Cluster, holders: list[int], positions: list[Position], end_frame: int
+    cluster: Cluster, holders: list[int], positions: list[Position]
 ) -> list[int]:
     return [
         number
         for number in holders
         if (log := _read_log(cluster, number))
         and all(map(log.window.includes, positions))
-        and log.window.end.frame >= end_frame
         and not _contradicts(cluster, number, positions[-1])
     ]

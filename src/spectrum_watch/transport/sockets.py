@@ -4,8 +4,6 @@ import errno
 import os
 import socket
 import struct
-from contextlib import suppress
-from enum import Enum, auto
 
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError
@@ -31,31 +29,6 @@ def open_listeners(endpoint: Endpoint, backlog: int) -> list[socket.socket]:
             listener.close()
         raise InputError(f"cannot listen on {endpoint.url_authority}: {error}") from None
     return listeners
-
-
-class EndpointUse(Enum):
-    REMOTE = auto()
-    """This machine has none of its addresses, or its name does not resolve."""
-    FREE = auto()
-    IN_USE = auto()
-
-
-def get_endpoint_use(endpoint: Endpoint) -> EndpointUse:
-    """Bind without listening, which sends nothing and does not hinder a node that is starting."""
-    use = EndpointUse.REMOTE
-    with suppress(OSError):
-        for family, address in resolve_endpoint(endpoint):
-            try:
-                with socket.socket(family) as probe:
-                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind(address)
-            except OSError as error:
-                if error.errno == errno.EADDRINUSE:
-                    return EndpointUse.IN_USE
-                if error.errno in _NOT_LOCAL:
-                    continue
-            use = EndpointUse.FREE
-    return use
 
 
 def start_connection(address: Address) -> socket.socket:
