@@ -36,7 +36,17 @@ from spectrum_watch.api.enforcement import (
     IncidentState,
     SavedIncidentAction,
 )
-from spectrum_watch.api.licences import Licence, LicenceList, LicenceLoad
+from spectrum_watch.api.licences import (
+    Licence,
+    LicenceList,
+    LicenceLoad,
+    LicenceRefusal,
+    RegisterChoices,
+    RegisterLayout,
+    RegisterTerm,
+    SavedChoice,
+    TermKind,
+)
 from spectrum_watch.api.maps import (
     REASON_NAMES,
     STATUS_NAMES,

@@ -6,6 +6,8 @@ from typing import Literal
 from msgspec import Struct
 
 TermKind = Literal["column", "status", "placeholder"]
+IGNORE = "ignore"
+"""The meaning of a column that is not read."""
 
 
 class Licence(Struct, frozen=True, gc=False):
@@ -51,15 +53,48 @@ class RegisterLayout(Struct):
     choices: list[SavedChoice]
 
 
+class RegisterTerm(Struct):
+    """A non-empty column, a status value or a placeholder date of a register, and its meaning.
+
+    `meaning` is null if it needs a choice, and `problem` then says why. `author` is set if the
+    meaning is a choice, and `is_reused` if an earlier load saved that choice.
+    """
+
+    kind: TermKind
+    text: str
+    samples: list[str] = []
+    """The first distinct cells of a column, or the names of the columns that hold a value."""
+    meaning: str | None = None
+    problem: str | None = None
+    author: str | None = None
+    is_reused: bool = False
+
+
+class LicenceRefusal(Struct):
+    """The body of status 400 for a refused register. `detail` is `problem` with HTTP's remedy.
+
+    `meanings` lists the usual meanings of each kind of term. `is_empty` is true if the file was
+    refused only because it has no licence.
+    """
+
+    detail: str
+    problem: str
+    terms: list[RegisterTerm]
+    meanings: dict[TermKind, list[str]]
+    is_empty: bool = False
+
+
 class LicenceList(Struct):
     """The licences loaded at `frame`, which is null if none have ever been loaded.
 
     `total_count` counts the licences that match the query, before `offset` and `limit`.
+    `choices` are those that the file was read with.
     """
 
     frame: int | None
     licences: list[Licence]
     total_count: int = 0
+    choices: list[SavedChoice] = []
 
 
 class LicenceLoad(Struct):
@@ -70,3 +105,5 @@ class LicenceLoad(Struct):
     licence_count: int
     ignored_columns: list[str]
     warnings: list[str]
+    terms: list[RegisterTerm] = []
+    meanings: dict[TermKind, list[str]] = {}

@@ -50,6 +50,14 @@ class GatewayUnavailableError(ConnectionError):
     """No gateway served the request within `retry_timeout_s`."""
 
 
+class RequestRefusedError(InputError):
+    """A gateway answered with a 4xx status. `body` is that response's body."""
+
+    def __init__(self, message: str, body: bytes = b"") -> None:
+        super().__init__(message)
+        self.body = body
+
+
 class ChainChangedError(OSError):
     """The log no longer holds a map that it served: every holder was restored from a backup."""
 
@@ -264,7 +272,7 @@ class Subscriber:
                         return response
                     failure = f"{url}: {_read_error(response)}"
                     if not response.is_server_error:
-                        raise InputError(failure)
+                        raise RequestRefusedError(failure, response.content)
                 except httpx.TransportError as error:
                     failure = f"{url}: {error}"
                 failures.append(failure)

@@ -56,6 +56,8 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     part_ids: list[bytes] = []
     """The attachments whose `part`s, joined, are an attachment with `licence_count` licences."""
     licence_count: int | None = None
+    register_layout: api.RegisterLayout | None = None
+    """Set beside `licences` or `part_ids` if their file was read with choices."""
     incident_action: tuple[str, api.IncidentAction] | None = None
     """An incident's id, and the action on it."""
     incident_settings: api.IncidentSettings | None = None
