@@ -17,7 +17,8 @@ def create_records(*maps):
             roster = ((0, 39),), ()
             if kind == "partial":
                 roster = ((6, 39),), ((Exclusion.OFFLINE, ((0, 5),)),)
-            record = MapRecord(frame, 1, status, *roster, tuple(channels), (90,) * len(channels))
+            columns = tuple(channels), (90,) * len(channels), (0,) * len(channels)
+            record = MapRecord(frame, 1, status, *roster, *columns)
         frame = record.end_frame
         yield record
 

@@ -180,7 +180,7 @@ def test_only_the_emitter_outside_every_licence_area_alerts_and_only_once(client
 @pytest.mark.parametrize(
     ("arguments", "expected"),
     [
-        (["locate", "103.5MHz"], "km (90%)"),
+        (["locate", "103.5MHz"], "km (90%, if one emitter)"),
         (["locate", "120.5MHz"], "unknown: no levels are saved"),
         (["emissions", "--locate", "--region", "south-west"], "position 0."),
         (["alerts", "--locate"], "outside its licence area  position"),

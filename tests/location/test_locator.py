@@ -1,9 +1,14 @@
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.locator import Case, score_trials
+from spectrum_watch.cli.location import format_origin
+from spectrum_watch.formats.origins import Measured, describe_origin
+from spectrum_watch.formats.sites import Site
 from spectrum_watch.location.geodesy import LocalPlane
 from spectrum_watch.location.locator import locate_emitter
+from spectrum_watch.protocol.levels import CODES_PER_DB, Segment
 
 
 @pytest.mark.parametrize(("exponent", "max_error_km"), [(2.7, 5), (3.5, 3.2), (4.5, 2.5)])
@@ -53,7 +58,24 @@ def test_projection_preserves_the_great_circle_distance():
     assert plane.compute_coordinates(plane.project_coordinates((58, -3))) == pytest.approx((58, -3))
 
 
-@pytest.mark.xfail(strict=True, reason="two close emitters give the levels of one between them")
-def test_two_close_emitters_have_no_position_or_a_right_one():
-    share, _, coverage = score_trials(Case(separation_km=30).run_trials(60, seed=0))
-    assert share == 0 or coverage > 0.8
+def test_position_of_two_close_emitters_says_that_it_assumes_one():
+    """30 km apart, they give the levels of one emitter between them."""
+    points = [(latitude / 6, longitude / 6) for latitude in range(8) for longitude in range(8)]
+    sites, generator = [Site(*point, "", True) for point in points], np.random.default_rng(0)
+    origins = []
+    for _ in range(10):
+        powers = sum(
+            np.hypot(*LocalPlane(0.6, longitude).project_coordinates(points).T) ** -3.5
+            * 10 ** generator.normal(0, 0.8, len(points))
+            for longitude in (0.45, 0.72)
+        )
+        codes = np.round(CODES_PER_DB * 10 * np.log10(powers)).astype(int).tolist()
+        strongest = sorted(zip(codes, range(len(codes)), strict=True), reverse=True)[:16]
+        origins.append(
+            describe_origin(sites, [Measured(Segment(5, 0, 99, 50, strongest), b"\xff" * 8)])
+        )
+    located = [origin for origin in origins if origin.position]
+    assert located
+    for origin in located:
+        assert msgspec.to_builtins(origin)["position"]["assumes_single_emitter"]
+        assert "if one emitter" in format_origin(origin)

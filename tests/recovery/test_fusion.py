@@ -3,6 +3,7 @@ import pytest
 from scipy.optimize import brentq
 
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
+from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -279,12 +280,19 @@ def test_overfull_band_equals_the_reference(large_band):
     assert solve_frames(large_band, frames)[1] == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/fusion/one-receiver-creates-a-channel.md")
-def test_one_spur_creates_no_channel_among_20_contributors():
+def test_channel_that_one_spur_creates_among_20_contributors_rests_on_one_receiver():
     band = Band(20, 64, 256)
     frames = np.array([band.create_frame(seed, 0)[0] for seed in range(200)])
     frames[:, 5] += 300 * band.matrices[5, :, 100]
-    assert not any(item.occupancy.channels for item in band.fleet.solve_stream(frames))
+    frames += 2 * band.matrices[:, :, 7]
+    listings = {
+        (channel, rests_on_one_receiver(count))
+        for item in band.fleet.solve_stream(frames)
+        for channel, count in zip(
+            item.occupancy.channels, item.occupancy.supporter_counts, strict=True
+        )
+    }
+    assert listings == {(7, False), (100, True)}
 
 
 @pytest.mark.parametrize("ratio", [1 - 1e-6, 1 + 1e-6])

@@ -63,6 +63,7 @@ class Emission(Extent, gc=False):
 
     `id` is `START_FRAME-FIRST_CHANNEL`. `gap_frame_count` frames inside it were not observable.
     An edge is uncertain if the frame beyond it was not observable, or is not yet saved.
+    `single_receiver` means that each listing rests on one receiver, so it can be a radio's spur.
     """
 
     bandwidth_hz: float
@@ -72,6 +73,7 @@ class Emission(Extent, gc=False):
     end_uncertain: bool
     ongoing: bool
     origin: Origin | None = None
+    single_receiver: bool = False
 
 
 class EmissionPage(Struct):

@@ -17,13 +17,17 @@ class ReceiverLevel(Struct, gc=False):
 
 
 class Position(Struct, gc=False):
-    """An ellipse that holds the emitter with 90% probability. Bearings are clockwise from north."""
+    """An ellipse that holds the emitter with 90% probability. Bearings are clockwise from north.
+
+    That probability assumes one emitter. Two that are close look like one between them.
+    """
 
     latitude: float
     longitude: float
     semi_major_km: float
     semi_minor_km: float
     bearing_degrees: float
+    assumes_single_emitter: bool = True
 
 
 class Origin(Struct, gc=False):

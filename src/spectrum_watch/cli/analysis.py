@@ -54,6 +54,8 @@ def show_activity(
         print_json(answer)
         return
     print(f"{answer.verdict.upper()}: {_VERDICT_REASONS[answer.verdict]}.")
+    if answer.emissions and all(item.single_receiver for item in answer.emissions):
+        print("Each emission below rests on one receiver, so it can be a spur of that radio.")
     for caveat in tables.list_caveats(answer.observation):
         print(caveat)
     print(f"Frequency  {tables.format_channels(answer.channel_range)}")
@@ -191,6 +193,8 @@ def _list_flags(item: Emission) -> Iterator[str]:
         yield "may start earlier"
     if item.end_uncertain and not item.ongoing:
         yield "may end later"
+    if item.single_receiver:
+        yield "rests on one receiver"
     if item.origin:
         yield f"position {format_origin(item.origin)}"
 

@@ -61,7 +61,7 @@ def locate_frequency(
 def format_origin(origin: Origin) -> str:
     if position := origin.position:
         text = f"{position.latitude:.3f}, {position.longitude:.3f}"
-        text += f" within {position.semi_major_km:.1f} km (90%)"
+        text += f" within {position.semi_major_km:.1f} km (90%, if one emitter)"
     else:
         text = f"unknown: {_UNKNOWN_REASONS[origin.unknown_reason or 'not_measured']}"
     for strongest in origin.receivers[:1]:

@@ -34,6 +34,7 @@ class Emission(msgspec.Struct, array_like=True, gc=False):
     """Frames inside the emission in which a channel was not observable."""
     end_uncertain: bool = False
     """`end_frame` does not show the channels idle."""
+    peak_supporter_count: int = 0
 
 
 get_key: Callable[[Emission], tuple[int, int]] = attrgetter("start_frame", "first_channel")
@@ -80,7 +81,8 @@ class EmissionTracker:
             and self._previous_missing & convert_to_bitmap(record.contributors)
         )
         started = []
-        for channel, score in zip(record.channels, record.score_tenths, strict=True):
+        listings = zip(record.channels, record.score_tenths, record.supporter_counts, strict=True)
+        for channel, score, supporter_count in listings:
             if channel in runs:
                 run = runs[channel]
                 if run.end_frame < frame:
@@ -90,8 +92,11 @@ class EmissionTracker:
                 if score > run.peak_score_tenths:
                     run.peak_score_tenths = score
             else:
-                runs[channel] = Emission(frame, end_frame, channel, channel, start_uncertain, score)
-                started.append(runs[channel])
+                run = Emission(frame, end_frame, channel, channel, start_uncertain, score)
+                runs[channel] = run
+                started.append(run)
+            if supporter_count > run.peak_supporter_count:
+                run.peak_supporter_count = supporter_count
         missing = self._regions.get_coverage(record).missing_receivers
         ended = self._end_unlisted(record, missing) if len(runs) > len(record.channels) else []
         self._previous_contributors, self._previous_missing = record.contributors, missing
@@ -130,6 +135,7 @@ def merge_runs(runs: Iterable[Emission]) -> list[Emission]:
                 last_channel=run.last_channel,
                 peak_score_tenths=max(last.peak_score_tenths, run.peak_score_tenths),
                 gap_frame_count=max(last.gap_frame_count, run.gap_frame_count),
+                peak_supporter_count=max(last.peak_supporter_count, run.peak_supporter_count),
             )
         else:
             emissions.append(run)

@@ -59,7 +59,8 @@ def describe_origin(sites: Sequence[Site], measured: Sequence[Measured]) -> api.
         estimate = _locate_levels(sites, means_db, measured[0].responders)
     if not isinstance(estimate, Ellipse):
         return api.Origin(receivers, region, sample_count, None, estimate)
-    position = api.Position(*map(round, estimate, (5, 5, 2, 2, 0)))
+    latitude, longitude, major_km, minor_km, bearing = map(round, estimate, (5, 5, 2, 2, 0))
+    position = api.Position(latitude, longitude, major_km, minor_km, bearing)
     return api.Origin(receivers, region, sample_count, position, None)
 
 

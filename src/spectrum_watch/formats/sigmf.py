@@ -13,6 +13,7 @@ from operator import attrgetter
 import msgspec
 
 from spectrum_watch.api import compute_edges_hz
+from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import Emission
@@ -35,6 +36,7 @@ class _Annotation(msgspec.Struct, omit_defaults=True, gc=False):
     gap_frame_count: int = msgspec.field(name="spectrum_watch:gap_frame_count", default=0)
     start_uncertain: bool = msgspec.field(name="spectrum_watch:start_uncertain", default=False)
     end_uncertain: bool = msgspec.field(name="spectrum_watch:end_uncertain", default=False)
+    single_receiver: bool = msgspec.field(name="spectrum_watch:single_receiver", default=False)
 
 
 def encode_header(band: Band, frames: range) -> bytes:
@@ -100,6 +102,7 @@ def generate_annotations(
             item.gap_frame_count,
             item.start_uncertain,
             item.end_uncertain,
+            rests_on_one_receiver(item.peak_supporter_count),
         )
         for item in [
             item if first <= item.start_frame and item.end_frame <= end else _cut(item, frames)

@@ -86,7 +86,8 @@ def _describe_origin(origin: api.Origin) -> Iterator[str]:
         yield (
             f"Estimated position: latitude {position.latitude:.4f}, longitude "
             f"{position.longitude:.4f}; 90% ellipse with semi-axes of "
-            f"{position.semi_major_km:.1f} and {position.semi_minor_km:.1f} km."
+            f"{position.semi_major_km:.1f} and {position.semi_minor_km:.1f} km. "
+            "It assumes one emitter: two that are close look like one between them."
         )
     else:
         yield f"The position is unknown: {str(origin.unknown_reason).replace('_', ' ')}."

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from spectrum_watch import api
+from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.emissions import Emission, EmissionTracker, get_key, merge_runs
 from spectrum_watch.gateway.history import blocks
@@ -234,4 +235,5 @@ def _describe_emissions(
             start_uncertain=item.start_uncertain,
             end_uncertain=item.end_uncertain,
             ongoing=key in ongoing,
+            single_receiver=rests_on_one_receiver(item.peak_supporter_count),
         )

@@ -155,6 +155,7 @@ def _apply_summary(state: TrackerState, summary: _Summary) -> _Summary:
             peak_score_tenths=max(earlier.peak_score_tenths, run.peak_score_tenths),
             gap_frame_count=earlier.gap_frame_count + run.gap_frame_count,
             end_uncertain=run.end_uncertain,
+            peak_supporter_count=max(earlier.peak_supporter_count, run.peak_supporter_count),
         )
 
     runs = list(map(add_totals, summary.state.runs))
