@@ -94,6 +94,8 @@ def test_pages_are_half_open_and_expand_insufficient_runs(client):
         "hash": None,
         "supporter_counts": [20],
         "residual_level_db": 0.0,
+        "method": "somp",
+        "detection_limit_db": None,
     }
     assert client.get("/v1/maps").json()["next_frame"] == FIRST_FRAME + 1000
 

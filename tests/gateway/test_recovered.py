@@ -140,6 +140,7 @@ def test_carrier_of_an_uncovered_region_is_one_emission_with_full_occupancy(clie
         "frame_counts": {"ok": 390, "saturated": 0, "insufficient": 10},
         "recovered_count": 90,
         "awaiting_recovery_count": 5,
+        "detection_limit_db": None,
         "partial_count": 100,
         "uncovered_regions": {"north": 100},
         "stale_s": None,

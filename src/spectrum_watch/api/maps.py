@@ -26,6 +26,9 @@ class OccupancyMap(Struct, frozen=True, gc=False):
 
     `time` is the frame's start. `scores` are in standard deviations above an idle channel.
     `contributors` and `excluded` partition the roster. `hash` is that of the log record.
+    `detection_limit_db` is the mean received power at which an unlisted channel would have been
+    listed in 90% of frames, in dBm if the receivers are calibrated. It is null for an
+    `insufficient` frame, and unknown (null) for a map of release 0.6.0 or earlier.
     """
 
     frame: int
@@ -39,6 +42,8 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     hash: str
     supporter_counts: list[int] | None
     residual_level_db: float | None
+    method: Literal["somp"] | None
+    detection_limit_db: float | None
 
     @property
     def contributor_count(self) -> int:
@@ -63,6 +68,8 @@ def expand_record(
             record_hash.hex(),
             list(record.supporter_counts) if is_known else None,
             record.residual_level_tenths_db / 10 if is_known else None,
+            "somp" if is_known else None,
+            record.detection_limit_db,
         )
 
 

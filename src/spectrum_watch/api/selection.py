@@ -26,6 +26,9 @@ class Observation(Struct, omit_defaults=True):
     maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
     the latest map, if that is overdue and the query reaches beyond it. `includes_unknown_regions`
     is present if this page's `region` filter kept items that have no levels.
+
+    `detection_limit_db` is the highest of the `ok` maps: a weaker emitter can be present where they
+    list nothing. It is null if there is no `ok` map, or if one has no limit (up to release 0.6.0).
     """
 
     frame_counts: dict[MapStatus, int]
@@ -34,6 +37,7 @@ class Observation(Struct, omit_defaults=True):
     partial_count: int
     uncovered_regions: dict[str, int]
     stale_s: float | None
+    detection_limit_db: float | None
     includes_unknown_regions: bool = False
 
 

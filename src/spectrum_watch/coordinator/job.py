@@ -10,6 +10,7 @@ from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.receiver_levels import ReceiverLevels
 
 PART_COUNT = 16
 MAX_UNPINNED_ITERATION_COUNT = 4
@@ -64,6 +65,8 @@ class Job:
     record: MapRecord | None = None
     unpooled_result: Occupancy | None = None
     """That of `record`, until every earlier frame's crowding evidence has been pooled."""
+    levels: ReceiverLevels | None = None
+    """Those of `record`'s contributors, once it has been pooled."""
     status_deadline: float = 0.0
     """Until when `record` may await the later frames that decide whether it is `saturated`."""
     is_recoverable: bool = False
@@ -146,6 +149,7 @@ class Job:
         )
 
     def create_map(self, occupancy: Occupancy, contributors: int, connected: int) -> MapRecord:
+        limit_db = occupancy.detection_limit_db
         return MapRecord(
             self.frame,
             1,
@@ -156,6 +160,7 @@ class Job:
             score_tenths=tuple([round(10 * score) for score in occupancy.scores]),
             supporter_counts=tuple([round(count) for count in occupancy.supporter_counts]),
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
+            detection_limit_tenths_db=None if limit_db is None else round(10 * limit_db),
             iterations=len(self.exchanges),
             retired_quarantined=self.roster.retired_quarantined,
         )

@@ -86,6 +86,7 @@ class StatusDecider:
     def _pool_result(self, run: _Run, job: Job, result: Occupancy, now: float) -> None:
         """Update the records of `job`, whose `result` this is, and of the undecided jobs."""
         job.unpooled_result, job.status_deadline = None, now + self._timeout_s
+        job.levels = result.levels
         run.end_frame, undecided = job.end_frame, run.lookahead.undecided
         candidates = [*undecided, job]
         for item in run.lookahead.add_frame(job, result):

@@ -1,10 +1,10 @@
-"""The map log's record format (version 2) and its hash chain.
+"""The map log's record format (version 3) and its hash chain.
 
 A record is stored, replicated and hashed as the MessagePack array of `MapRecord`'s fields.
 Records cover consecutive frames without gaps, starting at the configuration's `first_frame`.
 
-Version 2 adds the fields after `attachments`. They have defaults, so every version 1 record is a
-valid version 2 record, with the same hash.
+Version 2 adds the fields after `attachments`, and version 3 those after `unrecovered_page`. They
+have defaults, so every older record stays valid, with the same hash.
 """
 
 import hashlib
@@ -25,6 +25,8 @@ MAX_ATTACHMENT_COUNT = 8
 MAX_RECOVERED_COUNT = 64
 MAX_UNRECOVERED_RANGE_COUNT = 256
 FRAME_LIMIT = 2**48
+LIMIT_BOUND = 2**15 - 1
+"""Exceeds the magnitude of every `detection_limit_tenths_db`."""
 
 Frame = Annotated[int, Meta(ge=0, lt=FRAME_LIMIT)]
 FrameRanges = tuple[tuple[Frame, Frame], ...]
@@ -96,6 +98,16 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     `unrecovered` is not empty, except in the records of release 0.3.0 and earlier."""
     unrecovered_page: _FrameRanges = ()
     """Consecutive ranges from within a merged one. No frame between them can get a map."""
+    detection_limit_tenths_db: Annotated[int, Meta(gt=-LIMIT_BOUND, lt=LIMIT_BOUND)] | None = None
+    """See `recovery/sensitivity.py`. None without channels, and before version 3."""
+    quiet_levels: Annotated[bytes, Meta(max_length=1 << 20)] | Frame | None = None
+    """The encoded table of the receivers' quiet levels, or the frame of the last record with it."""
+
+    @property
+    def detection_limit_db(self) -> float | None:
+        tenths = self.detection_limit_tenths_db
+        return None if tenths is None else tenths / 10
+
     unproven_contributors: _Ranges = ()
     """The contributors whose time labels were unproven. Only a recovered map has any."""
 

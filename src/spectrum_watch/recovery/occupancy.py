@@ -1,7 +1,7 @@
 """A solved frame, and how to read one from the terms along SOMP's path."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from spectrum_watch.recovery.crowding import Crowding
@@ -9,6 +9,7 @@ from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.results import describe_members, list_margins
 from spectrum_watch.recovery.kernels.terms import TermTable
+from spectrum_watch.recovery.receiver_levels import ReceiverLevels
 from spectrum_watch.recovery.statistics import Shape
 
 
@@ -41,6 +42,9 @@ class Occupancy:
     base_channels: tuple[int, ...] = ()
     """Those that SOMP selects before its order matters. A hint for later frames."""
     margins: tuple[Margin, ...] = ()
+    detection_limit_db: float | None = None
+    """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result."""
+    levels: ReceiverLevels | None = field(default=None, compare=False)
 
     def estimate_change_probability(self, missing_count: int) -> float:
         """Return the probability that `missing_count` more contributors change `channels`."""

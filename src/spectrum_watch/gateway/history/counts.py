@@ -20,7 +20,7 @@ from spectrum_watch.gateway.history.database import compress, decompress
 from spectrum_watch.gateway.history.recovered import iterate_maps, read_maps
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import LIMIT_BOUND, Exclusion, MapRecord, Status
 
 Vector = NDArray[np.int64]
 
@@ -29,7 +29,10 @@ DURATIONS_MS = (1000, 10_000, MINUTE_MS, 10 * MINUTE_MS, 60 * MINUTE_MS, 360 * M
 
 COVERED, SATURATED, PARTIAL = range(GROUP_COUNT := 3)
 """The groups of maps: `ok` with every region covered, `saturated`, and the other `ok` ones."""
-HEADER_SIZE = GROUP_COUNT + 1
+RECOVERED, WORST_LIMIT = GROUP_COUNT, GROUP_COUNT + 1
+HEADER_SIZE = GROUP_COUNT + 2
+_UNKNOWN_LIMIT_CODE = 2 * LIMIT_BOUND
+"""A detection limit's code is its tenths of a dB plus `LIMIT_BOUND`, or 0 without an `ok` map."""
 
 USED, FRAME_INSUFFICIENT = len(Exclusion), len(Exclusion) + 1
 FATE_COUNT = len(Exclusion) + 2
@@ -64,18 +67,28 @@ def count_channels(
 ) -> Vector:
     """Return the counts of `maps`, of which `recovered_count` are recovered ones.
 
-    In order: each group's frames, `recovered_count`, each group's listings per channel, and each
-    region's uncovered frames.
+    In order: each group's frames, `recovered_count`, the code of the `ok` maps' worst detection
+    limit, each group's listings per channel, and each region's uncovered frames.
     """
     groups: list[list[tuple[int, ...]]] = [[] for _ in range(GROUP_COUNT)]
     uncovered: list[tuple[int, ...]] = []
+    limit_code = 0
     for record in maps:
+        if record.status is Status.OK:
+            tenths = record.detection_limit_tenths_db
+            code = _UNKNOWN_LIMIT_CODE if tenths is None else tenths + LIMIT_BOUND
+            limit_code = max(limit_code, code)
         uncovered.append(regions.get_coverage(record).uncovered_regions)
         group = PARTIAL if uncovered[-1] else COVERED
         groups[group if record.status is Status.OK else SATURATED].append(record.channels)
     listings = (_count_values(group, band.channel_count) for group in groups)
-    header = [*map(len, groups), recovered_count]
+    header = [*map(len, groups), recovered_count, limit_code]
     return np.concatenate([header, *listings, _count_values(uncovered, 0)])
+
+
+def decode_limit(code: int) -> float | None:
+    """Convert element `WORST_LIMIT` of `count_channels` to dB."""
+    return (code - LIMIT_BOUND) / 10 if 0 < code < _UNKNOWN_LIMIT_CODE else None
 
 
 def _count_values(rows: list[tuple[int, ...]], min_length: int) -> Vector:
@@ -127,12 +140,20 @@ def add_vectors(total: Vector, addend: NDArray[np.integer]) -> Vector:
     return total
 
 
+def _add_channel_vectors(total: Vector, addend: NDArray[np.integer]) -> Vector:
+    """Like `add_vectors`, but element `WORST_LIMIT` is the maximum."""
+    if min(len(total), len(addend)) > WORST_LIMIT:
+        total[WORST_LIMIT] = max(total.item(WORST_LIMIT) - addend.item(WORST_LIMIT), 0)
+    return add_vectors(total, addend)
+
+
 @dataclass(frozen=True)
 class Series:
     """One kind of count vector, at each of `durations_ms`."""
 
     number: int
     durations_ms: Sequence[int]
+    add_vectors: Callable[[Vector, NDArray[np.integer]], Vector] = add_vectors
 
     def read_cells(
         self, database: sqlite3.Connection, duration_ms: int, cells: range
@@ -151,7 +172,7 @@ class Series:
                 merged: dict[int, Vector] = {}
                 for cell, counts in cells.items():
                     parent = cell * previous_ms // duration_ms
-                    merged[parent] = add_vectors(merged.get(parent, _EMPTY), counts)
+                    merged[parent] = self.add_vectors(merged.get(parent, _EMPTY), counts)
                 cells, previous_ms = merged, duration_ms
             self._add_level(database, duration_ms, cells)
 
@@ -177,7 +198,7 @@ class Series:
         stored = dict(self.read_cells(database, duration_ms, span))
         base = self._get_base_key(duration_ms)
         for cell, counts in cells.items():
-            total = add_vectors(counts.copy(), stored[cell]) if cell in stored else counts
+            total = self.add_vectors(counts.copy(), stored[cell]) if cell in stored else counts
             if maximum := int(total.max(initial=0)):
                 size = next(size for size in _DATA_TYPES if maximum < 256**size)
                 values = total.astype(_DATA_TYPES[size]).tobytes().rstrip(b"\0")
@@ -197,7 +218,7 @@ _DATA_TYPES: dict[int, np.dtype[np.integer]] = {
     8: np.dtype("<i8"),
 }
 
-CHANNEL_SERIES = Series(0, DURATIONS_MS)
+CHANNEL_SERIES = Series(0, DURATIONS_MS, _add_channel_vectors)
 FATE_SERIES = Series(1, DURATIONS_MS[1:])
 RECOVERED_FATE_SERIES = Series(2, DURATIONS_MS[1:])
 
@@ -244,7 +265,7 @@ def _sum_range(
             cells, inner = get_inner_cells(band, part, duration_ms)
             next_frame = inner.start
             for cell, counts in series.read_cells(database, duration_ms, cells):
-                total = add_vectors(total, counts)
+                total = series.add_vectors(total, counts)
                 unindexed.append(range(next_frame, get_cell_frame(band, cell, duration_ms)))
                 next_frame = get_cell_frame(band, cell + 1, duration_ms)
             unindexed.append(range(next_frame, inner.stop))
@@ -252,5 +273,5 @@ def _sum_range(
             remaining += filter(None, edges)
     # An unwritten cell lies inside one `insufficient` record, which has fates but no channels.
     for part in filter(None, remaining + unindexed if series is FATE_SERIES else remaining):
-        total = add_vectors(total, count_edge(part))
+        total = series.add_vectors(total, count_edge(part))
     return total

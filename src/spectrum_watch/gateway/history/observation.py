@@ -47,7 +47,7 @@ def describe_observation(
     vector: counts.Vector,
 ) -> api.Observation:
     """`vector` is the result of `sum_channels` for `frames`."""
-    covered, saturated, partial, recovered = vector[: counts.HEADER_SIZE].tolist()
+    covered, saturated, partial, recovered, limit_code = vector[: counts.HEADER_SIZE].tolist()
     region_counts = vector[counts.get_vector_size(reader.configuration.band) :].tolist()
     insufficient_count = len(frames) - covered - partial - saturated
     return api.Observation(
@@ -65,6 +65,7 @@ def describe_observation(
             if count
         },
         stale_s=stale_s,
+        detection_limit_db=counts.decode_limit(limit_code),
     )
 
 
