@@ -1,8 +1,9 @@
-"""Administrative changes as attachments of log records (version 5).
+"""Administrative changes as attachments of log records (version 6).
 
 Version 2 adds `site_list`, and version 3 the time of its edit. The highest version so far is a
 record's rule version. It selects the rules for alerts and incidents, so issued ids stay valid.
 Version 4 changes only those rules. Version 5 also adds the times of single entries' edits.
+Version 6 replaces `site_list` by `site_seed` and `site_change`.
 A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
@@ -46,7 +47,7 @@ class SiteList(msgspec.Struct, array_like=True):
 class Attachment(msgspec.Struct, omit_defaults=True):
     """Stored as a zstd frame around its MessagePack map."""
 
-    version: Literal[1, 2, 3, 4, 5]
+    version: Literal[1, 2, 3, 4, 5, 6]
     id: bytes
     roster_change: api.RosterChange | None = None
     licences: list[Licence] | None = None
@@ -70,7 +71,7 @@ class Attachment(msgspec.Struct, omit_defaults=True):
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
-    attachment = Attachment(5, change_id or secrets.token_bytes(16), **fields)
+    attachment = Attachment(6, change_id or secrets.token_bytes(16), **fields)
     return compress(msgspec.msgpack.encode(attachment))
 
 
