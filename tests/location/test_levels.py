@@ -65,10 +65,21 @@ def test_pause_separates_transmissions_and_time_slots_do_not():
 def test_carriers_beyond_the_limit_wait_one_window_and_all_are_refreshed():
     fleet = LevelFleet()
     fleet.run_frames(700, dict.fromkeys(range(30), 40))
-    actual = [
-        (item.first_frame - FIRST_FRAME, len(item.segments)) for item in fleet.finish_reports()
-    ]
-    assert actual == [(0, MAX_SEGMENT_COUNT), (100, 2), (500, MAX_SEGMENT_COUNT), (600, 2)]
+    reports = fleet.finish_reports()
+    actual = [(item.first_frame - FIRST_FRAME, len(item.segments)) for item in reports]
+    full = MAX_SEGMENT_COUNT
+    assert actual == [(0, full), (100, 2), (500, full), (600, full)]
+    assert [item.channel for item in reports[-1].segments[:2]] == [28, 29]  # Then the ended ones.
+
+
+@pytest.mark.parametrize(("frame_count", "period"), [(203, 1), (299, 1), (300, 1), (251, 2)])
+def test_last_window_of_a_transmission_is_measured(frame_count, period):
+    fleet = LevelFleet()
+    for offset in range(frame_count):
+        fleet.run_frames(1, {} if offset % period else {7: RISING_DB})
+    *_, report = reports = fleet.finish_reports()
+    assert len(reports) == 2
+    assert report.first_frame + report.segments[0].end_offset == FIRST_FRAME + frame_count
 
 
 def test_report_is_saved_without_silent_nodes():

@@ -93,7 +93,7 @@ class LevelCollector:
         """Note the next record of the log. Return it with a finished report, if there is one."""
         frame = record.frame
         if frame >= self._first_frame + self._window_size:
-            self._close_window(frame, now)
+            self._close_window(record, now)
         self._supports[frame] = record.channels
         self._contributors |= convert_to_bitmap(record.contributors)
         for channel in record.channels:
@@ -145,8 +145,10 @@ class LevelCollector:
         self._window_tracks = [item for item in (*self._window_tracks, track) if item.frames]
         return track
 
-    def _close_window(self, next_frame: int, now: float) -> None:
-        if len(self._reports) < MAX_OPEN_REPORT_COUNT and (tracks := self._choose_tracks()):
+    def _close_window(self, following: MapRecord, now: float) -> None:
+        if len(self._reports) < MAX_OPEN_REPORT_COUNT and (
+            tracks := self._choose_tracks(following)
+        ):
             request, report = self._create_request(tracks)
             assignments = self._get_assignments()
             for aggregator, receivers in assignments.items():
@@ -157,22 +159,30 @@ class LevelCollector:
         for track in self._window_tracks:
             track.frames.clear()
         self._latest_tracks = {track.channel: track for track in self._window_tracks}
-        self._first_frame, self._supports, self._window_tracks = next_frame, {}, []
+        self._first_frame, self._supports, self._window_tracks = following.frame, {}, []
         self._contributors = 0
 
-    def _choose_tracks(self) -> list[_Track]:
-        """Return the longest tracks that are new or due for a refresh."""
-        due = [
-            track
-            for track in self._window_tracks
-            if track.sample_count < TARGET_SAMPLE_COUNT or self._first_frame >= track.refresh_frame
-        ]
+    def _choose_tracks(self, following: MapRecord) -> list[_Track]:
+        """Return the longest tracks that are new or due for a refresh, then the ended ones."""
+        due, ended = [], []
+        for track in self._window_tracks:
+            if track.sample_count < TARGET_SAMPLE_COUNT or self._first_frame >= track.refresh_frame:
+                due.append(track)
+            elif self._has_ended(track, following):
+                ended.append(track)
         due.sort(key=lambda track: -len(track.frames))
         # A weak carrier has many tracks, which must not displace another channel's only one.
         longest = {track.channel: track for track in reversed(due)}
         due.sort(key=lambda track: (len(track.frames) == 1, longest[track.channel] is not track))
         count = sum(len(track.frames) > 1 for track in due) + MAX_SINGLE_FRAME_COUNT
-        return due[: min(count, MAX_SEGMENT_COUNT)]
+        return (due[:count] + ended)[:MAX_SEGMENT_COUNT]
+
+    def _has_ended(self, track: _Track, following: MapRecord) -> bool:
+        if self._latest_tracks[track.channel] is not track:
+            return True
+        if track.last_frame - track.emission_start_frame < self._max_slot_frames:
+            return following.frame > track.last_frame + MAX_GAP_FRAME_COUNT + 1
+        return track.last_frame < self._last_ok_frame or track.channel not in following.channels
 
     def _create_request(self, tracks: Sequence[_Track]) -> tuple[LevelRequest, LevelReport]:
         """Sample the same frames for all `tracks` where possible: a receiver fits each once."""
