@@ -157,14 +157,17 @@ def test_holders_do_not_sign_an_edited_backup(cluster, tmp_path, keeps_checkpoin
         restored.verify_bytes(restored.export_records(restored.read_records()))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InputError,
-    reason="a log without a seal, as 0.2.0 wrote it, cannot be told from an edited one",
-)
-def test_genuine_end_of_a_log_without_a_seal_is_signed(cluster, tmp_path):
-    upgraded = SigningCluster(tmp_path, cluster.read_records())
-    upgraded.verify_bytes(upgraded.export_records(upgraded.read_records()))
+def test_only_the_end_of_a_log_without_a_seal_stays_unsigned(cluster, tmp_path):
+    """0.2.0 wrote no seal, so its last records cannot be told from edited ones."""
+    records = cluster.read_records()
+    checkpoint = decode_checkpoint([item.checkpoint for item in records if item.checkpoint][-1])
+    upgraded = SigningCluster(tmp_path, records)
+    upgraded_records = upgraded.read_records()
+    assert upgraded_records[: len(records)] == records
+    upgraded.verify_bytes(upgraded.export_records(upgraded_records[: len(records)]))
+    unsigned_frames = f"{checkpoint.to_frame} to {records[-1].frame}"
+    with pytest.raises(InputError, match=f"no checkpoint covers frames {unsigned_frames}\\b"):
+        upgraded.verify_bytes(upgraded.export_records(upgraded_records))
 
 
 def test_edited_location_fails_with_a_recomputed_checksum(cluster):

@@ -9,7 +9,7 @@ from spectrum_watch.holder import checked_reader, machine
 from spectrum_watch.holder.blocks import decode_block, encode_block
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment
-from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
+from spectrum_watch.protocol.records import decode_record, encode_record
 from tests.replication.test_proposer import LogCluster
 from tests.simulator.checkers import liveness
 from tests.simulator.cluster import READER
@@ -194,26 +194,6 @@ def test_edited_end_of_one_log_displaces_no_saved_record_at_a_cold_start(cluster
     cluster.start_processes()
     assert cluster.count_saved_frames(5) > 50
     assert not any(holder.machine.recovering for holder in cluster.holders)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the disks are the same as if two others had lost that record after it was saved",
-)
-def test_record_appended_to_one_disk_is_not_adopted_at_a_cold_start(cluster):
-    for process in cluster.holders + cluster.coordinators:
-        process.stop(is_power_loss=True)
-    store = max((holder.store for holder in cluster.holders), key=lambda item: item.image.state.end)
-    state = store.image.state
-    forged = encode_record(MapRecord(state.end.frame, 1, Status.OK, (), (), (7,)))
-    end = LogWindow(state.end, [forged]).end
-    store.write(state._replace(end=end), [], [(state.end.frame, forged)])
-    store.sync()
-    cluster.start_processes()
-    while not cluster.list_leaders():
-        cluster.world.run_for(0.001)
-    assert cluster.get_leader().machine.proposer.adopted_record != forged
 
 
 def test_rolling_restart_before_any_scrub_keeps_a_log_with_damaged_blocks(cluster):

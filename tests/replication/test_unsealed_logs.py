@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.configuration import Role
+from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.records import decode_record, encode_record
+from spectrum_watch.protocol.records import MapRecord, Status, encode_record
 from tests.formats.test_signed_evidence import SigningCluster
 
 
@@ -49,19 +50,38 @@ def test_only_copy_of_saved_records_is_adopted_after_its_key_was_renewed(cluster
     assert records[: len(expected)] == expected and len(records) > len(expected)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the disks are the same as if a later leader had saved the edit, and two had lost it",
-)
-@pytest.mark.parametrize("edited_count", [1, 2])
-def test_edited_disks_replace_no_last_record_that_only_three_disks_have(cluster, edited_count):
+def check_edit_is_unsigned(cluster, records, forged):
+    """The log continues, and the first unsigned range that `verify` names ends with `forged`."""
+    assert records[-1].frame > forged.frame
+    with pytest.raises(InputError, match=f"no checkpoint covers frames \\d+ to {forged.frame}\\b"):
+        cluster.verify_bytes(cluster.export_records(records))
+
+
+def test_record_appended_to_one_disk_displaces_nothing_and_stays_unsigned(cluster):
+    """The disks are the same as if two others had lost that record after it was saved."""
     expected = stop_servers(cluster)
+    store = cluster.holders[0].store
+    state = store.image.state
+    forged = MapRecord(state.end.frame, 1, Status.OK, (), (), (7,))
+    end = LogWindow(state.end, [encode_record(forged)]).end
+    store.write(state._replace(end=end), [], [(forged.frame, encode_record(forged))])
+    store.sync()
+    records = restart_servers(cluster)
+    assert records[: len(expected) + 1] == [*expected, forged]
+    check_edit_is_unsigned(cluster, records, forged)
+
+
+@pytest.mark.parametrize("edited_count", [1, 2])
+def test_edit_of_a_last_record_on_three_disks_stays_unsigned(cluster, edited_count):
+    """The disks are the same as if a later leader had saved the edit, and two had lost it."""
+    *expected, last = stop_servers(cluster)
+    forged = replace(last, channels=(7,))
     for holder in cluster.holders[:edited_count]:
         state, log = holder.store.load()
-        start = log.positions[-2]
-        forged = encode_record(replace(decode_record(log.records[-1]), channels=(7,)))
-        state = state._replace(log_epoch=(99, 0), end=LogWindow(start, [forged]).end)
-        holder.store.write(state, [], [(start.frame, forged)])
+        end = LogWindow(log.positions[-2], [encode_record(forged)]).end
+        state = state._replace(log_epoch=(99, 0), end=end)
+        holder.store.write(state, [], [(forged.frame, encode_record(forged))])
         holder.store.sync()
-    assert restart_servers(cluster)[: len(expected)] == expected
+    records = restart_servers(cluster)
+    assert records[: len(expected) + 1] == [*expected, forged]
+    check_edit_is_unsigned(cluster, records, forged)

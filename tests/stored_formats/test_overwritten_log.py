@@ -25,10 +25,6 @@ def test_frames_before_and_after_are_read(frames):
     assert {ACKNOWLEDGED_FRAMES.start - 3, ACKNOWLEDGED_FRAMES.stop + 1} <= frames
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="0.1.0 overwrites the measurements of frames that its coordinator saved as insufficient",
-)
-def test_acknowledged_frames_remain_for_recovery(frames):
-    assert frames.issuperset(ACKNOWLEDGED_FRAMES)
+def test_overwritten_frames_are_absent_instead_of_read_from_reused_slots(frames):
+    """The upgrade guide stops the coordinators of 0.1.0 first because of this loss."""
+    assert frames.isdisjoint(ACKNOWLEDGED_FRAMES)

@@ -11,11 +11,9 @@ Logs were also compared only by length, so a longer superseded or edited one was
 counts only if this machine has the holder's address, and no process listens there without locking that
 directory. A log whose hashes differ from the gateway's or from a local majority's is skipped.
 
-**No fix exists** for a machine whose `cluster.toml` still lists the holders there, while nothing answers at
-any address in it: that is exactly a stopped cluster. Refusing every stopped cluster would break the procedure after a
-disaster. The command prints the time at which its copy ends. `test_majority_that_moved_is_not_trusted_with_the_previous_configuration`
-is expected to fail.
+That still trusted a machine whose `cluster.toml` lists the holders there, while nothing answers at any address in it,
+which is exactly a stopped cluster. [`--offline`](../../decisions/operations/offline-backup.md) replaced these checks of addresses and locks.
 
 **Tests**, in `tests/holder/test_backup.py`: `test_databases_of_moved_holders_are_no_majority`,
 `test_majority_that_moved_to_one_other_machine_is_not_trusted`,
-`test_holder_that_runs_on_another_directory_is_not_trusted`, `test_longer_log_on_another_chain_is_not_copied`.
+`test_majority_that_moved_is_not_trusted_with_the_previous_configuration`, `test_longer_log_on_another_chain_is_not_copied`.

@@ -25,5 +25,5 @@ disks, which the failure model allows, the rule lost saved maps (`test_only_copy
 record, and two of its disks were replaced by old ones. The record must then be adopted. Only a proof that the editor cannot produce would tell the two apart,
 and the holder's key is in the same directory as its database, as is a coordinator's on three of five servers.
 
-**Tests.** `test_records_appended_to_one_disk_are_never_signed`. `test_record_appended_to_one_disk_is_not_adopted_at_a_cold_start` and
-`test_edited_disks_replace_no_last_record_that_only_three_disks_have` are expected to fail.
+**Tests.** `test_records_appended_to_one_disk_are_never_signed`. The threat model states the rest, and
+`test_record_appended_to_one_disk_displaces_nothing_and_stays_unsigned` and `test_edit_of_a_last_record_on_three_disks_stays_unsigned` check it.

@@ -1,4 +1,4 @@
-# The last records of 0.2.0 stay unsigned after an upgrade (open)
+# The last records of 0.2.0 stay unsigned after an upgrade
 
 **Found by** a model, as a lead. In a rolling upgrade of five servers, the 13 maps after the last checkpoint (1.3 s) stayed
 unsigned, and `verify --authority` named them. Every later frame was signed, including the `insufficient` ones of the
@@ -11,4 +11,4 @@ upgrade. By its code, 0.2.0 leaves more than 2 s if its leader or a holder resta
 records, so they are identical to an edited 0.2.0 backup that was restored to every holder. Signing such a log only once
 would still sign any edit made before the upgrade. `verify --allow-unsigned` compares these frames with the service.
 
-**Test.** `test_genuine_end_of_a_log_without_a_seal_is_signed`, expected to fail.
+**Test.** `test_only_the_end_of_a_log_without_a_seal_stays_unsigned`. The upgrade guide states the limit.

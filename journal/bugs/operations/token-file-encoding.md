@@ -6,6 +6,6 @@ got status 400.
 **Cause.** The whole file was decoded strictly.
 
 **Fix.** An invalid byte is replaced in a comment, and disables only a token that contains it. A
-UTF-16 file is still an error.
+UTF-16 file grants nothing, and its lines are [named](../../decisions/operations/token-validation.md).
 
-**Test.** `test_latin_1_byte_in_a_token_file_affects_only_its_own_token`.
+**Test.** `test_bad_line_is_named_without_its_text_and_affects_no_other`.

@@ -14,8 +14,8 @@ projections, then reported no radio in any healthy scenario. Traffic that hops i
 **On real processes**, with 8 projections, `co-sited` traffic and one deaf radio, 0.4.0 named three healthy radios within 60 s, and the fix none.
 Both named the deaf one after about 31 s.
 
-**Open.** With `mixed` traffic, which saturates every map at 8 projections, neither named it. About 26 of the 32 radios are then unclear, and count as
+**Limit.** With `mixed` traffic, which saturates every map at 8 projections, neither named it. About 26 of the 32 radios are then unclear, and count as
 similar to the deaf one. Counting strongly anisotropic samples as `signal` was tried in process. It clears 25 of 27, but also 4 of 32 radios in an
 empty band whose projection gains differ by up to 3 dB. Traffic and unequal gains shape the covariance alike, so that would accuse the radios with equal gains.
 
-**Tests.** `test_traffic_that_fills_eight_projections_is_not_noise`. Expected to fail: `test_deaf_radio_is_named_if_traffic_fills_eight_projections`.
+**Tests.** `test_traffic_that_fills_eight_projections_is_not_noise`. The limit: `test_no_healthy_radio_is_named_for_a_deaf_one_if_traffic_fills_eight_projections`.

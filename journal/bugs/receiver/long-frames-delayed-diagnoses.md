@@ -44,6 +44,9 @@ the lower one has about eight times the false reports, which leaves no margin fo
 
 With 10 s frames, 25 s hold two measurements, which show no fault of any of these kinds.
 
-**Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`, which is expected to fail for a spur at
-250 and 500 ms, `test_spur_is_named_within_25_seconds_of_200_ms_frames_at_every_receiver`, which is also expected to fail,
+At 24 simulated receivers, watched for 150 s, the first report came after 18 to 38 s with 200 ms frames, 18 to 36 s with 250 ms, and 20 to 84 s with 500 ms.
+It later lapsed at none, eight and one of them, for up to 52 s. A first version of the test assumed that a report stays, and failed.
+
+**Tests.** `test_fault_beside_stronger_traffic_is_named_within_25_seconds`,
+`test_spur_in_long_frames_is_named_within_200_frames_and_never_as_another_fault`,
 `test_most_spurs_are_named_within_125_long_frames`, and `test_few_frames_of_a_healthy_radio_prove_no_fault`.
