@@ -340,6 +340,11 @@ def test_receiver_history_equals_brute_force(history, data):
     runs = [(fate, len(list(group))) for fate, group in groupby(expected)]
     assert [(item.fate, item.to_frame - item.from_frame) for item in result.spans] == runs[:20]
     assert result.next_frame == (result.spans[-1].to_frame if len(runs) > 20 else None)
+    encoded = receivers.read_receiver_history(history.reader, receiver_id, frames, 20, False, True)
+    result = msgspec.json.decode(encoded, type=api.ReceiverHistory)
+    spans = [(item.fate, item.to_frame - item.from_frame) for item in result.spans]
+    assert (spans, result.spans[0].to_frame) == (runs[::-1][:20], frames.stop)
+    assert result.next_frame == (result.spans[-1].from_frame if len(runs) > 20 else None)
 
 
 def test_each_unlicensed_emission_alerts_once(tmp_path):

@@ -19,10 +19,13 @@ def test_receiver_history_uses_recovered_maps(tmp_path):
     outage = log.append(status=Status.INSUFFICIENT, frame_count=6)
     log.append(recovered=tuple(create_record(outage.frame + offset) for offset in (0, 1, 4)))
     frames = range(FIRST_FRAME, log.end_frame)
-    result = json.loads(read_receiver_history(build_index(log, tmp_path), 1, frames, 9, True))
+    reader = build_index(log, tmp_path)
+    result = json.loads(read_receiver_history(reader, 1, frames, 9, True))
     assert +Counter(result["frame_counts"]) == {"used": 5, "offline": 3}
     spans = [(item["fate"], item["to_frame"] - item["from_frame"]) for item in result["spans"]]
     assert spans == [("used", 3), ("offline", 2), ("used", 1), ("offline", 1), ("used", 1)]
+    descending = json.loads(read_receiver_history(reader, 1, frames, 9, True, is_descending=True))
+    assert descending["spans"] == result["spans"][::-1]
 
 
 def create_resumed_log():

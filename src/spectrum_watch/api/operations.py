@@ -143,7 +143,8 @@ class ReceiverHistory(Struct):
     """What became of one receiver's measurements. `frame_counts` covers the whole `interval`.
 
     `frame_insufficient` means that it answered but too few others did. If `spans` is cut short,
-    repeat the query from `next_frame`. `recovered_frame_counts` has its fates in recovered maps.
+    repeat the query from `next_frame`, or up to it with `order=desc`.
+    `recovered_frame_counts` has its fates in recovered maps.
     """
 
     receiver_id: int

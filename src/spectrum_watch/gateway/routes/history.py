@@ -1,6 +1,6 @@
 """Questions about saved maps, and the alerts and changes that derive from them."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from fastapi import APIRouter, Depends, Path, Query, Request, Response
 from pydantic import Field
@@ -8,6 +8,7 @@ from pydantic import Field
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
+from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import (
     alerts,
     changes,
@@ -96,6 +97,7 @@ class AlertParameters(IntervalParameters, OriginParameters):
 class ReceiverParameters(IntervalParameters):
     limit: int = Field(100, ge=1, le=1000, description="The most spans to return.")
     recovered: bool = Field(False, description="Use recovered maps in frame_counts and spans.")
+    order: Literal["asc", "desc"] = Field("asc", description="With desc, the newest span is first.")
 
 
 class WaterfallParameters(SpectrumParameters):
@@ -186,11 +188,30 @@ async def get_receiver_history(
     query: Annotated[ReceiverParameters, Query()],
 ) -> Response:
     """Tell which of a receiver's measurements were used, and why the others were not."""
+    _check_receiver_id(gateway, receiver_id)
+    frames = await query.get_saved_frames(gateway.log)
+    arguments = receiver_id, frames, query.limit, query.recovered, query.order == "desc"
+    return await run_query(gateway, frames.stop, receivers.read_receiver_history, *arguments)
+
+
+@router.get(
+    "/v1/receivers/{receiver_id}/changes",
+    responses=describe_responses(api.ChangeList),
+    dependencies=[Depends(refuse_parameters)],
+)
+async def get_receiver_changes(
+    gateway: CurrentGateway, receiver_id: Annotated[int, Path(ge=0)]
+) -> Response:
+    """List a receiver's latest 1,000 roster changes, with their reasons and authors."""
+    _check_receiver_id(gateway, receiver_id)
+    gateway.log.require_holder()
+    end_frame, job = gateway.log.follower.saved_end_frame, receivers.read_receiver_changes
+    return await run_query(gateway, end_frame, job, receiver_id, end_frame)
+
+
+def _check_receiver_id(gateway: Gateway, receiver_id: int) -> None:
     if receiver_id >= (count := len(gateway.load_configuration().receivers)):
         raise InputError(f"no receiver {receiver_id}: the configuration has {count} receivers")
-    frames = await query.get_saved_frames(gateway.log)
-    arguments = receiver_id, frames, query.limit, query.recovered
-    return await run_query(gateway, frames.stop, receivers.read_receiver_history, *arguments)
 
 
 @router.get("/v1/alerts", responses=describe_responses(api.AlertPage))
