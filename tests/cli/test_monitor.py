@@ -9,7 +9,14 @@ from spectrum_watch.client.subscriber import GatewayUnavailableError
 
 def stream_until_outage(*frames):
     for frame in frames:
-        yield SimpleNamespace(frame=frame, time="", status="ok", channels=[], contributor_count=1)
+        yield SimpleNamespace(
+            single_receiver_channels=[],
+            frame=frame,
+            time="",
+            status="ok",
+            channels=[],
+            contributor_count=1,
+        )
     raise GatewayUnavailableError("no gateway is available")
 
 

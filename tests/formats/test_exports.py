@@ -67,6 +67,7 @@ def test_csv_has_one_row_per_frame_of_the_range():
         "excluded": "late:38..39",
         "hash": HASHES[2].hex(),
         "log_frame": str(FIRST + 9),
+        "single_receiver_channels": "",
     }
     assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
 

@@ -96,6 +96,7 @@ def test_pages_are_half_open_and_expand_insufficient_runs(client):
         "residual_level_db": 0.0,
         "method": "somp",
         "detection_limit_db": None,
+        "single_receiver_channels": [],
     }
     assert client.get("/v1/maps").json()["next_frame"] == FIRST_FRAME + 1000
 

@@ -5,6 +5,7 @@ from typing import Literal, cast
 
 from msgspec import Struct
 
+from spectrum_watch.api.supporters import list_single_receiver_channels
 from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
@@ -29,6 +30,7 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     `detection_limit_db` is the mean received power at which an unlisted channel would have been
     listed in 90% of frames, in dBm if the receivers are calibrated. It is null for an
     `insufficient` frame, and unknown (null) for a map of release 0.6.0 or earlier.
+    `single_receiver_channels` rest on one receiver, so each can be a spur of its radio.
     """
 
     frame: int
@@ -44,6 +46,7 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     residual_level_db: float | None
     method: Literal["somp"] | None
     detection_limit_db: float | None
+    single_receiver_channels: list[int] | None
 
     @property
     def contributor_count(self) -> int:
@@ -70,6 +73,7 @@ def expand_record(
             record.residual_level_tenths_db / 10 if is_known else None,
             "somp" if is_known else None,
             record.detection_limit_db,
+            list_single_receiver_channels(record) if is_known else None,
         )
 
 

@@ -27,6 +27,8 @@ def watch_maps(
             print_json(item)
         else:
             channels = " ".join(map(str, item.channels or ()))
+            if numbers := item.single_receiver_channels:
+                channels += f"  (on one receiver: {' '.join(map(str, numbers))})"
             receivers = f"{item.contributor_count} receivers"
             print(item.frame, item.time, item.status, receivers, channels, sep="  ", flush=True)
 

@@ -7,6 +7,7 @@ for the rest. A version 1 bundle has neither, and lacks the fields that have def
 """
 
 import hashlib
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -17,6 +18,7 @@ from typing import Annotated, Any, BinaryIO, Literal, NamedTuple
 import msgspec
 
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES
+from spectrum_watch.api.supporters import list_single_receiver_channels
 from spectrum_watch.configuration import Band, Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.formats import sites
@@ -105,6 +107,8 @@ class Bundle(NamedTuple):
     """The gateway, if its signature was verified."""
     unsigned_frames: list[range]
     """The frames that no verified checkpoint covers."""
+    single_receiver_counts: Counter[int]
+    """By channel, the maps of the manifest's frames in which it rests on one receiver."""
 
 
 class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
@@ -249,6 +253,7 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
     lines, unread_lines = tee(iter(lambda: file.readline(MAX_LINE_BYTES), b""))
     section_hashes: dict[int, str] = {}
     unsigned_frames: list[range] = []
+    single_receiver_counts: Counter[int] = Counter()
 
     def audit_entries() -> Iterator[Entry]:
         numbered_lines = enumerate(unread_lines, 2)
@@ -262,6 +267,9 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
                     )
                 yield entry
                 audit.add_entry(entry)
+                for item in (entry.record, *entry.record.recovered):
+                    if manifest.from_frame <= item.frame < manifest.to_frame:
+                        single_receiver_counts.update(list_single_receiver_channels(item))
             section_hashes[section.to_frame - 1] = entry.hash.hex()
             audit.add_checkpoint(section.checkpoint)
             unsigned_frames.extend(audit.list_unsigned_frames(section.to_frame))
@@ -283,7 +291,9 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
         raise InputError("data follows the summary line")
     summary = msgspec.json.decode(line, type=Summary)
     signed_by = _identify_gateway(authority, manifest, summary) if authority else None
-    return Bundle(manifest, summary, section_hashes, signed_by, unsigned_frames)
+    return Bundle(
+        manifest, summary, section_hashes, signed_by, unsigned_frames, single_receiver_counts
+    )
 
 
 def _identify_gateway(authority: Authority, manifest: Manifest, summary: Summary) -> str | None:

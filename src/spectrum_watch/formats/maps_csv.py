@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from functools import cache, lru_cache
 
 from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids
+from spectrum_watch.api.supporters import list_single_receiver_channels
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.log_range import join_chunks
 from spectrum_watch.protocol.bitmaps import Ranges
@@ -11,7 +12,8 @@ from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 
 HEADER = (
     b"frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
-    b"contributor_count,roster_size,contributors,excluded,hash,log_frame\r\n"
+    b"contributor_count,roster_size,contributors,excluded,hash,log_frame,"
+    b"single_receiver_channels\r\n"
 )
 
 
@@ -35,7 +37,7 @@ def _format_rows(band: Band, rows: Iterable[Row]) -> Iterator[bytes]:
             f"{' '.join([frequency_texts[channel] for channel in channels])},"
             f"{' '.join(map(_format_score, record.score_tenths))},"
             f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()},"
-            f"{log_frame or ''}"
+            f"{log_frame or ''},{' '.join(map(str, list_single_receiver_channels(record)))}"
         )
         for frame in range(record.frame, record.end_frame):
             yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()
