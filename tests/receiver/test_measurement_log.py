@@ -4,16 +4,13 @@ import gc
 import hashlib
 import tracemalloc
 from functools import cache
-from pathlib import Path
 from random import Random
 
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import asdict
 
-from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol.fusion import OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import (
@@ -24,9 +21,8 @@ from spectrum_watch.protocol.ingest import (
     RefusalReason,
     Skip,
 )
-from spectrum_watch.receiver import data_files, measurement_log
+from spectrum_watch.receiver import data_files
 from spectrum_watch.receiver.data_files import LOG_FILE
-from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT
 from tests.peers import generate_matrix
 from tests.receiver.ingest_driver import (
     CONFIGURATION,
@@ -36,7 +32,6 @@ from tests.receiver.ingest_driver import (
 )
 
 SLOT_BYTES = 12 + len(create_measurement(0).values)
-VERSION_1_DIRECTORY = Path(__file__).parents[1] / "stored_formats" / "version-1"
 
 
 def test_acknowledgement_follows_the_write_but_use_does_not_wait_for_it():
@@ -204,22 +199,14 @@ def test_full_log_refuses_new_frames_and_evicts_nothing():
     assert driver.has_frames(1, 2, 3)
 
 
-@pytest.mark.parametrize(
-    "stride",
-    [
-        1,
-        pytest.param(
-            BLOCK_FRAME_COUNT,
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/receiver/scattered-frames-fill-the-log.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("stride", [1, 2, 256])
 def test_log_accepts_open_frames_up_to_its_capacity(stride):
-    driver, frames = IngestDriver(measurement_log_frames=1000), range(0, 300 * stride, stride)
+    driver, frames = IngestDriver(measurement_log_frames=300), range(0, 300 * stride, stride)
     driver.observe_cluster(0, START_FRAME)
     assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(list(frames))]
+    replies = driver.send_frames(frames.stop) + driver.commit() + driver.commit()
+    assert replies == [Refusal(frames.stop, RefusalReason.LOG_FULL)]
+    assert len(driver.files[LOG_FILE]) == 300 * SLOT_BYTES
 
 
 def test_full_log_still_serves_live_frames_and_acknowledges_them_once_they_have_maps():
@@ -243,14 +230,14 @@ def test_frames_with_maps_use_no_capacity_even_after_a_restart():
         assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(frames)]
         driver.ingest.observe_open_frames(OpenFrames(0, start + 50, ((10, 40),)))
     assert driver.send_frames(45) == [Refusal(45, "frame_closed")]
-    assert len(driver.files[LOG_FILE]) <= 3 * BLOCK_FRAME_COUNT * SLOT_BYTES
+    assert len(driver.files[LOG_FILE]) <= 200 * SLOT_BYTES
     driver.restart()
     frames = list(range(5000, 5380))
     assert driver.send_frames(*frames) + driver.commit() == [Acknowledgement(frames)]
     assert driver.has_frames(*range(10, 40))
 
 
-def test_older_frame_survives_in_the_block_of_a_newer_closed_one():
+def test_older_frame_survives_in_the_slot_of_a_newer_closed_one():
     driver = IngestDriver()
     driver.send_frames(1000)
     driver.commit()
@@ -378,9 +365,9 @@ def test_log_is_small_while_frames_close_and_shrinks_after_an_outage():
         driver.observe_cluster(2000 if 2000 < start < 8000 else start, start)
         driver.commit()
         sizes[start] = len(driver.files[LOG_FILE]) / SLOT_BYTES
-    assert sizes[2000] <= 2 * BLOCK_FRAME_COUNT
+    assert sizes[2000] <= 200
     assert sizes[7950] >= 6000
-    assert sizes[8950] <= 2 * BLOCK_FRAME_COUNT
+    assert sizes[8950] <= 200
     driver.restart()
     assert driver.has_frames(*range(8950, 9000))
 
@@ -500,27 +487,3 @@ def test_data_directory_of_another_receiver_is_refused():
     driver.commit()
     with pytest.raises(InputError, match="belongs to receiver-0 of cluster test"):
         IngestDriver(driver.files, cluster_id="other")
-
-
-@pytest.mark.parametrize("write_count", range(8))
-@pytest.mark.parametrize("restart_count", [1, 2])
-def test_migration_from_version_1_keeps_every_measurement_if_it_is_interrupted(
-    write_count, restart_count
-):
-    configuration = Cluster.load(VERSION_1_DIRECTORY).configuration
-    paths = (VERSION_1_DIRECTORY / "data" / "receiver-0").iterdir()
-    files = {path.name: path.read_bytes() for path in paths}
-    expected = measurement_log.read_version_1_log(files, 64)
-    assert len(expected) > 50
-    driver = IngestDriver(files, **asdict(configuration) | {"measurement_log_frames": 50})
-    driver.observe_cluster(0, max(expected) + 1)
-    assert driver.commit("No space left on device") == []
-    driver.apply_writes(driver.start_commit()[:write_count])
-    for _ in range(restart_count):
-        driver.restart()
-        assert {frame: driver.ingest.get_measurement(frame) for frame in expected} == expected
-        assert driver.commit() == []
-    assert files["matrix"].startswith(b'{"format_version":2')
-    driver.observe_cluster(frame := max(expected) + 1)
-    driver.now = 1000
-    assert driver.send_frames(frame) + driver.commit() == [Acknowledgement([frame])]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from spectrum_watch.receiver.measurement_log import read_version_1_log
+from spectrum_watch.migrations.receiver_data import read_version_1_log
 
 ACKNOWLEDGED_FRAMES = range(17_995_226_834, 17_995_226_876)
 MEASUREMENT_BYTES = 256

@@ -28,6 +28,7 @@ from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.holder.blocks import decode_block
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
+from spectrum_watch.migrations.receiver_data import migrate_receiver_data
 from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Status, decode_record, extend_hash
@@ -122,6 +123,7 @@ def test_incident_bundle_is_authentic(sample):
 
 
 def read_receiver_files(cluster, node):
+    migrate_receiver_data(cluster.configuration, node.number, cluster.get_data_directory(node))
     return {path.name: path.read_bytes() for path in cluster.get_data_directory(node).iterdir()}
 
 

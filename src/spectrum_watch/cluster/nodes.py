@@ -19,6 +19,7 @@ NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GA
 """Every frame waits for each of these several times, so they precede a machine's other work."""
 SIMULATED_RADIO_NICENESS = -15
 """One process replaces many front ends, which keep real time however busy their receivers are."""
+RECEIVER_MIGRATION_MODULE = "spectrum_watch.migrations.receiver_data"
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
@@ -31,6 +32,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     if role is Role.COORDINATOR:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:
+        import_module(RECEIVER_MIGRATION_MODULE)
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()
         import_module("spectrum_watch.receiver.server").compile_express_loop()
     run: Callable[[Cluster, NodeId], None] = getattr(
@@ -52,6 +54,9 @@ def run_node(
         with exit_on_stop_signal():
             run = load_role(node.role)
     if node.role is Role.RECEIVER:
+        import_module(RECEIVER_MIGRATION_MODULE).migrate_receiver_data(
+            cluster.configuration, node.number, cluster.get_data_directory(node)
+        )
         # On a shared machine a woken receiver must not preempt the aggregator that is still
         # sending to the others, nor a holder in the middle of a commit.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -10,7 +10,6 @@ from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
 from spectrum_watch.receiver.absences import Absences
 from spectrum_watch.receiver.data_files import Write
-from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT
 from spectrum_watch.receiver.measurement_store import (
     OVERFLOW_FRAME_COUNT,
     Generation,
@@ -18,9 +17,6 @@ from spectrum_watch.receiver.measurement_store import (
 )
 
 MAX_COMMIT_FRAME_COUNT = 16_384
-SPARE_BLOCK_COUNT = 256
-"""A block takes its whole size on disk, even if only one of its frames is open."""
-MAX_LEFTOVER_SHARE = 1 / 16
 
 
 class GroupCommit:
@@ -64,16 +60,20 @@ class GroupCommit:
 
     def list_late_frames(self, generation: Generation) -> list[int]:
         """Return the unwritten frames that arrived after the radio had been reported absent."""
-        absences, migrated = self._absences, generation.migrated_frames
-        frames = generation.unwritten if absences.end_frame else ()
-        return [frame for frame in frames if frame in absences and frame not in migrated]
+        frames = generation.unwritten if self._absences.end_frame else ()
+        return [frame for frame in frames if frame in self._absences]
 
     def accept_resend(self, generation: Generation, frame: int) -> None:
         self._previous_link_frames.discard(frame)
         if values := generation.overflow.pop(frame, None):
             generation.unwritten[frame] = generation.valid[frame] = values
-        elif frame not in generation.unwritten or frame in generation.migrated_frames:
+        elif frame not in generation.unwritten:
             self._reply(Acknowledgement([frame]))
+
+    def accept_replacement(self, frame: int, values: bytes, *, is_valid: bool) -> None:
+        """Replace the frame's measurement. The commit that writes `values` acknowledges it."""
+        self._previous_link_frames.discard(frame)
+        self._store.replace_measurement(frame, values, is_valid=is_valid)
 
     def prepare_writes(self, closed: FrameSet, early: FrameSet) -> list[Write]:
         self._committing = list(self._store.generations)
@@ -83,41 +83,43 @@ class GroupCommit:
             if damaged_count := generation.log.damaged_count:
                 self._counters["damaged_measurements"] += damaged_count
                 generation.log.damaged_count = 0
-            writes += generation.prepare_writes(int(MAX_LEFTOVER_SHARE * self._capacity))
+            writes += generation.prepare_writes(self._capacity)
         return writes
 
     def finish_writes(self, saved_end_frame: int, *, is_written: bool) -> None:
         for generation in self._committing:
-            frames = [item for item in generation.writing if item not in generation.migrated_frames]
+            frames = list(generation.writing)
             if is_written:
-                generation.confirm_writes()
+                self._store.confirm_writes(generation)
                 if frames := list(filter(self._take_awaited_frame, frames)):
                     self._reply(Acknowledgement(frames))
                 continue
             for frame in frames:
-                if frame < saved_end_frame:
+                # Dropping a replacement would leave the acknowledged measurement unindexed.
+                if frame < saved_end_frame and not self._store.has_superseded_slot(frame):
                     self._drop_unwritten(generation, frame, RefusalReason.DISK_ERROR)
 
     def _select_batches(self, closed: FrameSet, early: FrameSet) -> None:
         """Write, defer or refuse each unwritten measurement. Nothing is evicted to make room.
 
-        A closed frame needs no capacity, because the next commit discards it.
+        A closed frame needs no capacity, because the next commit discards it. Nor does a
+        replacement, whose superseded slot is counted.
         """
         early_count = sum(self._store.count_frames(*item)[0] for item in early.list_ranges())
         # The frames of a radio that was a year ahead do not close for a year.
         capacity = self._capacity + min(early_count, self._capacity)
-        max_block_count = capacity // BLOCK_FRAME_COUNT + SPARE_BLOCK_COUNT
         free_count = capacity - self._store.written_count
         self.is_log_full = free_count <= 0
         overdue, self._deferred_frames = self._deferred_frames, set()
         for generation in self._committing:
-            batch, migrated = {}, generation.migrated_frames
-            batch_size = MAX_COMMIT_FRAME_COUNT + len(migrated)
+            batch = {}
             candidates = self._iterate_decided(generation, closed)
-            for frame, values in itertools.islice(candidates, batch_size):
-                if frame in closed or frame in migrated:
+            for frame, values in itertools.islice(candidates, MAX_COMMIT_FRAME_COUNT):
+                if frame in closed or (
+                    frame in generation.revisions and self._store.has_superseded_slot(frame)
+                ):
                     batch[frame] = values
-                elif free_count > 0 and generation.log.reserve_block(frame, max_block_count):
+                elif free_count > 0:
                     batch[frame] = values
                     free_count -= 1
                 elif frame in overdue:

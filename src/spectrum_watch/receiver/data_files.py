@@ -12,10 +12,9 @@ import msgspec
 
 from spectrum_watch.errors import InputError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MATRIX_FILE = "matrix"
 LOG_FILE = "measurements"
-VERSION_1_LOG_FILES = ("measurements-0", "measurements-1")
 MAX_GENERATION_COUNT = 16
 
 

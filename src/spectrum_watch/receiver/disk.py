@@ -4,13 +4,14 @@ import logging
 import os
 import threading
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import chain, groupby
 from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
-from spectrum_watch.receiver.data_files import GENERATION_FILES, VERSION_1_LOG_FILES, Write
+from spectrum_watch.receiver.data_files import GENERATION_FILES, Write
 from spectrum_watch.receiver.state_file import STATE_FILES
 
 READ_RETRY_PERIOD_S = 5.0
@@ -64,6 +65,10 @@ class _DiskFile:
         if self._descriptor is not None:
             os.fdatasync(self._descriptor)
 
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+
     def _read(self, byte_range: slice) -> bytes:
         if not self._is_synced:
             self.sync()
@@ -85,25 +90,34 @@ class _DiskFile:
         return self._descriptor
 
 
-class Disk:
-    """Performs each list of writes in `requests`, and appends it to `results` with its error."""
-
-    def __init__(self, directory: Path) -> None:
-        self.requests: SimpleQueue[list[Write]] = SimpleQueue()
-        self.results: list[tuple[list[Write], str | None]] = []
-        names = chain(*GENERATION_FILES, STATE_FILES, VERSION_1_LOG_FILES)
+class DataDirectory:
+    def __init__(self, directory: Path, additional_names: Iterable[str] = ()) -> None:
+        names = chain(*GENERATION_FILES, STATE_FILES, additional_names)
         self.files = {name: _DiskFile(directory / name) for name in names}
-        self.is_readable_again = False
-        """Set when the reads that `retry_failed_reads` repeats have succeeded for some file."""
-        self._directory = directory
-        self._retry_thread: threading.Thread | None = None
-        threading.Thread(target=self._serve, daemon=True).start()
 
     def perform_writes(self, writes: list[Write]) -> None:
         for name, group in groupby(writes, key=lambda write: write.file_name):
             for _, offset, data in group:
                 self.files[name].write(offset, data)
             self.files[name].sync()
+
+    def close(self) -> None:
+        for file in self.files.values():
+            file.close()
+
+
+class Disk(DataDirectory):
+    """Performs each list of writes in `requests`, and appends it to `results` with its error."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.requests: SimpleQueue[list[Write]] = SimpleQueue()
+        self.results: list[tuple[list[Write], str | None]] = []
+        self.is_readable_again = False
+        """Set when the reads that `retry_failed_reads` repeats have succeeded for some file."""
+        self._directory = directory
+        self._retry_thread: threading.Thread | None = None
+        threading.Thread(target=self._serve, daemon=True).start()
 
     def retry_failed_reads(self) -> None:
         """Start a thread, unless one runs: a read of a bad sector can block for seconds."""

@@ -2,7 +2,6 @@
 
 import hashlib
 import itertools
-from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -11,12 +10,13 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import FingerprintRanges
-from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver import data_files, measurement_log
+from spectrum_watch.protocol.records import FRAME_LIMIT, FrameRanges
+from spectrum_watch.receiver import data_files
 from spectrum_watch.receiver.data_files import GENERATION_FILES, Files, GenerationFiles, Write
-from spectrum_watch.receiver.measurement_log import BLOCK_FRAME_COUNT, MeasurementLog
+from spectrum_watch.receiver.measurement_log import MeasurementLog
+from spectrum_watch.receiver.slot_index import MAX_REVISION
 from spectrum_watch.recovery.matrix import compute_fingerprint
-from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
+from spectrum_watch.recovery.pursuit import LocalPursuit
 
 CACHED_FRAME_COUNT = 256
 """How many written measurements stay in memory. Older ones are read from the log."""
@@ -48,10 +48,9 @@ class Generation:
         self.overflow: dict[int, bytes] = {}
         self.writing: dict[int, bytes] = {}
         """The part of `unwritten` that the current commit writes."""
+        self.revisions: dict[int, int] = {}
+        """Those of the replacements in `unwritten` and `overflow`."""
         self.matrix_writes: list[Write] = []
-        self.migration_writes: list[Write] = []
-        self.migrated_frames: set[int] = set()
-        """The frames of `unwritten` that are on disk in format version 1."""
 
     @property
     def is_empty(self) -> bool:
@@ -64,49 +63,80 @@ class Generation:
             or self.log.read_measurement(frame, valid_only=valid_only)
         )
 
-    def iterate_masks(self, start: int, end: int) -> Iterator[tuple[int, int, int]]:
-        """Like `MeasurementLog.iterate_masks`, with the frames in memory. Keys may repeat."""
-        yield from self.log.iterate_masks(start, end)
-        frames = range(start, end)
-        for buffer, valid in (self.unwritten, self.valid), (self.overflow, self.overflow):
-            for frame in frames if len(frames) < len(buffer) else buffer:
-                if frame in frames and frame in buffer:
-                    key, slot = divmod(frame, BLOCK_FRAME_COUNT)
-                    yield key, 1 << slot, (frame in valid) << slot
+    def get_revision(self, frame: int) -> int | None:
+        """Return None if the frame is not stored."""
+        if frame in self.unwritten or frame in self.overflow:
+            return self.revisions.get(frame, 0)
+        extent = self.log.index.find_extent(frame)
+        return extent.revision if extent else None
+
+    def iterate_replaced_ranges(self) -> Iterator[tuple[int, int]]:
+        extents = self.log.index.iterate_extents(0, FRAME_LIMIT)
+        yield from ((extent.frame, extent.end_frame) for extent in extents if extent.revision)
+        yield from ((frame, frame + 1) for frame in self.revisions)
+
+    def iterate_ranges(self, start: int, end: int) -> Iterator[tuple[int, int, bool]]:
+        """Yield the stored ranges from `start` up to `end`, and whether each is valid."""
+        for extent in self.log.index.iterate_extents(start, end):
+            yield extent.frame, extent.end_frame, extent.is_valid
+        for frame, is_valid in self._iterate_buffered(start, end):
+            yield frame, frame + 1, is_valid
+
+    def count_frames(self, start: int, end: int) -> tuple[int, int]:
+        stored_count, valid_count = self.log.index.count_frames(start, end)
+        validities = [is_valid for _, is_valid in self._iterate_buffered(start, end)]
+        return stored_count + len(validities), valid_count + sum(validities)
 
     def find_span(self, start: int, end: int) -> range:
         """Return the shortest range that holds its stored frames from `start` up to `end`."""
-        first_frame, end_frame = end, start
-        for key, stored, _ in self.iterate_masks(start, end):
-            base_frame = key * BLOCK_FRAME_COUNT
-            first_frame = min(first_frame, base_frame + (stored & -stored).bit_length() - 1)
-            end_frame = max(end_frame, base_frame + stored.bit_length())
-        return range(first_frame, end_frame)
+        span = self.log.index.find_span(start, end)
+        if frames := [frame for frame, _ in self._iterate_buffered(start, end)]:
+            return range(min(span.start, *frames), max(span.stop, max(frames) + 1))
+        return span
 
     def drop_unwritten(self, frame: int, *, is_usable: bool) -> None:
         del self.unwritten[frame]
         if (values := self.valid.pop(frame, None)) and is_usable:
             self.overflow[frame] = values
             if len(self.overflow) > OVERFLOW_FRAME_COUNT:
-                del self.overflow[next(iter(self.overflow))]
+                self._remove_buffered(next(iter(self.overflow)))
+        else:
+            self._remove_buffered(frame)
+
+    def supersede_frame(self, frame: int) -> None:
+        self._remove_buffered(frame)
+        self.log.supersede_frame(frame)
 
     def discard_frames(self, closed: FrameSet) -> None:
-        for start, end in closed.list_ranges():
-            self.log.discard_frames(start, end)
-        self.overflow = {key: item for key, item in self.overflow.items() if key not in closed}
+        self.log.discard_frames(closed)
+        for frame in [frame for frame in self.overflow if frame in closed]:
+            self._remove_buffered(frame)
 
-    def prepare_writes(self, max_leftover_count: int) -> list[Write]:
-        writes = self.log.prepare_writes(self.writing, self.valid, max_leftover_count)
-        return self.matrix_writes + writes + self.migration_writes
+    def prepare_writes(self, capacity: int) -> list[Write]:
+        writes = self.log.prepare_writes(self.writing, self.valid, self.revisions, capacity)
+        return self.matrix_writes + writes
 
     def confirm_writes(self) -> None:
-        self.matrix_writes, self.migration_writes, self.migrated_frames = [], [], set()
-        self.log.confirm_writes(self.writing, self.valid)
+        self.matrix_writes = []
+        self.log.confirm_writes()
         for frame in self.writing:
             del self.unwritten[frame]
+            self.revisions.pop(frame, None)
         cached = [frame for frame in self.valid if frame not in self.unwritten]
         for frame in cached[:-CACHED_FRAME_COUNT]:
             del self.valid[frame]
+
+    def _iterate_buffered(self, start: int, end: int) -> Iterator[tuple[int, bool]]:
+        """Yield the stored frames that are not in `log`, and whether each is valid."""
+        frames = range(start, end)
+        for buffer, valid in (self.unwritten, self.valid), (self.overflow, self.overflow):
+            for frame in frames if len(frames) < len(buffer) else buffer:
+                if frame in frames and frame in buffer:
+                    yield frame, frame in valid
+
+    def _remove_buffered(self, frame: int) -> None:
+        for buffer in self.unwritten, self.writing, self.valid, self.overflow, self.revisions:
+            buffer.pop(frame, None)
 
 
 class MeasurementStore:
@@ -126,6 +156,7 @@ class MeasurementStore:
         # If this order is wrong, `Setup` makes the radio send its matrix again.
         self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
         self.current = self.generations[-1] if self.generations else None
+        self._supersede_replaced_frames()
         if self.current and self.current.log.has_read_error:
             self.select_matrix(matrices[self.current.names])
 
@@ -140,6 +171,10 @@ class MeasurementStore:
             return bool(self.unreadable)
         return any(len(self._files.get(names.log, b"")) for names in GENERATION_FILES)
 
+    @property
+    def has_unwritten_replacements(self) -> bool:
+        return any(generation.revisions for generation in self.generations)
+
     def has_matrix(self, digest: bytes) -> bool:
         """Return whether the matrix is stored, or measurements that were taken with it are."""
         if any(item.digest == digest for item in self.generations):
@@ -153,6 +188,7 @@ class MeasurementStore:
         for names in sorted(unreadable):
             self._load_generation(names)
         self.generations += others
+        self._supersede_replaced_frames()
         if not self.current and self.generations and not self.unreadable:
             self.current = self.generations[-1]
 
@@ -181,6 +217,39 @@ class MeasurementStore:
             self.generations.remove(generation)
         self.generations.append(generation)
         self.current = generation
+        self._supersede_replaced_frames()
+
+    def replace_measurement(self, frame: int, values: bytes, *, is_valid: bool) -> None:
+        """Store `values` under the current matrix, in place of the frame's measurement.
+
+        A restart finds the previous measurement until a commit has written this one.
+        """
+        assert self.current is not None
+        revision = max(generation.get_revision(frame) or 0 for generation in self.generations)
+        for generation in self.generations:
+            generation.supersede_frame(frame)
+        self.current.unwritten[frame] = values
+        self.current.revisions[frame] = min(revision + 1, MAX_REVISION)
+        if is_valid:
+            self.current.valid[frame] = values
+
+    def list_replaced_ranges(self) -> FrameRanges:
+        """Return the frames whose revision is above 0. This visits every extent."""
+        frames = FrameSet()
+        for generation in self.generations:
+            for start, end in generation.iterate_replaced_ranges():
+                frames.add_range(start, end)
+        return frames.list_ranges()
+
+    def has_superseded_slot(self, frame: int) -> bool:
+        return any(frame in generation.log.superseded for generation in self.generations)
+
+    def confirm_writes(self, generation: Generation) -> None:
+        replaced = generation.revisions.keys() & generation.writing.keys()
+        generation.confirm_writes()
+        if replaced:
+            for item in self.generations:
+                item.log.release_superseded(replaced)
 
     def list_previous_fingerprints(self) -> FingerprintRanges:
         """Return disjoint ranges that hold the frames of replaced matrices, and no other frame."""
@@ -220,13 +289,16 @@ class MeasurementStore:
 
     def count_frames(self, start: int, end: int) -> tuple[int, int]:
         """Return how many frames from `start` up to `end` are stored, and how many are valid."""
-        stored: defaultdict[int, int] = defaultdict(int)
-        valid: defaultdict[int, int] = defaultdict(int)
+        counts = [generation.count_frames(start, end) for generation in self.generations]
+        if sum(stored_count > 0 for stored_count, _ in counts) <= 1:
+            return max(counts, default=(0, 0))
+        stored, valid = FrameSet(), FrameSet()  # A frame that was unreadable may be stored twice.
         for generation in self.generations:
-            for key, stored_mask, valid_mask in generation.iterate_masks(start, end):
-                stored[key] |= stored_mask
-                valid[key] |= valid_mask
-        return sum(map(int.bit_count, stored.values())), sum(map(int.bit_count, valid.values()))
+            for first_frame, end_frame, is_valid in generation.iterate_ranges(start, end):
+                stored.add_range(first_frame, end_frame)
+                if is_valid:
+                    valid.add_range(first_frame, end_frame)
+        return stored.count_frames(), valid.count_frames()
 
     def discard_frames(self, closed: FrameSet, is_configuration_confirmed: bool) -> list[Write]:
         """Return the writes that delete the matrices which no measurement needs any more.
@@ -250,6 +322,17 @@ class MeasurementStore:
 
     def confirm_deletions(self, writes: list[Write]) -> None:
         self._obsolete = {item for item in self._obsolete if Write(item.log, 0, b"") not in writes}
+
+    def _supersede_replaced_frames(self) -> None:
+        """Remove the slots from the index whose replacements are under another matrix."""
+        for generation, other in itertools.permutations(self.generations, 2):
+            for start, end in generation.iterate_replaced_ranges():
+                for frame in other.log.index.find_span(start, end):
+                    extent = other.log.index.find_extent(frame)
+                    if extent and extent.revision < (generation.get_revision(frame) or 0):
+                        other.supersede_frame(frame)
+                        if generation.log.index.find_extent(frame):
+                            other.log.release_superseded({frame})
 
     def _select_files(self, digest: bytes) -> GenerationFiles:
         """Prefer a log that has measurements of this matrix, whose own file was damaged."""
@@ -294,20 +377,4 @@ class MeasurementStore:
         self.generations.append(generation := Generation(band, files, names, matrix.values))
         if generation.log.has_read_error:
             self.unreadable.add(names)
-        elif matrix.format_version == 1:
-            self._start_migration(generation, matrix.values)
         return matrix.values
-
-    def _start_migration(self, generation: Generation, matrix: bytes) -> None:
-        """Make the next successful commit convert the data directory from format version 1."""
-        stored = measurement_log.read_version_1_log(self._files, 4 * self._band.projection_count)
-        generation.unwritten, generation.migrated_frames = stored, set(stored)
-        generation.valid = {
-            frame: values
-            for frame, values in stored.items()
-            if values != stored.get(frame - 1) and is_valid_measurement(values)
-        }
-        generation.migration_writes = [
-            Write(generation.names.matrix, 0, data_files.encode_matrix_header(self._owner, matrix)),
-            *(Write(name, 0, b"") for name in data_files.VERSION_1_LOG_FILES),
-        ]
