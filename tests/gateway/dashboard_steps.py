@@ -39,6 +39,15 @@ def click_button(page, name):
     page.get_by_role("button", name=name, exact=True).click()
 
 
+def store_admin_token(page):
+    page.add_init_script(f"sessionStorage.setItem('spectrum-watch-token', '{ADMIN_TOKEN}')")
+
+
+def wait_until_live(page, mock):
+    state = page.locator("#state")
+    wait_until(lambda: mock.log.append() and state.text_content() == "live")
+
+
 def stop_clock(page):
     """Keep the latest map and the pointer's last movement recent, however slowly a test runs."""
     page.evaluate("() => { const now = performance.now(); performance.now = () => now; }")

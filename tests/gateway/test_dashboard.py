@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.protocol.records import Status
-from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request, stop_clock
+from tests.gateway.dashboard_steps import enter_token, load_licence, refuse_request
 from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster, wait_until
 
 BAND = Band()
@@ -181,12 +181,20 @@ def test_occupancy_leaves_out_unobserved_frames(page):
     expect(page.get_by_role("row", name="488.525")).to_contain_text("80.00%0.125%")
 
 
+def test_occupancy_report_names_its_frequencies_and_interval(page):
+    page.goto(f"/#occupancy?to={BAND.format_time(END_FRAME)}&low=250MHz&high=500MHz")
+    page.emulate_media(media="print")
+    title = r"Occupancy report, 250.000\u2013500.000 MHz, \d{4}-.* to \d{4}-.* UTC"
+    expect(page.get_by_role("heading", name=re.compile(title))).to_be_visible()
+    expect(page).to_have_title(re.compile("^Occupancy"))
+
+
 def test_fleet(page):
     page.goto("/#fleet")
     expect(page.locator("circle.offline")).to_have_count(2)
     expect(page.get_by_role("row", name="north 8/10")).to_contain_text("80.0%")
     page.get_by_role("link", name="3", exact=True).click()
-    expect(page.locator("main")).to_contain_text("Measurements of the last hour")
+    expect(page.locator("main")).to_contain_text("Changes by administrators")
 
 
 def test_token_entry_and_download(page, tmp_path):
@@ -215,6 +223,22 @@ def test_failed_download_names_the_cause(page):
     page.goto("/#export?from=-1d")
     page.get_by_role("button", name="SigMF").click()
     expect(page.locator("main")).to_contain_text("SigMF failed: overloaded")
+
+
+def test_export_offers_no_download_for_edited_fields(page):
+    start = BAND.format_time(FIRST_FRAME + 900)
+    page.goto("/#export?from=-1d")
+    expect(page.get_by_text("1,000 maps")).to_be_visible()
+    page.get_by_label("From (UTC)").fill(start)
+    expect(page.get_by_text("The fields have changed")).to_be_visible()
+    urls = []
+    page.on("request", lambda item: "v1/exports" in item.url and urls.append(item.url))
+    page.locator("button", has_text="JSON Lines").click(force=True)
+    page.get_by_label("From (UTC)").press("Enter")
+    expect(page.get_by_label("From (UTC)")).to_be_focused()
+    with page.expect_download() as download:
+        page.get_by_role("button", name="JSON Lines").click()
+    assert (len(urls), len(download.value.path().read_text().splitlines())) == (1, 100)
 
 
 def test_link_reproduces_a_zoomed_and_paused_spectrum(page):
@@ -264,20 +288,6 @@ def test_report_is_saved_and_printed_whole(page):
 # The remaining tests extend the log.
 
 
-def test_fleet_refresh_keeps_the_focus_and_the_row_under_the_pointer(page, mock):
-    page.goto("/#fleet")
-    link = page.get_by_role("link", name="5", exact=True)
-    stop_clock(page)
-    link.hover()
-    link.focus()
-    position = link.bounding_box()
-    mock.log.append(offline_count=5)
-    expect(page.get_by_role("row", name="4 north")).to_contain_text("not connected")
-    expect(link).to_be_focused()
-    assert link.bounding_box() == position
-    expect(page.locator("tbody.held")).to_have_count(1)
-
-
 def test_quarantine_asks_for_an_admin_token(page, mock):
     page.goto("/#fleet?receiver=7")
     page.get_by_role("button", name="Quarantine").click()
@@ -319,7 +329,8 @@ def test_ongoing_incident_is_listed_and_acknowledged(page, mock):
     for _ in range(1500):  # Longer than the alert stream looks back.
         mock.log.append([2000])
     page.goto("/#alerts")
-    page.get_by_role("row", name="976.807").get_by_role("link").click()
+    panel = page.locator("section", has_text="Ongoing incidents")
+    panel.get_by_role("row", name="976.807").get_by_role("link").click()
     expect(page.locator("main")).to_contain_text("no levels are saved")
     page.get_by_label("Note").fill(HOLDER)
     page.get_by_role("button", name="Acknowledge").click()

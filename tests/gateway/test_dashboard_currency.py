@@ -7,7 +7,14 @@ import pytest
 from playwright.sync_api import expect
 
 from spectrum_watch.protocol.records import Status
-from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, stop_clock
+from tests.gateway.dashboard_steps import (
+    click_button,
+    hold_request,
+    load_licence,
+    refuse_request,
+    stop_clock,
+    wait_until_live,
+)
 from tests.gateway.mock_cluster import BAND, MockCluster, create_record, wait_until
 
 FIRST_FRAME = BAND.get_frame(time.time() - 600)
@@ -25,11 +32,6 @@ def mock(tmp_path_factory):
         mock.start_gateways(0)
         load_licence(mock)
         yield mock
-
-
-def wait_until_live(page, mock):
-    state = page.locator("#state")
-    wait_until(lambda: mock.log.append() and state.text_content() == "live")
 
 
 @pytest.mark.parametrize(
@@ -73,6 +75,18 @@ def test_header_and_lists_turn_stale_while_requests_hang(page, mock):
     expect(page.get_by_text("Not live: the latest map is from")).to_have_count(2)
 
 
+@pytest.mark.parametrize("failure", ["refusal", "no response"])
+def test_header_and_fleet_turn_stale_if_only_the_status_fails(page, mock, failure):
+    page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    page.goto("/#fleet")
+    wait_until_live(page, mock)
+    page.route("**/v1/status", refuse_request if failure == "refusal" else lambda route: None)
+    note = page.get_by_text("Not live: the cluster's status is unknown")
+    wait_until(lambda: mock.log.append() and note.is_visible())
+    expect(page.locator("#state")).to_have_text("stale")
+    expect(page.locator("#summary")).not_to_contain_text("40/40")
+
+
 def test_fleet_is_unknown_while_holders_are_paused(page, mock, monkeypatch):
     page.goto("/#fleet?receiver=39")
     expect(page.get_by_role("row", name="north 10/10")).to_contain_text("100.0%")
@@ -84,24 +98,6 @@ def test_fleet_is_unknown_while_holders_are_paused(page, mock, monkeypatch):
         expect(page.locator(".contributing")).to_have_count(0)
         expect(page.get_by_role("row", name="39 south unknown")).to_contain_text("not connected")
     wait_until_live(page, mock)
-
-
-def test_resting_pointer_does_not_hold_the_alert_feed(page, mock):
-    mock.log.append([40])
-    page.goto("/#alerts")
-    rows = page.locator("section", has_text="New alerts").locator("tbody tr")
-    rows.first.hover()
-    mock.log.append([44])
-    expect(rows.first).to_contain_text("144.500")
-
-
-def test_inspector_under_the_pointer_lists_only_the_shown_map(page, mock):
-    mock.log.append([48])
-    page.goto("/")
-    stop_clock(page)
-    page.get_by_role("link", name="148.500").hover()
-    mock.log.append([52])
-    expect(page.locator("aside tbody a")).to_have_text(["152.500"])
 
 
 def test_go_live_cancels_a_pending_selection(page):
@@ -156,6 +152,23 @@ def test_selected_map_shows_its_recovery_at_a_long_span(page, mock):
     expect(page.locator("aside")).to_contain_text("nothing is known")
     mock.log.append(recovered=(create_record(frame, [33]),))
     expect(page.locator("aside").get_by_role("link", name="133.500")).to_be_visible()
+
+
+def test_newest_map_of_a_paused_view_shows_its_recovery_at_a_long_span(page, mock):
+    page.goto("/#spectrum?span=600")
+    wait_until_live(page, mock)
+    frame = mock.log.append(status=Status.INSUFFICIENT).frame
+    expect(page.locator("aside")).to_contain_text(str(frame))
+    page.goto(f"/#spectrum?span=600&end={BAND.format_time(frame + 1)}")
+    expect(page.locator("aside")).to_contain_text(re.compile("Newest map.*nothing is known"))
+    mock.log.append(recovered=(create_record(frame, [35]),))
+    expect(page.locator("aside").get_by_role("link", name="135.500")).to_be_visible()
+
+
+def test_selected_map_is_loaded_after_a_failed_request(page):
+    page.route("**/v1/maps?*", refuse_request, times=1)
+    page.goto(f"/#spectrum?span=600&frame={FIRST_FRAME}")
+    expect(page.locator("aside").get_by_role("link", name="110.500")).to_be_visible()
 
 
 def test_loading_a_selected_map_does_not_postpone_the_waterfalls_recovery(page, mock):

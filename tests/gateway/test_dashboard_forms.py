@@ -4,7 +4,13 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from tests.gateway.dashboard_steps import click_button, hold_request, load_licence, refuse_request
+from tests.gateway.dashboard_steps import (
+    click_button,
+    hold_request,
+    load_licence,
+    refuse_request,
+    store_admin_token,
+)
 from tests.gateway.mock_cluster import ADMIN_TOKEN, MockCluster, wait_until
 
 DURATION_LABEL = "Suppress its channels for"
@@ -30,8 +36,8 @@ def view_urls(mock):
 
 
 @pytest.fixture(autouse=True)
-def store_admin_token(page):
-    page.add_init_script(f"sessionStorage.setItem('spectrum-watch-token', '{ADMIN_TOKEN}')")
+def sign_in(page):
+    store_admin_token(page)
 
 
 def lose_response(route):
@@ -93,7 +99,7 @@ def test_note_repeated_after_a_lost_response_is_saved_once(page, mock, view_urls
     page.goto(view_urls["incident"])
     page.route("**/actions", lose_response, times=1)
     page.get_by_label("Note").fill("called the operator")
-    for expected in ("If it was saved", "Saved: annotate"):
+    for expected in ("If it was saved", "Saved: note"):
         click_button(page, "Add note")
         expect(page.locator("output")).to_contain_text(expected)
     assert len(mock.coordinator.changes) == change_count + 1
@@ -183,7 +189,7 @@ def test_note_repeated_after_a_reload_is_saved_once(page, mock, view_urls):
     change_count = len(mock.coordinator.changes)
     page.goto(view_urls["incident"])
     page.route("**/actions", lose_response, times=1)
-    for expected in ("If it was saved", "Saved: annotate", "Saved: annotate"):
+    for expected in ("If it was saved", "Saved: note", "Saved: note"):
         page.get_by_label("Note").fill("visited the site")
         click_button(page, "Add note")
         expect(page.locator("output")).to_contain_text(expected)
@@ -262,3 +268,78 @@ def test_second_press_does_not_submit_the_cleared_fields(page, mock, view_urls):
     click_button(page, "Suppress")
     expect(page.locator("output")).to_contain_text("Saved: suppress")
     assert len(mock.coordinator.changes) == change_count + 2
+
+
+@pytest.mark.parametrize(
+    ("view", "name"),
+    [("incident", "Acknowledge"), ("incident", "Suppress"), ("receiver", "Release")],
+)
+def test_second_press_does_not_repeat_an_action_without_text(page, mock, view_urls, view, name):
+    change_count = len(mock.coordinator.changes)
+    page.goto(view_urls[view])
+    for expected in ("Saved", "Not saved again"):
+        page.get_by_role("button", name=name, exact=True).press("Enter")
+        expect(page.locator("output")).to_contain_text(expected)
+    assert len(mock.coordinator.changes) == change_count + 1
+
+
+@pytest.mark.parametrize(
+    ("view", "label", "action"),
+    [("incident", "Note", "Add note"), ("receiver", "Reason", "Release")],
+)
+def test_draft_is_kept_until_it_is_saved(page, view_urls, view, label, action):
+    page.goto(view_urls[view])
+    field = page.get_by_label(label)
+    field.fill("visit on Monday")
+    page.locator("main a[href^='#spectrum']").first.click()
+    expect(page.locator("canvas")).to_be_visible()
+    page.go_back()
+    expect(field).to_have_value("visit on Monday")
+    page.goto("/#fleet?receiver=8")
+    expect(page.get_by_label("Reason")).to_have_value("")
+    page.goto(view_urls[view])
+    page.reload()
+    click_button(page, action)
+    expect(page.get_by_role("cell", name="visit on Monday")).to_be_visible()
+    page.reload()
+    expect(field).to_have_value("")
+
+
+def test_restored_draft_is_cleared_when_its_pending_action_is_saved(page, view_urls):
+    page.goto(view_urls["incident"])
+    page.get_by_label("Note").fill("pending")
+    with hold_request(page, "**/actions") as routes:
+        click_button(page, "Add note")
+    page.get_by_role("link", name="Activity").click()
+    page.go_back()
+    expect(page.get_by_label("Note")).to_have_value("pending")
+    routes[0].continue_()
+    expect(page.locator("#outcomes")).to_contain_text("Saved: note")
+    expect(page.get_by_label("Note")).to_have_value("")
+
+
+def test_sign_out_deletes_drafts(page, view_urls):
+    page.goto(view_urls["incident"])
+    page.get_by_label("Note").fill("confidential")
+    with page.expect_navigation():
+        click_button(page, "Sign out")
+    expect(page.get_by_label("Note")).to_have_value("")
+
+
+def test_outcome_and_errors_are_removed_when_their_input_changes(page, view_urls):
+    page.goto(view_urls["incident"])
+    form = page.locator("form.actions")
+    for text, expected in ("2 years", "needs a number and a unit"), ("2 h", "Saved"):
+        page.get_by_label(DURATION_LABEL).fill(text)
+        click_button(page, "Suppress")
+        expect(form).to_contain_text(expected)
+        page.get_by_label(DURATION_LABEL).fill("3 h")
+        expect(form).not_to_contain_text(expected)
+
+
+def test_failed_connection_is_named_without_the_browsers_wording(page):
+    page.route("**/v1/emissions*", lambda route: route.abort())
+    page.goto("/#emissions?from=")
+    expect(page.get_by_role("main").get_by_role("alert")).to_have_text(
+        "the connection to the gateway failed"
+    )

@@ -6,14 +6,21 @@ import {
   createRegionField,
   FREQUENCY_COLUMNS,
 } from "./columns.js";
-import { createBadge, createElement, createError, createItemTable, createPanel } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createError,
+  createItemTable,
+  createLink,
+  createPanel,
+} from "./dom.js";
 import { convertToIso, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { followIncidents } from "./incidents.js";
 import { loadEnforcementPage } from "./licence-history.js";
 import { renderListPanel } from "./paging.js";
 import { isNow } from "./parsing.js";
-import { createStalenessNote, updateChildren } from "./refresh.js";
+import { createRefreshedElement } from "./refresh.js";
 import { createSpectrumLink } from "./spectrum-link.js";
 import { followEvents } from "./streams.js";
 
@@ -56,30 +63,26 @@ export function showAlerts(context) {
 }
 
 function followAlerts(fromFrame, { live, signal }, hasLicences) {
-  const container = createElement("div", {}, "Connecting…");
   const alerts = [];
   let [failure, isConnecting] = [null, true];
   const handleEvent = (alert) => alerts.unshift(alert) > MAX_ROW_COUNT && alerts.pop();
   const handleState = (cause) => ([failure, isConnecting] = [cause, false]);
   followEvents("v1/alerts/stream", { from_frame: fromFrame }, { handleEvent, handleState, signal });
-  const timer = setInterval(() => {
-    if (signal.aborted) clearInterval(timer);
-    if (isConnecting) return;
-    const staleness = live.describeStaleness();
-    const emptyText =
-      failure || staleness || !hasLicences()
-        ? "Unknown"
-        : `No new alert since ${formatTime(live.band.getTime(fromFrame))}.`;
-    updateChildren(container, [
-      staleness && createStalenessNote(staleness),
+  const from = formatTime(live.band.getTime(fromFrame));
+  const render = async () => {
+    if (isConnecting) return [new Text("Connecting…")];
+    const isUnknown = failure || live.describeStaleness() || !hasLicences();
+    return [
       failure &&
         createError({
           message: `The alert stream failed (${failure}), so alerts may be missing. Retrying.`,
         }),
-      renderAlerts(live.band, alerts, emptyText),
-    ]);
-  }, RENDER_PERIOD_MS);
-  return container;
+      renderAlerts(live.band, alerts, isUnknown ? "Unknown" : `No new alert since ${from}.`),
+      alerts.length > 0 &&
+        createElement("p", { key: "link" }, createLink("alerts", { from }, "List, save or print all")),
+    ];
+  };
+  return createRefreshedElement(render, { live, signal }, RENDER_PERIOD_MS).element;
 }
 
 function renderAlerts(band, alerts, emptyText) {
@@ -93,6 +96,7 @@ function renderAlerts(band, alerts, emptyText) {
     ...FREQUENCY_COLUMNS,
     ">Score σ": (item) => item.score.toFixed(1),
     "Alert id": (item) => item.id,
+    Incident: ({ id }) => createLink("incidents", { alert: id }, "Open"),
     Origin: (item) => [
       createOriginLink({
         low_hz: band.getFrequency(item.unlicensed_channels[0]),
@@ -103,6 +107,7 @@ function renderAlerts(band, alerts, emptyText) {
       " ",
       item.outside_licence_area && createBadge("new", "outside its area"),
       item.recovered && createBadge("recovered"),
+      item.unproven_time && createBadge("unproven_time"),
       createRegionBadge(item),
     ],
   };

@@ -1,5 +1,7 @@
 // The HTTP API.
 
+import { deleteDrafts } from "./drafts.js";
+
 const TOKEN_KEY = "spectrum-watch-token";
 export const QUERY_TIMEOUT_MS = 60_000;
 
@@ -11,6 +13,7 @@ export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 export function signOut() {
   sessionStorage.removeItem(TOKEN_KEY);
+  deleteDrafts();
   location.reload();
 }
 
@@ -21,17 +24,24 @@ export function buildUrl(path, parameters = {}) {
   return entries.length ? `${path}?${new URLSearchParams(entries)}` : path;
 }
 
+/** Rethrow the `error` of a request or of reading its body, without the browser's own wording. */
+export function throwRequestError(error) {
+  if (error.name === "TimeoutError") throw new Error("the gateway did not answer in time");
+  throw error instanceof TypeError ? new Error("the connection to the gateway failed") : error;
+}
+
 /** Return a successful response, asking the user for a token as often as the gateway demands. */
 export async function sendRequest(path, parameters, options = {}) {
+  const url = buildUrl(path, parameters);
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const headers = { ...options.headers, ...(token && { authorization: `Bearer ${token}` }) };
     const signal = options.timeoutMs ? AbortSignal.timeout(options.timeoutMs) : options.signal;
-    const response = await fetch(buildUrl(path, parameters), { ...options, headers, signal });
+    const response = await fetch(url, { ...options, headers, signal }).catch(throwRequestError);
     if (response.ok) return response;
     if (![401, 403].includes(response.status)) {
       const body = await response.json().catch(() => ({}));
-      const message = body.detail ?? `HTTP status ${response.status}`;
+      const message = body.detail ?? `the gateway or its proxy failed (HTTP ${response.status})`;
       throw Object.assign(new Error(message, { cause: response }), { body });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
@@ -41,7 +51,7 @@ export async function sendRequest(path, parameters, options = {}) {
 }
 
 export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
-  return (await sendRequest(path, parameters, options)).json();
+  return (await sendRequest(path, parameters, options)).json().catch(throwRequestError);
 }
 
 function promptForToken(rejectedToken, needsAdmin) {

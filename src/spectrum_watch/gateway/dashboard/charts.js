@@ -2,6 +2,7 @@
 
 import { createSvgElement } from "./dom.js";
 import { listTicks } from "./format.js";
+import { getLabel } from "./labels.js";
 
 const KM_PER_DEGREE = 111.2;
 const PLOT = { left: 62, right: 28, top: 10, bottom: 24, height: 170 };
@@ -97,7 +98,7 @@ export function createLocationChart(receivers, position = null) {
 }
 
 function createMarker({ id, region, state }, geometry) {
-  const title = createSvgElement("title", {}, `Receiver ${id}, ${region}: ${state}`);
+  const title = createSvgElement("title", {}, `Receiver ${id}, ${region}: ${getLabel(state)}`);
   const circle = createSvgElement("circle", { ...geometry, class: state }, title);
   return createSvgElement("a", { href: `#fleet?receiver=${id}`, tabindex: -1 }, circle);
 }

@@ -1,5 +1,7 @@
 // DOM construction. Strings always become text nodes, so no user's text is parsed as HTML.
 
+import { getLabel } from "./labels.js";
+
 /** `selector` is a tag name followed by any `.class` names. */
 export function createElement(selector, properties = {}, ...children) {
   const [tagName, ...classNames] = selector.split(".");
@@ -44,16 +46,14 @@ export function createTable(headings, rows, emptyText = "None", keys = []) {
 export function createItemTable(columns, items, emptyText) {
   const rows = items.map((item) => Object.values(columns).map((getCell) => getCell(item)));
   const keys = items.map((item) => item.id);
-  const table = createTable(Object.keys(columns), rows, emptyText, keys);
-  table.classList.add("items");
-  return table;
+  return createTable(Object.keys(columns), rows, emptyText, keys);
 }
 
 export const createError = (error) => createElement("p.error", { role: "alert" }, error.message);
 
 export const createMetrics = (...metrics) => createElement("div.metrics", {}, ...metrics);
 
-export const createBadge = (state, text = state.replaceAll("_", " ")) =>
+export const createBadge = (state, text = getLabel(state)) =>
   createElement(`span.badge.${state}`, {}, text);
 
 export const createPanel = (title, ...children) =>
@@ -76,6 +76,16 @@ export function createMeter(fraction, state = "ok") {
 
 export const createLink = (view, parameters, ...children) =>
   createElement("a", { href: `#${view}?${new URLSearchParams(parameters)}` }, ...children);
+
+/** Make a double click, or Enter held down, activate a button of `form` once. */
+export function ignoreRepeatedPresses(form) {
+  form.addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target.matches("button")) event.preventDefault();
+  });
+  form.addEventListener("keydown", (event) => {
+    if (event.repeat && event.key === "Enter") event.preventDefault();
+  });
+}
 
 export const getColor = (name) =>
   getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();

@@ -1,6 +1,6 @@
 // Saves files: those that the gateway sends, and reports as CSV.
 
-import { sendRequest } from "./api.js";
+import { sendRequest, throwRequestError } from "./api.js";
 import { createElement } from "./dom.js";
 import { createActionForm } from "./forms.js";
 
@@ -16,7 +16,7 @@ function saveBlob(blob, fileName) {
 export async function downloadFile(path, parameters) {
   const response = await sendRequest(path, parameters);
   const [, fileName] = /filename="(.+)"/.exec(response.headers.get("content-disposition"));
-  saveBlob(await response.blob(), fileName);
+  saveBlob(await response.blob().catch(throwRequestError), fileName);
 }
 
 /** A leading apostrophe keeps a spreadsheet from evaluating a user's text as a formula. */

@@ -14,7 +14,7 @@ import {
 import {
   convertToIso,
   formatCount,
-  formatMegahertz,
+  formatEdges,
   formatPercent,
   formatTime,
 } from "./format.js";
@@ -88,7 +88,6 @@ export function showActivity(context) {
     );
     const frame = values.time === null ? to_frame - 1 : band.getFrame(values.time);
     const hasTable = answer.licences.length > 0 || frame >= (await loadFirstLicenceFrame());
-    const { low_hz, high_hz } = answer.channel_range;
     const selection = {
       ...forms.formatIntervalFields(answer.interval),
       ...forms.formatEdgeFields(answer.channel_range),
@@ -104,11 +103,7 @@ export function showActivity(context) {
           VERDICT_REASONS[answer.verdict],
         ),
         createMetrics(
-          createMetric(
-            "Frequency",
-            `${formatMegahertz(low_hz)}–${formatMegahertz(high_hz)}`,
-            "MHz",
-          ),
+          createMetric("Frequency", formatEdges(answer.channel_range), "MHz"),
           createMetric("From (UTC)", formatTime(answer.interval.from_time)),
           createMetric("To (UTC)", formatTime(answer.interval.to_time)),
           createMetric("Occupancy", formatPercent(answer.samples.occupancy)),

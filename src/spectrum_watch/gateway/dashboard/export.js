@@ -15,7 +15,7 @@ const FORMATS = [
   [
     "evidence",
     "Evidence bundle",
-    "Signed records. Check it with: spectrum-watch verify FILE --authority authority.crt",
+    "Signed records, which anyone can verify with the cluster's authority certificate.",
   ],
 ];
 
@@ -31,7 +31,7 @@ export function showExport(context) {
     const download = (format) => {
       if (to_frame - from_frame > MAX_FRAME_COUNT) {
         throw new Error(
-          `for over ${formatCount(MAX_FRAME_COUNT)} maps, use: spectrum-watch export`,
+          `a download holds at most ${formatCount(MAX_FRAME_COUNT)} maps; choose a shorter interval`,
         );
       }
       return downloadFile(`v1/exports/${format}`, { from_frame, to_frame });

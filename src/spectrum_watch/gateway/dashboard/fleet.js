@@ -14,11 +14,16 @@ import {
   createTable,
 } from "./dom.js";
 import { formatBytes, formatCount, formatPercent } from "./format.js";
-import { showForm } from "./forms.js";
+import { showForm, TIME_FIELD } from "./forms.js";
+import { getLabel } from "./labels.js";
+import { parseEndTime } from "./parsing.js";
 import { describeProblem, renderReceiver } from "./receiver.js";
 import { createRefreshedElement } from "./refresh.js";
 
-const MAX_LISTED_RECEIVER_COUNT = 200;
+const FIELDS = [
+  { name: "receiver", label: "Receiver id", isShort: true },
+  { ...TIME_FIELD, name: "to", label: "Its history until (UTC)", value: "now", parse: parseEndTime },
+];
 const DELAY_COLUMNS = {
   ">Late": (item) => formatPercent(item.late_share),
   ">Round trip ms": (item) => formatCount(item.round_trip_ms),
@@ -26,7 +31,7 @@ const DELAY_COLUMNS = {
 
 export function showFleet(context) {
   const { live } = context;
-  showForm(context, [{ name: "receiver", label: "Receiver id", isShort: true }], async (values) => {
+  showForm(context, FIELDS, async (values) => {
     const renderOverview = async () => renderFleet(await loadFleet(live), live);
     const overview = createRefreshedElement(renderOverview, context).element;
     if (!values.receiver) return [overview];
@@ -34,15 +39,17 @@ export function showFleet(context) {
       const { receivers } = await loadFleet(live);
       const receiver = receivers[Number(values.receiver)];
       if (!receiver) throw new Error(`Receiver ids run from 0 to ${receivers.length - 1}.`);
-      return [await renderReceiver(receiver, live)];
+      return [await renderReceiver(receiver, values.to, live, refresh)];
     };
-    return [createRefreshedElement(renderPanel, context).element, overview];
+    const { element, refresh } = createRefreshedElement(renderPanel, context);
+    return [element, overview];
   });
 }
 
 /**
  * Return the fleet, with null or "unknown" for what the gateway cannot know: connections without a
  * coordinator's report, present contributors without a recent map, counts without a current log.
+ * Each receiver gets a `problemText`, and the state "faulty" if it contributes despite one.
  */
 async function loadFleet(live) {
   const fleet = await getJson("v1/fleet", {}, { timeoutMs: 5000 });
@@ -53,6 +60,10 @@ async function loadFleet(live) {
   }
   if (!serving || live.getStaleAge()) {
     for (const item of receivers) if (item.state === "contributing") item.state = "unknown";
+  }
+  for (const item of receivers) {
+    item.problemText = describeProblem(item, live.status);
+    if (item.state === "contributing" && item.problemText) item.state = "faulty";
   }
   if (!serving) {
     fleet.contributor_count = fleet.quorum_margin = null;
@@ -97,7 +108,7 @@ function renderFleet(fleet, live) {
         createElement(
           "p",
           {},
-          counts.map(([state, items]) => createBadge(state, `${items.length} ${state}`)),
+          counts.map(([state, items]) => createBadge(state, `${items.length} ${getLabel(state)}`)),
         ),
         createLocationChart(fleet.receivers),
       ),
@@ -106,7 +117,7 @@ function renderFleet(fleet, live) {
         {},
         createPanel("Coverage by region", renderRegions(fleet)),
         createPanel("Record holders", renderHolders(status)),
-        createPanel("Receivers that need attention", renderFaultyReceivers(fleet, status)),
+        createPanel("Receivers that need attention", renderFaultyReceivers(fleet)),
       ),
     ),
   ];
@@ -124,21 +135,17 @@ function renderRegions({ regions }) {
   return createItemTable(columns, regions);
 }
 
-function renderFaultyReceivers({ receivers }, status) {
-  const getProblem = (item) => describeProblem(item, status);
-  const faulty = receivers.filter((item) => item.state !== "retired" && getProblem(item));
+function renderFaultyReceivers({ receivers }) {
+  const faulty = receivers.filter((item) => item.state !== "retired" && item.problemText);
   const columns = {
     ">Id": ({ id }) => createLink("fleet", { receiver: id }, id),
     Region: (item) => item.region,
-    State: (item) => createBadge(item.state),
+    State: ({ state }) => createBadge(state, state === "faulty" ? "contributing" : undefined),
     ...DELAY_COLUMNS,
-    Problem: (item) => createElement("span.text", {}, getProblem(item)),
+    Problem: (item) => createElement("span.text", {}, item.problemText),
   };
   const emptyText = receivers.some((item) => item.state === "unknown") ? "Unknown" : "None";
-  const table = createItemTable(columns, faulty.slice(0, MAX_LISTED_RECEIVER_COUNT), emptyText);
-  const omittedCount = faulty.length - MAX_LISTED_RECEIVER_COUNT;
-  const note = omittedCount > 0 && createElement("p.muted", {}, `and ${omittedCount} more`);
-  return createElement("div", {}, table, note);
+  return createItemTable(columns, faulty, emptyText);
 }
 
 function renderHolders({ holders }) {

@@ -17,6 +17,9 @@ export function formatPercent(fraction, digits = 1) {
 
 export const formatMegahertz = (frequencyHz) => (frequencyHz / 1e6).toFixed(3);
 
+export const formatEdges = ({ low_hz, high_hz }) =>
+  `${formatMegahertz(low_hz)}–${formatMegahertz(high_hz)}`;
+
 export const formatTime = (time) => time.replace("T", " ").replace("Z", "");
 
 export const formatInterval = ({ from_time, to_time }) =>

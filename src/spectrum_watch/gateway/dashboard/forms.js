@@ -2,7 +2,9 @@
 // A field is `{name, label, value, hint, parse, after, options, type, maxLength, isRequired, isShort,
 // isTime}`, where `after` is the field whose value it must not precede.
 
-import { createElement, createError } from "./dom.js";
+import { CancellationError } from "./confirmation.js";
+import { createElement, createError, ignoreRepeatedPresses } from "./dom.js";
+import { bindDraft, clearSavedText } from "./drafts.js";
 import { convertToIso, formatCount, formatTime } from "./format.js";
 import { parseBandFrequency, parseEndTime, parseStartTime } from "./parsing.js";
 
@@ -90,7 +92,13 @@ export function readFields(form, fields, context) {
       }
     } catch (error) {
       control.ariaInvalid = true;
-      form.append(createError({ message: `${label}: ${error.message}` }));
+      const message = createError({ message: `${label}: ${error.message}` });
+      form.append(message);
+      const removeError = () => {
+        message.remove();
+        control.ariaInvalid = null;
+      };
+      control.addEventListener("input", removeError, { once: true });
     }
   }
   return form.querySelector("[aria-invalid]") ? null : values;
@@ -101,6 +109,7 @@ export const isSubmitted = ({ query }) => Object.keys(query).length > 0;
 /**
  * Show a form, and under it the elements that `renderAnswer(values, pinTimes)` resolves to.
  * `pinTimes` puts the answer's absolute times in the URL, while the form keeps what was typed.
+ * While a field differs from the one that was answered, the answer and its actions are disabled.
  */
 export async function showForm({ name, root, query, live, signal }, fields, renderAnswer) {
   const form = createElement(
@@ -113,13 +122,25 @@ export async function showForm({ name, root, query, live, signal }, fields, rend
   const buildFragment = (texts) => `#${name}?${new URLSearchParams(texts)}`;
   form.onsubmit = (event) => {
     event.preventDefault();
+    const focusedIndex = [...form.elements].indexOf(document.activeElement);
     history.pushState(null, "", buildFragment(getTexts()));
     dispatchEvent(new Event("hashchange"));
+    const nextForm = root.querySelector("form");
+    if (!nextForm.contains(document.activeElement)) nextForm.elements[focusedIndex]?.focus();
   };
   const answer = createElement("div.stack");
-  root.append(form, answer);
+  const editNote = createElement(
+    "p.warning",
+    { role: "status", hidden: true },
+    "The fields have changed. Press Show to update the answer below.",
+  );
+  root.append(form, editNote, answer);
   const [texts, values] = [getTexts(), readFields(form, fields, live)];
   if (!values) return focusInvalidField(form);
+  form.oninput = () => {
+    answer.inert = buildFragment(getTexts()) !== buildFragment(texts);
+    editNote.hidden = !answer.inert;
+  };
   const pinTimes = (times) => {
     if (!signal.aborted) history.replaceState(null, "", buildFragment({ ...texts, ...times }));
   };
@@ -142,77 +163,74 @@ export const formatEdgeFields = ({ low_hz, high_hz }) => ({
 /**
  * Return a form with a button for each entry of `actions`. Only its button starts an action, and
  * each field's `parse` gets that button's label. An action gets the parsed values, and a function
- * that clears the fields not edited since. The form shows what it resolves to, or its error.
+ * to call once it is saved, which clears the fields not edited since. The form shows what the action
+ * resolves to, or its error, until a field is edited. With a `draftSubject`, texts are kept as drafts.
  */
-export function createActionForm(fields, actions) {
+export function createActionForm(fields, actions, draftSubject = null) {
   const output = createElement("output");
+  const labels = fields.map((field) => createField(field));
+  const controls = labels.map((label) => label.lastChild);
   // Enter in a field activates a form's first button, so that one has no action.
   const defaultButton = createElement("button", { hidden: true });
   const buttons = Object.keys(actions).map((value) => createElement("button", { value }, value));
-  const form = createElement(
-    "form.actions",
-    { key: String(Object.keys(actions)) },
-    fields.map((field) => createField(field)),
-    defaultButton,
-    buttons,
-    output,
-  );
-  // A double click's second click can follow the response, and would submit the cleared fields.
-  form.onclick = (event) => {
-    if (event.detail > 1 && buttons.includes(event.target)) event.preventDefault();
-  };
-  // So can the key repeat of Enter.
-  form.onkeydown = (event) => {
-    if (event.repeat && event.key === "Enter") event.preventDefault();
-  };
-  // And a second press. The button that cleared them is inactive until the user enters a field.
-  let clearingLabel = null;
-  for (const type of ["focusin", "input"]) {
-    form.addEventListener(type, ({ target }) => buttons.includes(target) || (clearingLabel = null));
+  const key = String(Object.keys(actions));
+  const form = createElement("form.actions", { key }, labels, defaultButton, buttons, output);
+  ignoreRepeatedPresses(form);
+  /** The button whose action was saved last. It is inactive until the user enters a field. */
+  let savedLabel = null;
+  let isEditedSinceSubmit = false;
+  for (const control of controls) {
+    if (draftSubject) bindDraft(control, draftSubject);
+    control.addEventListener("focus", () => (savedLabel = null));
+    control.addEventListener("input", () => {
+      [savedLabel, isEditedSinceSubmit] = [null, true];
+      if (!form.ariaBusy) output.replaceChildren();
+    });
   }
+  const setBusy = (isBusy) => {
+    form.ariaBusy = isBusy || null;
+    for (const button of buttons) button.ariaDisabled = isBusy || null;
+  };
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (form.ariaBusy) return;
     const label = event.submitter?.value;
     if (!label) return output.replaceChildren("Choose an action with its button.");
-    if (label === clearingLabel) {
+    if (label === savedLabel) {
       return output.replaceChildren(
         `Not saved again: ${label} has just been saved. To repeat it, select a field first.`,
       );
     }
-    clearingLabel = null;
+    [savedLabel, isEditedSinceSubmit] = [null, false];
     output.replaceChildren();
     const values = readFields(form, fields, label);
     if (!values) return focusInvalidField(form);
-    const fragment = location.hash;
-    form.ariaBusy = true;
-    for (const button of buttons) button.ariaDisabled = true;
+    const [fragment, texts] = [location.hash, controls.map((control) => control.value)];
+    const clearFields = () => {
+      if (!isEditedSinceSubmit) savedLabel = label;
+      for (const [index, control] of controls.entries()) {
+        if (control.type === "checkbox") control.checked = false;
+        else clearSavedText(control, texts[index]);
+      }
+    };
+    setBusy(true);
     output.replaceChildren(`${label}: working…`);
-    const clearFields = createFieldClearer(form, () => (clearingLabel = label));
-    try {
-      output.replaceChildren((await actions[label](values, clearFields)) ?? "");
-    } catch (error) {
-      output.replaceChildren(createError({ message: `${label} failed: ${error.message}` }));
-    }
-    form.ariaBusy = null;
-    for (const button of buttons) button.ariaDisabled = null;
+    output.replaceChildren(await runAction(label, () => actions[label](values, clearFields)));
+    if (isEditedSinceSubmit && output.textContent) output.prepend("For the previous input: ");
+    setBusy(false);
     if (!form.isConnected && output.textContent) showDetachedOutcome(output, fragment);
   };
   return form;
 }
 
-/** Return a function that clears `form`, and calls `handleCleared` if that removed a text. */
-function createFieldClearer(form, handleCleared) {
-  const entries = [...form.querySelectorAll("input")].map((input) => [input, input.value]);
-  return () => {
-    for (const [input, submittedValue] of entries) {
-      if (input.type === "checkbox") input.checked = false;
-      else if (submittedValue && input.value === submittedValue) {
-        input.value = "";
-        handleCleared();
-      }
-    }
-  };
+/** Return the text or element that reports the outcome of `action`. */
+async function runAction(label, action) {
+  try {
+    return (await action()) ?? "";
+  } catch (error) {
+    if (error instanceof CancellationError) return `${label} was cancelled. Nothing was saved.`;
+    return createError({ message: `${label} failed: ${error.message}` });
+  }
 }
 
 /** Show the `output` of an action that ended after the user left the view at `fragment`. */

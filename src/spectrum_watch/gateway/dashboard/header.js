@@ -2,9 +2,8 @@
 
 import { hasToken, signOut } from "./api.js";
 import { createBadge, createElement, createMetric } from "./dom.js";
+import { isMarginLow } from "./live.js";
 import { updateChildren } from "./refresh.js";
-
-const LOW_MARGIN_SHARE = 0.05;
 
 export function renderHeader(live) {
   const { status, error, streamError } = live;
@@ -16,6 +15,7 @@ export function renderHeader(live) {
   Object.assign(document.getElementById("sign-out"), { hidden: !hasToken(), onclick: signOut });
   if (!status) return;
   const { latency, contributor_count, roster_size, quorum_margin, uncovered_regions } = status;
+  const mapTime = live.band.getTime(live.endFrame - 1);
   const formatCurrent = (text) => (live.describeStaleness() || !status.last_map_status ? "–" : text);
   updateChildren(document.getElementById("summary"), [
     createMetric("Receivers", formatCurrent(`${contributor_count}/${roster_size}`)),
@@ -25,7 +25,7 @@ export function renderHeader(live) {
       formatCurrent(uncovered_regions.length ? `${uncovered_regions.length} missing` : "all"),
     ),
     createMetric("Latency p99", formatCurrent(latency ? `${latency.p99_ms.toFixed(0)} ms` : "–")),
-    createMetric("Map (UTC)", status.last_saved_time?.slice(11, 19) ?? "–"),
+    createMetric("Map (UTC)", status.last_saved_time ? mapTime.slice(11, 19) : "–"),
     createElement("span", { id: "state", role: "status" }, createStateBadge(live)),
   ]);
 }
@@ -35,6 +35,6 @@ function createStateBadge(live) {
   if (live.describeStaleness() || !last_map_status) return createBadge("stale");
   if (last_map_status !== "ok") return createBadge(last_map_status);
   if (uncovered_regions.length) return createBadge("degraded", "partial");
-  if (quorum_margin < LOW_MARGIN_SHARE * roster_size) return createBadge("degraded", "low margin");
+  if (isMarginLow(quorum_margin, roster_size)) return createBadge("degraded", "low margin");
   return live.hasCurrentMap() ? createBadge("live") : createBadge("stale", "connecting");
 }

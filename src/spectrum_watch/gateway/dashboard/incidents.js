@@ -12,8 +12,9 @@ import {
   createPanel,
 } from "./dom.js";
 import { downloadFile } from "./downloads.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatInterval, formatTime } from "./format.js";
 import * as forms from "./forms.js";
+import { getLabel } from "./labels.js";
 import { loadEnforcementPage } from "./licence-history.js";
 import { createNoLicencesNote } from "./licences.js";
 import { describeEmptyList, renderObservation } from "./observation.js";
@@ -61,6 +62,7 @@ function parseSuppression(text, actionLabel) {
 }
 
 export function showIncidents(context) {
+  if (context.query.alert) return openAlertIncident(context);
   if (context.query.id) return showIncident(context);
   const listOptions = (names) => names.map((name) => [name, name]);
   const fields = [
@@ -95,7 +97,7 @@ export function showIncidents(context) {
     const elements = isLive
       ? [followIncidents(parameters, context.query, context)]
       : renderPagedList("incidents", parameters, page, renderIncidents);
-    return [createPanel(isLive ? "Incidents, live" : "Incidents", ...elements)];
+    return [createPanel(`Incidents, ${isLive ? "live" : formatInterval(page.interval)}`, ...elements)];
   });
 }
 
@@ -144,11 +146,22 @@ function renderIncidents(incidents, emptyText) {
   return createItemTable(columns, incidents, emptyText);
 }
 
+/** Replace the view with the incident that holds the alert, once the gateway has grouped it. */
+function openAlertIncident({ root, live, query, signal }) {
+  if (!ID_PATTERN.test(query.alert)) return root.append(createIdError(query.alert, "alert"));
+  const openIncident = async () => {
+    const { id } = await getJson(`v1/incidents/${query.alert}`);
+    if (!signal.aborted) location.replace(createLink("incidents", { id }).href);
+    return [];
+  };
+  root.append(createRefreshedElement(openIncident, { live, signal }).element);
+}
+
+const createIdError = (text, noun) =>
+  createError({ message: `"${text}" is not an ${noun} id, such as 179938080012-17.` });
+
 function showIncident({ root, live, query, signal }) {
-  if (!ID_PATTERN.test(query.id)) {
-    const message = `"${query.id}" is not an incident id, such as 179938080012-17.`;
-    return root.append(createError({ message }));
-  }
+  if (!ID_PATTERN.test(query.id)) return root.append(createIdError(query.id, "incident"));
   const path = `v1/incidents/${query.id}`;
   const sender = new ChangeSender(`${path}/actions`);
   const createAction =
@@ -162,7 +175,7 @@ function showIncident({ root, live, query, signal }) {
       const state = `The incident's state is ${answer.state}.`;
       if (notice && action !== "annotate") return `${notice} ${state}`; // Nothing overrides a note.
       clearFields();
-      return `Saved: ${action}. ${state}`;
+      return `Saved: ${getLabel(action)}. ${state}`;
     };
   const actions = Object.fromEntries(
     Object.entries(ACTIONS).map(([label, action]) => [label, createAction(action)]),
@@ -171,7 +184,7 @@ function showIncident({ root, live, query, signal }) {
   const historyColumns = {
     "Time (UTC)": (item) => formatTime(item.time),
     By: (item) => item.author,
-    Action: (item) => item.action,
+    Action: (item) => getLabel(item.action),
     Note: (item) => createElement("span.text", {}, item.note),
   };
   const renderDetails = async () => {
@@ -180,7 +193,7 @@ function showIncident({ root, live, query, signal }) {
       `Incident ${incident.id}`,
       renderIncidents([incident]),
       createElement("p", {}, createSpectrumLink(live.band, incident, "Show in the waterfall")),
-      forms.createActionForm(ACTION_FIELDS, actions),
+      forms.createActionForm(ACTION_FIELDS, actions, path),
       createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
     );
     panel.key = path; // A merge can change `incident.id`, and must not replace the form.

@@ -34,6 +34,12 @@ export function renderMap({ band, regions }, map, selectedChannel) {
         {},
         `Recovered after an outage, at ${formatTime(band.getTime(map.log_frame))}.`,
       ),
+    map.unproven_contributors?.length > 0 &&
+      createElement(
+        "p.warning",
+        {},
+        `It rests on unproven time labels, from receivers ${formatRanges(map.unproven_contributors)}.`,
+      ),
     uncovered.length &&
       createElement("p.warning", {}, `Regions not covered: ${uncovered.join(", ")}.`),
     createMetrics(

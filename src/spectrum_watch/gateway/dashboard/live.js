@@ -1,6 +1,6 @@
 // The present: the gateway's status, its map stream, and how old the latest map is.
 
-import { getJson, sendRequest, sleep } from "./api.js";
+import { getJson, sendRequest, sleep, throwRequestError } from "./api.js";
 import { Band, formatTime } from "./format.js";
 import { Regions } from "./regions.js";
 import { followEvents } from "./streams.js";
@@ -11,6 +11,10 @@ const TICK_PERIOD_MS = 250;
 const STATUS_TIMEOUT_MS = 3000;
 const MAX_STREAM_LAG_FRAMES = 1000;
 const MIN_STALE_AGE_MS = 1500;
+const MAX_STATUS_AGE_MS = 2 * STATUS_PERIOD_MS + STATUS_TIMEOUT_MS;
+const LOW_MARGIN_SHARE = 0.05;
+
+export const isMarginLow = (margin, rosterSize) => margin < LOW_MARGIN_SHARE * rosterSize;
 
 /** Dispatches "map" for each new `latestMap`, and "tick" after each poll and while one hangs. */
 export class LiveState extends EventTarget {
@@ -25,6 +29,7 @@ export class LiveState extends EventTarget {
   #stream = null;
   #streamFrame = 0;
   #advancedAt = performance.now();
+  #statusReceivedAt = performance.now();
   #clockOffsetMs = Date.now() - performance.now();
 
   /** Resolve once the gateway has answered. */
@@ -58,7 +63,10 @@ export class LiveState extends EventTarget {
     if (!serving) return "the gateway's log is not current";
     if (!last_saved_time) return "no map is saved yet";
     const time = formatTime(this.band.getTime(this.endFrame - 1));
-    return this.getStaleAge() ? `the latest map is from ${time}` : null;
+    if (this.getStaleAge()) return `the latest map is from ${time}`;
+    // A poll that waits for a token neither succeeds nor fails.
+    const isStatusOld = performance.now() - this.#statusReceivedAt > MAX_STATUS_AGE_MS;
+    return this.error || isStatusOld ? "the cluster's status is unknown" : null;
   }
 
   /** Return whether `latestMap` shows the present. The log can advance while the stream fails. */
@@ -109,14 +117,15 @@ export class LiveState extends EventTarget {
       // The header is truncated to seconds, so this clock never makes a fresh map look stale.
       const gatewayTime = Date.parse(response.headers.get("date"));
       if (gatewayTime) this.#clockOffsetMs = gatewayTime - performance.now();
-      this.status = await response.json();
+      this.status = await response.json().catch(throwRequestError);
+      this.#statusReceivedAt = performance.now();
       this.band ??= new Band(this.status.band);
       if (!this.regions) await this.#loadRegions();
       this.#advance((this.status.last_saved_frame ?? this.status.first_frame - 1) + 1);
       this.#updateStream();
       this.error = null;
     } catch (error) {
-      this.error = `The gateway does not answer (${error.message}). Retrying.`;
+      this.error = `The cluster's status is unknown: ${error.message}. Retrying.`;
     }
     this.dispatchEvent(new Event("tick"));
     return !this.error;

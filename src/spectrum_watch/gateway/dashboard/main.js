@@ -5,6 +5,7 @@ import { showActivity, showEmissions } from "./emissions.js";
 import { showExport } from "./export.js";
 import { showFleet } from "./fleet.js";
 import { renderHeader } from "./header.js";
+import { isViewHeld } from "./hold.js";
 import { showIncidents } from "./incidents.js";
 import { showLicences } from "./licences.js";
 import { LiveState } from "./live.js";
@@ -34,6 +35,7 @@ function showView() {
   const name = VIEWS.has(fragment) ? fragment : "spectrum";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+    if (link.ariaCurrent) document.title = `${link.textContent} · Spectrum Watch`;
   }
   viewController?.abort();
   viewController = new AbortController();
@@ -43,7 +45,10 @@ function showView() {
   VIEWS.get(name)({ name, root, live, query, signal: viewController.signal });
 }
 
-live.addEventListener("tick", () => renderHeader(live));
+live.addEventListener("tick", () => {
+  renderHeader(live);
+  document.getElementById("hold-note").hidden = !isViewHeld();
+});
 await live.start();
 addEventListener("hashchange", showView);
 showView();

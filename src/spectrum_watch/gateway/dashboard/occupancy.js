@@ -16,6 +16,8 @@ import {
 import { createReportActions } from "./downloads.js";
 import {
   formatDuration,
+  formatEdges,
+  formatInterval,
   formatMegahertz,
   formatPercent,
   formatTime,
@@ -79,6 +81,11 @@ export function showOccupancy(context) {
     const times = forms.formatIntervalFields(report.interval);
     pinTimes(times);
     return [
+      createElement(
+        "h2.report-title",
+        {},
+        `Occupancy report, ${formatEdges(report.channel_range)} MHz, ${formatInterval(report.interval)}`,
+      ),
       createReportActions(
         { channels: () => report.channels, periods: () => report.periods },
         report.interval,
@@ -99,7 +106,7 @@ export function showOccupancy(context) {
         `Band occupancy (FBO) per ${formatDuration(60_000 * report.period_minutes)}, UTC`,
         ...renderPeriodChart(report, live.band, width),
       ),
-      createPanel("Busiest channels", renderBusiestChannels(reports, times)),
+      createPanel(`Busiest channels, up to ${TOP_CHANNEL_COUNT}`, renderBusiestChannels(reports, times)),
       createPanel(
         "Definitions",
         [...DEFINITIONS, `Detection rule: ${report.detection_rule}`].map((text) =>

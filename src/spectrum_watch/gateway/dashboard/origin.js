@@ -12,6 +12,7 @@ import {
   createPanel,
 } from "./dom.js";
 import * as forms from "./forms.js";
+import { getLabel } from "./labels.js";
 
 const UNKNOWN_REASONS = {
   not_measured: "no levels are saved for these frames. They are saved a few seconds after a map.",
@@ -84,7 +85,7 @@ function renderPosition({ position, region, unknown_reason }) {
     return createElement(
       "p.warning",
       {},
-      `Unknown: ${UNKNOWN_REASONS[unknown_reason] ?? unknown_reason}`,
+      `Unknown: ${UNKNOWN_REASONS[unknown_reason] ?? getLabel(unknown_reason)}`,
     );
   const axesKm = [position.semi_major_km, position.semi_minor_km].map((km) => (2 * km).toFixed(1));
   return createMetrics(

@@ -38,7 +38,7 @@ export function renderPagedList(name, parameters, page, renderItems) {
     let extended = page;
     while (extended.next_cursor !== null) {
       if (extended[name].length > maxRowCount) {
-        throw new Error(`for over ${formatCount(maxRowCount)} rows, use: spectrum-watch ${name}`);
+        throw new Error(`the list has over ${formatCount(maxRowCount)} rows; choose a shorter interval`);
       }
       extended = await extendPage(extended, CSV_PAGE_SIZE);
     }

@@ -3,6 +3,7 @@
 import { getJson } from "./api.js";
 import { createBadge, createElement, createError, createLegend } from "./dom.js";
 import { clamp } from "./format.js";
+import { isViewHeld } from "./hold.js";
 import { renderMap } from "./inspector.js";
 import { updateChildren } from "./refresh.js";
 import { INPUT_HINT, listenToInput, SNAP_DISTANCE_PX } from "./spectrum-input.js";
@@ -14,7 +15,7 @@ import { LEVEL_COLORS, WaterfallPlot } from "./waterfall-plot.js";
 const MIN_CHANNEL_COUNT = 8;
 const DRAW_PERIOD_MS = 40;
 const INSPECTOR_PERIOD_MS = 500;
-const SELECTION_PERIOD_MS = 2000;
+const MAP_RELOAD_PERIOD_MS = 2000;
 const LINK_PERIOD_MS = 350; // Browsers limit the rate of changes to the history.
 const MAX_STALE_SHARE = 1 / 3; // The last maps stay in view however long the outage is.
 
@@ -29,7 +30,7 @@ export function showSpectrum({ root, live, query, signal }) {
   const timers = [
     setInterval(() => spectrum.advance(), DRAW_PERIOD_MS),
     setInterval(() => spectrum.updateInspector(), INSPECTOR_PERIOD_MS),
-    setInterval(() => spectrum.reloadSelection(), SELECTION_PERIOD_MS),
+    setInterval(() => spectrum.reloadShownMap(), MAP_RELOAD_PERIOD_MS),
     setInterval(() => spectrum.updateLink(), LINK_PERIOD_MS),
   ];
   live.addEventListener("map", () => spectrum.data.addMap(live.latestMap, spectrum.view), {
@@ -46,6 +47,7 @@ class SpectrumView {
   canvas = createElement("canvas", { role: "img", ariaLabel: "Waterfall", tabIndex: 0 });
   inspector = createElement("div");
   inspectorTitle = createElement("h2", {}, "Latest map");
+  inspectorPanel = createElement("aside.panel", {}, this.inspectorTitle, this.inspector);
   readout = createElement("span.readout");
   legend = createElement("div");
   pausedBadge = createBadge("paused");
@@ -54,6 +56,7 @@ class SpectrumView {
   pendingClick = null;
   link = null;
   needsDraw = true;
+  isReloadingMap = false;
 
   constructor(live) {
     this.live = live;
@@ -74,7 +77,7 @@ class SpectrumView {
       "div.spectrum",
       {},
       createElement("section.panel.stack", {}, this.toolbar.element, plot, this.legend),
-      createElement("aside.panel", {}, this.inspectorTitle, this.inspector),
+      this.inspectorPanel,
     );
     listenToInput(this);
   }
@@ -223,13 +226,17 @@ class SpectrumView {
     this.needsDraw = true;
   }
 
-  /** An `insufficient` map can be recovered, also where the waterfall loads no single maps. */
-  async reloadSelection() {
-    const { selection, data } = this;
-    if (document.hidden || selection?.map?.status !== "insufficient" || selection.isLoading) return;
-    selection.isLoading = true;
-    selection.map = await data.loadMap(selection.frame).catch(() => selection.map);
-    selection.isLoading = false;
+  /** A missing map can arrive and an `insufficient` one be recovered, at any span of the view. */
+  async reloadShownMap() {
+    const { selection, view, data } = this;
+    const [, map] = this.getShownMap();
+    const isFinal = map && map.status !== "insufficient";
+    if (document.hidden || view.isLive || isFinal || this.isReloadingMap) return;
+    this.isReloadingMap = true;
+    const frame = selection?.frame ?? data.getSavedRange(view)[1] - 1;
+    const loadedMap = await data.loadMap(frame).catch(() => map);
+    if (selection) selection.map = loadedMap;
+    this.isReloadingMap = false;
   }
 
   /** Return the title and the map of the inspector and the trace. A paused view has no live map. */
@@ -241,6 +248,10 @@ class SpectrumView {
   }
 
   updateInspector() {
+    if (this.view.isLive && isViewHeld()) {
+      return updateChildren(this.inspectorTitle, [new Text("Held map")]);
+    }
+    this.inspectorPanel.classList.toggle("updating", this.view.isLive);
     const [title, map] = this.getShownMap();
     const error = this.selection?.error;
     const note = this.view.isLive

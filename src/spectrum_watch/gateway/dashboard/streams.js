@@ -1,7 +1,7 @@
 // Event streams. They use fetch, because EventSource cannot send a bearer token.
 // A browser opens six connections to a gateway for all its tabs, and streams hold at most four.
 
-import { sendRequest, sleep } from "./api.js";
+import { sendRequest, sleep, throwRequestError } from "./api.js";
 
 const RETRY_DELAY_MS = 1000;
 const STALL_TIMEOUT_MS = 15_000; // Gateways send a heartbeat every 10 s.
@@ -35,7 +35,7 @@ export async function followEvents(path, parameters, { handleEvent, handleState,
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       if (isTimeSliced) setTimeout(() => pause.abort(), TIME_SLICE_MS);
       for (let partialEvent = ""; ; ) {
-        const { value, done } = await reader.read();
+        const { value, done } = await reader.read().catch(throwRequestError);
         if (done) throw new Error("closed by the gateway");
         clearTimeout(timer);
         timer = startTimer();
