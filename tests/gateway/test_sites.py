@@ -159,7 +159,8 @@ def subscriber(mock):
 
 
 def run_command(mock, *arguments):
-    texts = [*map(str, arguments), "-C", str(mock.cluster.directory), "--url", mock.urls[0]]
+    token = mock.cluster.read_token("admin")
+    texts = [*map(str, arguments), "--url", mock.urls[0], "--token", token]
     result = CliRunner().invoke(create_app(), texts, catch_exceptions=False)
     assert result.exit_code == 0, result.output
     return result.stdout

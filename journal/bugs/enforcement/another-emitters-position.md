@@ -31,3 +31,5 @@ Sixteen levels under 8 dB of shadowing do not separate the two cases, so the loc
 
 More levels do not help either. With 16, 32 and 64 per report (`listed_count`), 24, 21 and 23% of 150 pairs got a position:
 the further receivers are too far away to resolve the pair.
+
+Since 0.7.0 a position [says that it assumes one emitter](../../decisions/fusion/single-receiver-mark.md), and a test of that replaces the expected failure.

@@ -18,5 +18,4 @@ the entries that `cluster.toml` still has (`entry_edit_frames`).
 the log would be identical, and the edit would have to win. So no rule orders both cases correctly. To repair it, put the correct
 site into a running gateway's file.
 
-**Tests.** `test_unrelated_unsaved_edit_does_not_postdate_an_earlier_one` and the two after it, in `tests/gateway/test_site_edits.py`.
-Its case with a stopped gateway is expected to fail.
+**Replaced** in 0.7.0, with its tests, by [logged commands](../../decisions/enforcement/site-commands.md).

@@ -1,4 +1,4 @@
-# One radio's spur can create a channel in a small roster (open)
+# One radio's spur can create a channel in a small roster (a limit)
 
 **Found by** an independent tester (a model): 16 of 2,500 maps with 20 of 32 receivers, and 41 of 600 with all 56 at M = 96.
 
@@ -47,5 +47,5 @@ The first two rules remove 93% of the false channels; the rest come in the 7.6 s
 the promised match of 99%. The last two keep that match. With 20 contributors they leave 45% or more of one spur's false channels, and still hide real emitters.
 None was kept. Where SOMP lists the spur in over 1% of the frames, as at 256 channels, no rule can both remove it and match SOMP.
 
-**Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`; the
-expected failure `test_one_spur_creates_no_channel_among_20_contributors` in `tests/recovery/test_fusion.py`.
+**Tests.** `test_one_receiver_rarely_passes_the_threshold_of_a_new_roster` in `tests/recovery/test_statistics.py`.
+Since 0.7.0 such a channel is [marked](../../decisions/fusion/single-receiver-mark.md).

@@ -7,7 +7,14 @@ import typer
 
 from spectrum_watch.api import SiteEntry
 from spectrum_watch.cli.fleet import ReasonOption, parse_receiver_ids, print_change
-from spectrum_watch.cli.options import JsonOption, print_json
+from spectrum_watch.cli.options import (
+    AuthorityOption,
+    JsonOption,
+    TokenOption,
+    UrlOption,
+    create_subscriber,
+    print_json,
+)
 from spectrum_watch.cli.queries import TIME_HELP, inject_subscriber, resolve_frame
 from spectrum_watch.cli.tables import format_ids, print_table
 from spectrum_watch.client.subscriber import Subscriber
@@ -100,15 +107,17 @@ def load_sites(
 
 
 @sites.command("sync")
-@inject_subscriber()
 def sync_sites(
-    subscriber: Subscriber,
     directory: Annotated[Path, typer.Argument(help="The directory with the cluster.toml to edit.")],
+    url: UrlOption = None,
+    token: TokenOption = None,
+    authority: AuthorityOption = None,
 ) -> None:
     """Write the map log's locations and regions to a cluster.toml."""
     from spectrum_watch.cluster.provisioning import write_sites
 
-    if Cluster.load(directory).configuration.cluster_id != subscriber.get_status().cluster_id:
-        raise InputError(f"{directory} belongs to another cluster than the gateway")
-    ids = write_sites(directory, subscriber.get_sites().sites)
+    with create_subscriber(directory, url, token, authority) as subscriber:
+        if Cluster.load(directory).configuration.cluster_id != subscriber.get_status().cluster_id:
+            raise InputError(f"{directory} belongs to another cluster than the gateway")
+        ids = write_sites(directory, subscriber.get_sites().sites)
     print(f"Updated receivers {format_ids(ids)}." if ids else "No location or region differs.")
