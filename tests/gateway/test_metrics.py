@@ -8,9 +8,10 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.gateway.fleet_counters import FleetCounters
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.metrics import ClusterCollector
-from spectrum_watch.protocol.control import CoordinatorStatus
+from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.fusion import Health, Membership
 from tests.peers import create_tiny_cluster
 
@@ -77,3 +78,11 @@ def test_counter_falls_only_when_its_own_node_restarts(tmp_path, seed):
     assert counters == {
         (str(node), f"{node.role}_errors"): count for node, (_, count) in processes.items()
     }
+
+
+def test_restart_resets_a_series_before_its_next_event():
+    fleet = FleetCounters()
+    for report in ProcessCounters(1, {"errors": 5}), ProcessCounters(2, {}):
+        reports = {"receiver-0": report}
+        fleet.merge_statuses([CoordinatorStatus(True, [], (), (), {}, {}, fleet_counters=reports)])
+    assert fleet.processes["receiver-0"].counts == {"errors": 0}

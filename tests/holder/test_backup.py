@@ -235,9 +235,19 @@ def test_single_local_holder_must_reach_the_end_that_a_gateway_reports(tmp_path,
             back_up_log(tmp_path, tmp_path / "anonymous.backup")
         back_up_log(tmp_path, path, token=mock.cluster.read_token("admin"))
         mock.coordinator.is_frozen = True
-        time.sleep(STATUS_TIMEOUT_S)
+        time.sleep(STATUS_TIMEOUT_S / 2)
         with pytest.raises(InputError, match="reaches no active coordinator"):
             backup_source.fetch_saved_end(mock.cluster, mock.cluster.read_token("admin"))
+
+
+def test_gateway_that_was_just_cut_off_confirms_nothing(tmp_path):
+    with MockCluster(tmp_path) as mock:
+        mock.log.append([9])
+        mock.start_gateways(0)
+        for holder in mock.holders:
+            holder.is_frozen = True
+        with pytest.raises(InputError, match="reaches no holder that knows the end"):
+            backup_source.fetch_saved_end(mock.cluster, None)
 
 
 @pytest.mark.parametrize("seed", range(60))

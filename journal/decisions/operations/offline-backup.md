@@ -15,6 +15,7 @@ error lists each one's reason. A gateway without an active coordinator confirms 
 **Cost.** A server without a gateway has no token. It used to wait until its log reached the wall clock, and now needs `--token`.
 Packaging a token for every holder's machine was rejected, since it would spread a secret that few operators need there.
 
-**Limit.** A gateway's log counts as current for 1 s after it is cut off. A backup from a holder that is cut off with it can lack that second.
+A gateway's log counts as current while a query of the last second has an answer. A server that was just cut off would so confirm its own
+holder's stale log. The command therefore waits that second before it asks: the gateway's query is then later than the command's start.
 
 **Test.** `test_backup_without_offline_has_every_saved_map`.

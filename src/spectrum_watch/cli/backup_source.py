@@ -10,6 +10,7 @@ from spectrum_watch.cli.options import create_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S
 from spectrum_watch.holder.blocks import DamagedBlockError
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
@@ -102,6 +103,8 @@ def select_sources(
 
 def fetch_saved_end(cluster: Cluster, token: str | None) -> Position:
     """Return the end of the saved log, or raise with the reason why each gateway does not."""
+    # A serving gateway's end answers a query that is at most this old, so one sent after this call.
+    time.sleep(STATUS_TIMEOUT_S)
     causes = []
     for url in cluster.get_api_urls():
         try:

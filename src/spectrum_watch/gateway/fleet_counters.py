@@ -22,7 +22,9 @@ class FleetCounters:
         for name, copies in reports.items():
             process = self.processes.get(name)
             if process is None or all(item.instance != process.instance for item in copies):
-                process = self.processes[name] = ProcessCounters(copies[0].instance, {})
+                # The zeros show the reset, which a series that returns with a higher count hides.
+                zeros = dict.fromkeys(process.counts if process else (), 0)
+                process = self.processes[name] = ProcessCounters(copies[0].instance, zeros)
             for copy in copies:
                 if copy.instance != process.instance:
                     continue
