@@ -5,6 +5,7 @@ from scipy.optimize import brentq
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
+from spectrum_watch.protocol.records import LIMIT_BOUND
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
@@ -211,13 +212,17 @@ def test_terminates_whatever_the_sums_contain(band, max_term):
         moments = maxima * count * generator.uniform(0, max_term / 32, len(maxima))
         votes = generator.poisson(max_term, 256 * layout.scan_count)
         votes[:12] *= generator.integers(1, 200)
-        return ScoreSum((1 << count) - 1, moments.astype(np.uint64), votes.astype(np.uint32))
+        levels = np.random.default_rng(number).bytes(2 * count * (1 + layout.level_count))
+        return ScoreSum(
+            (1 << count) - 1, moments.astype(np.uint64), votes.astype(np.uint32), levels
+        )
 
     for index in range(40):
         policy = Policy(64, index % 2 == 0)
         occupancy, _ = run_iterations(band.shape, policy, forge_sum, max_iteration_count=1000)
         assert len(occupancy.channels) <= band.shape.max_support_size
         assert np.isfinite([*occupancy.scores, occupancy.residual_level_db]).all()
+        assert abs(10 * occupancy.detection_limit_db) < LIMIT_BOUND
         assert 0 <= occupancy.estimate_change_probability(5) <= 1
 
 

@@ -68,7 +68,7 @@ def test_terms_equal_least_squares(sizes, scale):
             check_term(term, channel, state - {channel}, 65535 if is_precise else 255)
     columns = matrix[:, QUERY.ordered_candidates[:4]].astype(np.float64)
     energy = np.linalg.lstsq(columns, measurement.astype(np.float64))[1][0]
-    assert table.levels_db[0] == pytest.approx(10 * np.log10(energy / (sizes[0] - 4)), abs=0.02)
+    assert table.levels_db[0] == pytest.approx(10 * np.log10(energy / (sizes[0] - 4)), abs=1 / 32)
 
 
 @pytest.mark.parametrize("sizes", [(64, 4096), (13, 1001), (256, 32768)])

@@ -1,3 +1,4 @@
+from dataclasses import replace
 from functools import reduce
 
 import numpy as np
@@ -23,7 +24,8 @@ def add_answers(band):
 
 
 def describe_sum(total):
-    return total.contributors, total.encode()
+    rows = np.frombuffer(total.levels, "<u2").reshape(total.contributors.bit_count(), -1)
+    return total.contributors, replace(total, levels=rows[rows[:, 0].argsort()].tobytes()).encode()
 
 
 @pytest.mark.parametrize("group_count", [2, 5, 64])
@@ -37,7 +39,7 @@ def test_total_does_not_depend_on_order_or_tree_shape(band, answers, add_answers
 
 def test_votes_of_few_contributors_are_sparse(answers, add_answers):
     total = add_answers(answers[:1])[0]
-    assert len(total.encode()) == total.moments.nbytes + 1 + 2 * np.count_nonzero(total.votes)
+    assert len(total.encode()) == 6 + total.moments.nbytes + 1 + 2 * np.count_nonzero(total.votes)
 
 
 def test_overlapping_sums_do_not_merge(answers, add_answers):
@@ -71,12 +73,14 @@ def test_corrupted_answer_is_rejected_or_in_range(band, answers, add_answers):
 
 def test_impossible_sum_is_refused(band, answers, add_answers):
     contributors, data = describe_sum(add_answers(answers)[0])
-    moments = add_answers(answers[:1])[0].moments.tobytes()
+    one = add_answers(answers[:1])[0]
+    moments, offset = one.levels + one.moments.tobytes(), 64 * len(one.levels)
     for claimed, claimed_data in [
         (0, data),
         (1, data),
         (contributors, data[:-1]),
-        (contributors, b"\xff" * 8 + data[8:]),
+        (contributors, data[:offset] + b"\xff" * 8 + data[offset + 8 :]),
+        (contributors, data[:8]),
         (1, moments),
         (1, moments + b"\3"),
         (1, moments + b"\0" + b"\xff\0" * 2 + b"\2\2"),  # Index 512 of 2 * 256 votes.
@@ -92,7 +96,7 @@ def test_votes_of_any_density_survive_encoding(band, answers, add_answers, densi
     one, generator = add_answers(answers[:1])[0], np.random.default_rng(0)
     votes = (2 ** generator.uniform(0, 17, len(one.votes))).astype(np.uint32)
     votes *= generator.random(len(votes)) < density
-    total = ScoreSum((1 << 4000) - 1, one.moments, votes)
+    total = ScoreSum((1 << 4000) - 1, one.moments, votes, one.levels * 4000)
     np.testing.assert_array_equal(decode_sum(band.shape, QUERY, *describe_sum(total)).votes, votes)
 
 
@@ -100,5 +104,5 @@ def test_votes_of_any_density_survive_encoding(band, answers, add_answers, densi
 def test_largest_votes_do_not_overflow(band, answers, add_answers, count):
     one = add_answers(answers[:1])[0]
     votes = np.full_like(one.votes, MAX_WEIGHT * count)
-    total = ScoreSum((1 << count) - 1, one.moments * count, votes)
+    total = ScoreSum((1 << count) - 1, one.moments * count, votes, one.levels * count)
     np.testing.assert_array_equal(decode_sum(band.shape, QUERY, *describe_sum(total)).votes, votes)

@@ -108,7 +108,7 @@ class Waterfall(Struct):
 
     `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
     times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
-    in the row's `ok` frames that are not partial. `Observation` defines the counts.
+    in the row's `ok` frames that are not partial. `Observation` defines the counts and limits.
     """
 
     interval: Interval
@@ -124,3 +124,4 @@ class Waterfall(Struct):
     cells: bytes
     partial_counts: list[int]
     recovered_counts: list[int]
+    detection_limits_db: list[float | None]

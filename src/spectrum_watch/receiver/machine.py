@@ -117,8 +117,8 @@ class Receiver(StateMachine):
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
         self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
-        calibration_db = configuration.receivers[receiver_id].calibration_db
-        self._levels = LevelMeter(configuration.band, calibration_db or 0.0)
+        self._calibration_db = configuration.receivers[receiver_id].calibration_db or 0.0
+        self._levels = LevelMeter(configuration.band, self._calibration_db)
         self._level_period_s = get_window_size(configuration.band) * period_ms / 1000
         self._level_source = self.ingest.pursuit, self.ingest.invalidation_count
         self._clock_frame = 0
@@ -230,6 +230,7 @@ class Receiver(StateMachine):
         old_frame, self._old_frame = self._old_frame, None
         if ingest.pursuit and not (self._express and self._express.pursuit is ingest.pursuit):
             frame_count = int(self._imminent_frame_count)
+            ingest.pursuit.set_calibration(self._calibration_db)
             self._express = Express(ingest.pursuit, self._frame_period_ms, frame_count)
         if not (aggregator and self._express and self._is_radio_sending):
             return None
@@ -403,6 +404,7 @@ class Receiver(StateMachine):
                 if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
                     self._old_frame = frame
                 try:
+                    generation.pursuit.set_calibration(self._calibration_db)
                     payload = generation.pursuit.answer_query(task.query, measurement)
                 except ProtocolError:
                     self.counters["malformed_requests"] += 1

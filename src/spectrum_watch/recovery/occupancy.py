@@ -5,11 +5,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from spectrum_watch.recovery.crowding import Crowding
+from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.results import describe_members, list_margins
-from spectrum_watch.recovery.kernels.terms import TermTable
-from spectrum_watch.recovery.receiver_levels import ReceiverLevels
+from spectrum_watch.recovery.receiver_levels import ReceiverLevels, decode_levels
+from spectrum_watch.recovery.sensitivity import estimate_detection_limit
 from spectrum_watch.recovery.statistics import Shape
 
 
@@ -58,15 +59,17 @@ class Occupancy:
 def build_occupancy(
     shape: Shape,
     criterion: Criterion,
-    table: TermTable,
+    iteration: Iteration,
     rows: Integers,
     crowding: Crowding,
     base_channels: tuple[int, ...],
 ) -> Occupancy:
-    """Return the frame whose path visits `rows` of `table`."""
+    """Return the frame whose path visits `rows` of `iteration`'s table."""
+    table = iteration.decode_evidence(shape).table
     details, scores, level_db = describe_members(criterion, table, rows, shape.term_variance)
     channels, supporter_counts = details.tolist()
     is_full = len(channels) == shape.max_support_size
+    levels = decode_levels(iteration.query, iteration.total.levels, rows.item(-1))
     return Occupancy(
         saturated=is_full or crowding.is_saturated,
         channels=tuple(channels),
@@ -76,4 +79,6 @@ def build_occupancy(
         crowding_evidence=crowding.evidence,
         base_channels=base_channels,
         margins=tuple(map(Margin._make, list_margins(criterion, table, rows).tolist())),
+        detection_limit_db=estimate_detection_limit(shape, levels, scores),
+        levels=levels,
     )

@@ -18,6 +18,7 @@ from spectrum_watch.recovery.kernels.answers import (
 )
 from spectrum_watch.recovery.kernels.proposals import pack_columns
 from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.recovery.receiver_levels import encode_front_end
 
 LOCAL_STEP_COUNT = 3
 OUTPUT_HEADROOM_BYTES = 1 << 16
@@ -59,20 +60,30 @@ class LocalPursuit:
         self.matrix = replace(prepared, columns=exact)
         nibbles = packed.view(np.uint16).reshape(packed_shape)
         whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
+        self._codes = np.pad(
+            compute_sketch_codes(exact),
+            ((0, 1), (0, 0)),
+            constant_values=compute_dependence_code(exact),
+        )
+        self._calibration_db = math.nan
+        self.set_calibration(0.0)
         self.kernel_arguments: KernelArguments = (
             exact,
             nibbles,
             pack_columns(exact, nibbles),
             whitening,
-            np.pad(
-                compute_sketch_codes(exact),
-                ((0, 1), (0, 0)),
-                constant_values=compute_dependence_code(exact),
-            ),
+            self._codes,
             step_count,
         )
         self.output = output
         """Scratch space with room for any answer after `OUTPUT_HEADROOM_BYTES`."""
+
+    def set_calibration(self, calibration_db: float) -> None:
+        """Set what converts this receiver's levels to dBm. Every later answer states it."""
+        if calibration_db != self._calibration_db:
+            self._calibration_db = calibration_db
+            code = encode_front_end(self.matrix, calibration_db)
+            self._codes[-1, 1:3] = code & 255, code >> 8
 
     def answer_query(self, query: bytes, measurement: bytes) -> bytes:
         """Answer one encoded query from M little-endian float32 values."""

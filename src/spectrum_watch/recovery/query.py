@@ -13,7 +13,9 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     per ordered candidate: as many sketches of its correlations with the other candidates
     uint8     the dependence of the matrix's terms (`dependence.py`)
     uint8     how far an exact fit in a state can lower a term: sqrt(loss) * UNIT_LOSS_CODE
-    uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
+    uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB, rounded to
+              an odd code if the fit is exact and otherwise to an even one
+    uint16    the front end's code (`receiver_levels.py`)
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
               Rice code, then weight - MIN_WEIGHT in unary. A gap that reaches N ends the scan.
@@ -82,6 +84,7 @@ class Layout(NamedTuple):
 
     coarse_count: int
     level_count: int
+    """Including the front end's code."""
     precise_count: int
     scan_count: int
 
@@ -118,7 +121,7 @@ class Query:
     def layout(self) -> Layout:
         ordered_count = len(self.ordered_candidates)
         coarse_count = ordered_count * (1 + 2 * self.sketch_count) + TRAILING_CODE_COUNT
-        level_count = precise_count = scan_count = 0
+        level_count, precise_count, scan_count = 1, 0, 0
         for members, reports in self.states:
             if reports & REPORT_MEMBERS:
                 coarse_count += members.bit_count()

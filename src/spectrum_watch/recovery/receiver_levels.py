@@ -1,9 +1,28 @@
-"""Each contributor's residual level in one frame, referred to the receiver's input."""
+"""Each contributor's residual level in one frame, referred to the receiver's input.
 
+An answer's levels are in the measurement's unit. Its *front end's code* converts them: the upper 12
+bits are the offset to add, and the lower 4 are a hash of the matrix.
+"""
+
+import zlib
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from spectrum_watch.recovery.matrix import PreparedMatrix
+from spectrum_watch.recovery.query import (
+    LEVEL_CODES_PER_DB,
+    LEVEL_OFFSET_DB,
+    REPORT_MEMBERS,
+    Query,
+)
+
+_HASH_MASK = 15
+"""With these bits cleared, a front end's code has the unit of a level code."""
+_ZERO_OFFSET_CODE = 2**15
+_SUB_BAND_CHANNEL_COUNT = 64
+"""Enough to average out the differences between random columns' norms."""
 
 
 class ReceiverLevels(NamedTuple):
@@ -11,8 +30,29 @@ class ReceiverLevels(NamedTuple):
 
     ids: NDArray[np.uint16]
     front_ends: NDArray[np.uint16]
-    """Codes that change with the matrix or the calibration, and so with the unit of `levels_db`."""
-    levels_db: NDArray[np.float64]
-    """The power x² in y = A x that equals the residual power per projection, plus calibration."""
-    is_exact: NDArray[np.bool_]
-    """Whether the fit is exact. The level is then that of `RESIDUAL_ENERGY_FLOOR`."""
+    """Codes that change with the matrix or the calibration, and so with the unit of `codes`."""
+    codes: NDArray[np.int32]
+    """The power x² in y = A x that equals the residual power per projection, plus the calibration,
+    in dB times `LEVEL_CODES_PER_DB`. It is odd for an exact fit, whose level is only a bound."""
+
+
+def encode_front_end(matrix: PreparedMatrix, calibration_db: float) -> int:
+    """Return the code for the sub-band with the weakest columns, so that it holds for all."""
+    gains = matrix.column_norms**2
+    sub_bands = np.array_split(gains, max(len(gains) // _SUB_BAND_CHANNEL_COUNT, 1))
+    offset_db = calibration_db - 10 * np.log10(min(map(np.mean, sub_bands)))
+    code = offset_db * LEVEL_CODES_PER_DB + _ZERO_OFFSET_CODE + (_HASH_MASK + 1) / 2
+    # Signs, unlike the values of a whitened matrix, do not depend on the machine's rounding.
+    digest = zlib.crc32(np.packbits(matrix.columns[:_SUB_BAND_CHANNEL_COUNT] > 1e-3).tobytes())
+    return int(np.clip(code, 0, 2**16 - 1)) & ~_HASH_MASK | digest & _HASH_MASK
+
+
+def decode_levels(query: Query, data: bytes, state_index: int) -> ReceiverLevels:
+    """Decode `ScoreSum.levels` for a state of `query` that reports its members."""
+    rows = np.frombuffer(data, "<u2").reshape(-1, 1 + query.layout.level_count)
+    column = sum(bool(state.reports & REPORT_MEMBERS) for state in query.states[: state_index + 1])
+    codes = rows[:, -1].astype(np.int32)
+    codes &= ~_HASH_MASK
+    codes += rows[:, column]
+    codes -= _ZERO_OFFSET_CODE + LEVEL_OFFSET_DB * LEVEL_CODES_PER_DB
+    return ReceiverLevels(rows[:, 0], rows[:, -1], codes)

@@ -3,7 +3,7 @@
 Integer addition is associative, so a total does not depend on arrival order or on the shape of the
 aggregation tree. A sum carries the bitmap of its contributors, and only disjoint sums merge.
 
-An encoded sum is its moments as little-endian uint64. If the query has scans, the votes follow: a
+An encoded sum is its `levels`, and its moments as little-endian uint64. Any votes follow: a
 byte that is 1 if they are dense, and then the low byte of every vote if so. The rest is pairs of
 bytes, each of which advances the index and adds to that vote: in units of 256 if dense, else of 1.
 """
@@ -40,16 +40,20 @@ class ScoreSum:
     code; each precise code squared; each scan's squared weights."""
     votes: NDArray[np.uint32]
     """The summed proposal weights of each channel, for one scan after another."""
+    levels: bytes
+    """A row of little-endian uint16 per contributor, in any order: its id, then its answer's 16-bit
+    codes. Receivers differ in noise and unit, which a sum of levels would hide."""
 
     def merge(self, other: "ScoreSum") -> "ScoreSum":
         """Return the sum over both sets of contributors, which must be disjoint."""
         contributors = _join_contributors(self.contributors, other.contributors)
-        return ScoreSum(contributors, self.moments + other.moments, self.votes + other.votes)
+        moments, votes = self.moments + other.moments, self.votes + other.votes
+        return ScoreSum(contributors, moments, votes, self.levels + other.levels)
 
     def encode(self) -> bytes:
-        """Return the moments and votes. The caller transmits `contributors` beside them."""
+        """Return all but `contributors`, which the caller transmits beside the result."""
         votes = encode_votes(self.votes).tobytes() if len(self.votes) else b""
-        return self.moments.tobytes() + votes
+        return b"".join([self.levels, self.moments.tobytes(), votes])
 
 
 def decode_sum(
@@ -62,7 +66,10 @@ def decode_sum(
     if contributors <= 0:
         raise ProtocolError("a sum has no contributors")
     count, limits = contributors.bit_count(), _compute_limits(query.layout)
+    levels_size = 2 * count * (1 + query.layout.level_count)
+    levels, data = data[:levels_size], data[levels_size:]
     if base:
+        levels = base.levels + levels
         contributors = _join_contributors(base.contributors, contributors)
         moments, votes = base.moments.copy(), base.votes.copy()
     else:
@@ -74,7 +81,7 @@ def decode_sum(
             if error == MALFORMED
             else f"a sum exceeds the maximum for {count} contributors"
         )
-    return ScoreSum(contributors, moments, votes)
+    return ScoreSum(contributors, moments, votes, levels)
 
 
 def sum_payloads(
@@ -91,10 +98,14 @@ def sum_payloads(
     malformed = []
     if add_answers(answer_format, b"".join(answers.values()), sizes, moments, votes):
         malformed = [receiver for receiver, size in zip(answers, sizes, strict=True) if size < 0]
-    contributors = 0
-    for receiver in (*answers, *malformed):
-        contributors ^= 1 << receiver
-    return ScoreSum(contributors, moments, votes.ravel()) if contributors else None, malformed
+        answers = {key: answers[key] for key in answers.keys() - malformed}
+    contributors, rows = 0, list[bytes]()
+    codes = slice(answer_format[0], answer_format[0] + 2 * answer_format[1])
+    for receiver, payload in answers.items():
+        contributors |= 1 << receiver
+        rows += receiver.to_bytes(2, "little"), payload[codes]
+    total = ScoreSum(contributors, moments, votes.ravel(), b"".join(rows))
+    return total if contributors else None, malformed
 
 
 def _join_contributors(first: int, second: int) -> int:

@@ -54,7 +54,7 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
-    return build_occupancy(shape, criterion, evidence.table, rows, crowding, base_channels)
+    return build_occupancy(shape, criterion, searches[-1], rows, crowding, base_channels)
 
 
 def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query | None:

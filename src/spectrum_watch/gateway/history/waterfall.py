@@ -44,7 +44,7 @@ def read_waterfall(
             shares = np.ceil(255 * listings.sum(axis=0) / np.maximum(samples, 1))
             cells[row] = np.maximum.reduceat(shares, column_starts)
             headers[row] = vector[: counts.HEADER_SIZE]
-    covered, saturated, partial, recovered, _ = headers.T
+    covered, saturated, partial, recovered, limit_codes = headers.T
     waterfall = api.Waterfall(
         api.describe_interval(band, range(edges[0], edges[-1])),
         api.describe_channels(band, channels),
@@ -59,6 +59,7 @@ def read_waterfall(
         cells.tobytes(),
         partial.tolist(),
         recovered.tolist(),
+        list(map(counts.decode_limit, limit_codes.tolist())),
     )
     return encode_json(waterfall)
 

@@ -153,7 +153,8 @@ def write_answer(
         for index in range(words[5]):
             output[coarse_offset], coarse_offset = sketches[channel, index], coarse_offset + 1
     _write_candidate_sketches(words, columns, residual, output[coarse_offset:])
-    # The row after the channels' sketches holds the dependence.
+    # The row after the channels' sketches holds the dependence and the front end's code.
+    output[level_offset], output[level_offset + 1] = sketches[-1, 1], sketches[-1, 2]
     output[coarse_offset + last * words[5]] = sketches[-1, 0]
     loss_code = int(math.sqrt(exact_fit_loss) * UNIT_LOSS_CODE + 0.5)
     output[coarse_offset + last * words[5] + 1] = loss_code
@@ -196,7 +197,7 @@ def _measure_answer(
     for index in range(len(ordered) + len(unordered)):
         is_valid &= words[HEADER_FIELD_COUNT + index] < channel_count
     coarse_count = len(ordered) * (1 + 2 * words[5]) + TRAILING_CODE_COUNT
-    level_count = precise_count = scan_count = 0
+    level_count, precise_count, scan_count = 1, 0, 0
     for state in states:
         member_count = 0
         for index in range(16 * len(state) - 16):
@@ -278,7 +279,9 @@ def _compute_exact_fit_loss(fit: Fit, depth: int, floor: float) -> float:
 def _write_level(fit: Fit, depth: int, floor: float, output: Bytes) -> None:
     count, projection_count = fit.vectors.shape
     power = max(fit.products[depth, count - 1], floor) / (projection_count - depth)
-    level = int((10 * math.log10(power) + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB + 0.5)
+    is_exact = int(fit.products[depth, count - 1] <= floor)
+    code = (10 * math.log10(power) + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
+    level = int((code - is_exact) / 2 + 0.5) * 2 + is_exact
     output[0], output[1] = level & 255, level >> 8
 
 

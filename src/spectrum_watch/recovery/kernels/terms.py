@@ -55,7 +55,7 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
     reports = states[:, 0].astype(np.int64)
     members = np.zeros((len(states), len(channels)), np.bool_)
     kinds = np.empty(members.shape, np.int64)
-    coarse_count, level_count = len(ordered) * (1 + 2 * int(words[5])) + TRAILING_CODE_COUNT, 0
+    coarse_count, level_count = len(ordered) * (1 + 2 * int(words[5])) + TRAILING_CODE_COUNT, 1
     for row, state in enumerate(states):
         level_count += bool(reports[row] & REPORT_MEMBERS)
         for column in range(len(channels)):
