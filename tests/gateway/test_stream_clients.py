@@ -45,3 +45,7 @@ def test_any_accept_header_that_lists_events_gets_a_position(client, accept):
     with client.stream("GET", "/v1/alerts/stream", headers={"accept": accept}) as response:
         lines = response.iter_lines()
         assert [next(lines), next(lines)][1] == "event: position"
+
+
+def test_trailing_slash_is_not_redirected(client):
+    assert client.get("/v1/status/").status_code == 404

@@ -74,6 +74,7 @@ def create_application(gateway: Gateway) -> FastAPI:
         version=version("spectrum-watch"),
         docs_url=None,  # Both documentation pages load scripts from other hosts.
         redoc_url=None,
+        redirect_slashes=False,  # Behind a TLS proxy, its absolute URL would name plain HTTP.
         default_response_class=Response,
         responses=ERROR_RESPONSES,
         generate_unique_id_function=lambda route: route.name,
