@@ -1,11 +1,10 @@
 from datetime import UTC, datetime
-from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from spectrum_watch.api import Licence
+from spectrum_watch.api import Licence, RegisterChoices
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.licence_table import LicenceTable
@@ -15,8 +14,12 @@ START, END = datetime(2027, 1, 2, tzinfo=UTC), datetime(2028, 1, 1, tzinfo=UTC)
 HEADER = "id,holder,low (MHz),high (MHz),valid from,valid until\n"
 
 
-def parse_licences(data):
-    return parse_register(data).licences
+def parse_ignoring(data, *names):
+    return parse_register(data, RegisterChoices(dict.fromkeys(names, "ignore")))
+
+
+def parse_licences(data, *ignored_names):
+    return parse_ignoring(data, *ignored_names).licences
 
 
 @pytest.mark.parametrize(
@@ -37,7 +40,8 @@ def parse_licences(data):
     ],
 )
 def test_saved_forms_give_the_same_licence(text):
-    assert parse_licences(text.encode()) == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
+    licences = parse_licences(text.encode(), *["Notes"] * ("Notes" in text))
+    assert licences == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
 
 
 def test_holder_called_total_is_a_licence():
@@ -58,18 +62,19 @@ def test_dates_and_holder_are_optional():
     ("text", "message"),
     [
         ("", "header needs"),
-        ("id,bandwidth (MHz)\nA,100", "header needs"),
-        ("id,low,high\nA,100,101", "line 2, column 'low': '100' has no unit"),
+        ("id,holder\nA,Firm", "header needs"),
+        ("id,bandwidth (MHz)\nA,100", "without a 'centre' column"),
+        ("id,low,high\nA,100,101", "column 'low', with '100', has no unit"),
         ("id;low kHz;high kHz\nA;1.805;1.880", "line 2.*'1.805' could be 1805 Hz or 1805000 Hz"),
-        ("id,low MHz,start MHz,high MHz\nA,1,1,2", "both mean"),
+        ("id,low MHz,start MHz,high MHz\nA,1,1,2", "has the same meaning as"),
         ("id,low MHz,high MHz\nA,100,5,101,5", "line 2 has more than"),
-        ("id,low MHz,high MHz,status code\nA,1,2,C", "'C' does not show .* in force"),
-        ("id,low MHz,high MHz,Cancel Dt\nA,1,2,2020-01-01", "'Cancel Dt' is not recognized"),
+        ("id,low MHz,high MHz,status code\nA,1,2,C", "'c', in 'status code', does not show"),
+        ("id,low MHz,high MHz,Cancel Dt\nA,1,2,2020-01-01", "'Cancel Dt'.* is not recognized"),
         ("id,f MHz,lat,lon,radius km\nA,1,,,5", "needs a latitude"),
         ("id,f MHz,lat,lon,radius km\nA,1,91,0,5", "'91' is not in decimal degrees"),
-        ("id,f MHz,lat,lon,radius\nA,1,9,0,5", "'5' has no unit"),
+        ("id,f MHz,lat,lon,radius\nA,1,9,0,5", "'5', has no unit"),
         ("id,low MHz,high MHz\nA,1,", "'high MHz': '' is empty"),
-        ("id,low MHz,high MHz,Expiry Dt\nA,1,2,2020-01-01", "'Expiry Dt' is not recognized"),
+        ("id,low MHz,high MHz,Expiry Dt\nA,1,2,2020-01-01", "'Expiry Dt'.* is not recognized"),
         (HEADER + "A,B,1,2,01/02/2027,", "'01/02/2027' could be 2027-02-01 or 2027-01-02"),
         (HEADER + "A,B,1,2,2027-01-01 08:00,", "no time zone"),
         (HEADER + "A,B,1,2,,2027-02-30", "is not a date"),
@@ -100,14 +105,14 @@ def test_file_over_a_limit_is_refused(monkeypatch, limit, unit):
 
 
 def test_cancelled_licences_end_and_other_ended_ones_are_skipped():
-    register = parse_register(
+    register = parse_ignoring(
         b"id,f MHz,expiry,Cancellation_Date,Status Code,Status Desc\n"
         b"A,1,2099-01-01,2027-12-31,C,Canceled\nB,1,2099-01-01,,T,Terminated\n"
-        b"C,1,2001-01-01,,E,Expired\nD,1,,,A,Active"
+        b"C,1,2001-01-01,,E,Expired\nD,1,,,A,Active",
+        "Status Code",
     )
     ends = {item.id: item.valid_until for item in register.licences}
     assert ends == {"A": END, "C": datetime(2001, 1, 2, tzinfo=UTC), "D": None}
-    assert register.ignored_columns == ["Status Code"]
     assert "1 of 4 rows skipped for the status 'terminated' (first: line 3)" in register.warnings
 
 
@@ -133,15 +138,15 @@ def test_frequency_layouts(text, expected):
 
 
 def test_holder_falls_back_to_a_person_and_areas_are_read():
-    register = parse_register(
+    register = parse_ignoring(
         "id;f MHz;Licencee Surname;Licencee First Name;Licencee Company;lat;lon;radius (m);Site\n"
-        "A;1;-;-;Firm;51,5;0,25° W;1500;x\nB;1;Last;First;-;;;;".encode()
+        "A;1;-;-;Firm;51,5;0,25° W;1500;x\nB;1;Last;First;-;;;;".encode(),
+        "Site",
     )
     rows = [
         (item.holder, item.latitude, item.longitude, item.radius_km) for item in register.licences
     ]
     assert rows == [("Firm", 51.5, -0.25, 1.5), ("First Last", None, None, None)]
-    assert register.ignored_columns == ["Site"]
 
 
 def test_other_encoding_is_refused():
@@ -183,7 +188,7 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,f MHz,current status,cancellation date\nA,1,expired,\n", "'current status'"),
         ("id,f MHz,state\nA,1,Pending\n", "'state'"),
         ("id,f MHz,status,remarks\nA,1,issued,REVOKED\n", "'remarks'"),
-        ("id,f MHz,status,status text\nA,1,pending,\n", "'status'"),
+        ("id,f MHz,status,status text\nA,1,pending,active\n", "'status'"),
         ("id,f MHz,licence end\nA,1,2099-12-31\n", "'licence end'"),
         ("id,f MHz,expiry,status,suspendedOn\nA,1,2099-12-31,,2020-01-01\n", "'suspendedOn'"),
         ("id,f MHz,commencement\nA,1,2099-12-31\n", "'commencement'"),
@@ -196,11 +201,11 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("A,1,2\nid,low MHz,high MHz\nL,3,4\n", "line 1 .* above"),
         ('id\tholder\tf MHz\nA\tFirm\t1\nB\t"\t2\nC\t"\t3\n', "line 3.* ditto"),
         ('id,f MHz,holder,site,expiry\nA,1,",",2020-01-01\n', "line 2.* ditto"),
-        ("id,range MHz,assigned frequency MHz\nA,440-470,450\n", "lies within"),
+        ("id,range MHz,assigned frequency MHz\nA,440-470,450\n", "of the same rows"),
         ("id,f MHz,bandwidth MHz,bandwidth unit\nA,450,250,kHz\n", "'bandwidth unit'"),
         ("id,f MHz,status,current status\nA,1,granted,inactive\n", "'current status'"),
-        ("id,range MHz,f MHz,bandwidth kHz\nA,1-3,2,25\n", "lies within"),
-        ("id,down frequency band MHz,low MHz,high MHz\nA,791-821,791,801\n", "lies within"),
+        ("id,range MHz,f MHz,bandwidth kHz\nA,1-3,2,25\n", "of the same rows"),
+        ("id,down frequency band MHz,low MHz,high MHz\nA,791-821,791,801\n", "of the same rows"),
         ("A,,,5,6\nid,up low Hz,up high Hz,down low Hz,down high Hz\nL,1,2,,\n", "line 1 .* above"),
         ("id,f MHz\nA,1\n#B,2\n", "line 3 .* comment"),
         ("id,f MHz\n#A,1\n#B,2\n", "line 2 .* comment"),
@@ -216,17 +221,18 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,f MHz,expiry,year ended\nA,1,2099-12-31,2020\n", "'year ended'"),
         ("id,f MHz,commencement\nA,1,2099\n", "'commencement'"),
         *(
-            (f"id,f MHz,{name}\nA,1,31-Dec-25\n", "not read")
+            (f"id,f MHz,{name}\nA,1,31-Dec-25\n", f"column {name!r}")
             for name in ("Effective to", "To", "Date to", "Exp. date", "Stop date", "Last day")
         ),
         ("id,f MHz,Date from\nA,1,2099-01-01\n", "'Date from'"),
         ("id,f MHz,State\nA,1,Licence revoked\n", "'State'"),
         ("id,f MHz,State\nA,1,Pending approval\n", "'State'"),
         ("id,f MHz,Licence active\nA,1,No\n", "'Licence active'"),
-        ("id,min MHz,max MHz,assigned MHz,bw kHz\nA,406,470,433.5,12.5\n", "lies within"),
-        ("id,low MHz,high MHz,assigned frequency\nA,406,470,433.5\n", "lies within"),
-        ("id,low MHz,high MHz,f MHz\nA,406,470,433.5 433.7\n", "not a frequency"),
-        ("id,low MHz,high MHz,frequency\nA,,,433.5\n", "is empty"),
+        ("id,min MHz,max MHz,assigned MHz,bw kHz\nA,406,470,433.5,12.5\n", "of the same rows"),
+        ("id,low MHz,high MHz,assigned frequency\nA,406,470,433.5\n", "of the same rows"),
+        ("id,low MHz,high MHz,f MHz\nA,406,470,433.5 433.7\n", "of the same rows"),
+        ("id,low MHz,high MHz,tx low MHz,tx high MHz\nA,406,470,433,434\n", "lies within"),
+        ("id,low MHz,high MHz,frequency\nA,,,433.5\n", "has no unit"),
         ("id,f MHz,Licensed to\nA,1,December 2020\n", "'Licensed to'"),
         ("id,f MHz,Licensed to\nA,1,31 décembre 2020\n", "'Licensed to'"),
         ("id,f MHz,Site licence end\nA,1,2020\n", "'Site licence end'"),
@@ -235,9 +241,9 @@ def test_future_termination_date_does_not_override_the_status(status):
         ("id,f MHz,Licence period\nA,1,2015-01-01 - 2020-12-31\n", "'Licence period'"),
         ("id,f MHz,Term\nA,1,2015-2020\n", "'Term'"),
         ("id,f MHz,Station end date\nA,1,2020\n", "'Station end date'"),
-        ("id,low MHz,high MHz,range MHz\nA,406,470,433.5-433.6\n", "lies within"),
-        ("id,range MHz,frequency MHz\nA,87.5-108,97.9\n", "lies within"),
-        ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "lies within"),
+        ("id,low MHz,high MHz,range MHz\nA,406,470,433.5-433.6\n", "of the same rows"),
+        ("id,range MHz,frequency MHz\nA,87.5-108,97.9\n", "of the same rows"),
+        ("id,range MHz,tx MHz,rx MHz\nA,450-470,455.5,465.5\n", "of the same rows"),
         ('id,f kHz,lat,lon,radius m\nA,"100.012,5",1,2,80.000\n', "'80.000' could be"),
     ],
 )
@@ -249,184 +255,25 @@ def test_file_that_could_license_too_much_or_too_little_is_refused(text, message
 @pytest.mark.parametrize(
     "text",
     [
-        "id,f MHz,status,payment status,amended,weekend\nA,1,active,pending,2020-01-01,yes",
-        "id,f MHz,unit,active,first start\nA,1,MHz,yes,2020-01-01",
-        "id,f MHz,expiry,fee period end\nA,1,2098-01-01,2099-01-01",
-        "id,f MHz,expiry,last year ended,start year\nA,1,2098-06-30,2098,2020",
-        "id,f MHz,antenna end,start azimuth,band end MHz\nA,1,2,120,2025",
-        "#,id,f MHz\n#1,A,1\n",
-        "id,low MHz,high MHz,range km\nA,1,2,30\n",
-        "id,f MHz,state,issued to,distance to\nA,1,Victoria,Firm 2000,35000\n",
-        "id,low MHz,high MHz,frequency MHz,bandwidth kHz\nA,1,1.025,1.0125,25\n",
-        "id,low MHz,high MHz,range MHz\nA,1,2,1-2\n",
+        "id,f MHz,,\nA,1,,\n",
+        "id,low MHz,high MHz,f MHz,start MHz\nA,1,2,,\n",
         "Records,1,\nid,f MHz,holder\n#1,1,\n",
         "id,f MHz,notes\nA,1\n",
-        "id,carrier,frequency band MHz,start,end user\nA,Firm,1-2,2020-01-01,yes\n",
-        "id,range MHz,centre MHz,bandwidth kHz\nA,1-1.025,1.0125,16\n",
-        "id,range MHz,centre MHz\nA,1-1.0125,1.0063\n",
         "id,up frequency band MHz,down centre MHz\nA,1-2,\n",
         "Register;Exported;09.01.2027\nid;holder;f MHz\nA;;1\n",
         "Register,Rows:,1,\nid,holder,low MHz,high MHz\nA,,1,2\n",
     ],
 )
-def test_harmless_columns_and_rows_are_accepted(text):
+def test_empty_columns_and_title_rows_need_no_choice(text):
     assert [item.low_hz for item in parse_licences(text.encode())] == [1e6]
 
 
-@pytest.mark.parametrize(
-    "name", ["tx MHz", "frequency MHz", "channel frequency MHz", "operating freq MHz"]
-)
-def test_band_column_beside_a_frequency_licenses_nothing(name):
-    register = parse_register(f"id,frequency band MHz,{name}\nA,450-470,455.5\n".encode())
-    assert [item.low_hz for item in register.licences] == [455.5e6]
-    assert register.ignored_columns == ["frequency band MHz"]
+def test_serial_numbers_are_no_comments():
+    assert len(parse_licences(b"#,id,f MHz\n#1,A,1\n", "#")) == 1
 
 
 def test_holder_that_starts_with_a_number_sign_is_no_comment():
     assert len(parse_licences(b"holder,id,f MHz\n#1 Taxi,A,1\nFirm,B,2\n")) == 2
-
-
-def test_frequency_outside_the_edges_of_its_row_is_licensed_too():
-    licences = parse_licences(b"id,low MHz,high MHz,f MHz,bandwidth MHz\nA,406,407,463.5,1\n")
-    assert [item.low_hz for item in licences] == [406e6, 463e6]
-
-
-@pytest.mark.parametrize(
-    ("name", "text"),
-    [
-        ("Licensed to", "Radio 2000 Ltd"),
-        ("To site", "41234"),
-        ("Licence period", "2015-01-01 to 2098-12-31"),
-        ("Term", "2015-2098"),
-        ("Duration", "36500"),
-        ("Closed user group", "yes"),
-        ("From site", "61234"),
-        ("Far end address", "2000 Main Street"),
-        ("Expiry clause", "Wireless Telegraphy Act 2006"),
-        ("Service commenced", "01-Mar-98"),
-        ("Licence state", "Unexpired"),
-        ("Current standing", "Not suspended"),
-        ("Carrier,Bandwidth (MHz)", "Firm,4.5"),
-        ("Range", "5 km"),
-        ("Range", "30"),
-        ("Range (MHz)", "135-140"),
-        ("Range (MHz)", "100-470"),
-        ("Frequency", "VHF"),
-        ("Frequency (MHz)", "various"),
-        ("Frequencies", "2"),
-        ("Centre frequency", "137.35"),
-        ("Centre frequency (MHz)", "137.4"),
-        ("Frequency (MHz),Bandwidth", "137.35,4.5"),
-        ("Frequency (MHz),Emission", "137.35,7M00G7W"),
-    ],
-)
-def test_consistent_column_does_not_change_the_edges(name, text):
-    data = f"id,low MHz,high MHz,valid until,{name}\nA,135.1,139.6,2098-12-31,{text}\n".encode()
-    assert [(item.low_hz, item.high_hz) for item in parse_licences(data)] == [(135.1e6, 139.6e6)]
-
-
-@pytest.mark.parametrize(
-    "name",
-    [
-        *("Gültig bis", "Ablaufdatum", "Date de fin", "Fecha de vencimiento", "Scadenza"),
-        pytest.param(
-            "Päättymispäivä",
-            marks=pytest.mark.xfail(strict=True, reason="an unknown name may be an issue date"),
-        ),
-    ],
-)
-def test_past_end_date_in_another_language_is_refused(name):
-    with pytest.raises(InputError, match="may limit the licence"):
-        parse_licences(f"id,f MHz,{name}\nA,1,2020-12-31\n".encode())
-
-
-def format_date_column(name, texts):
-    rows = [f"L{index};{index + 1};{text}\n" for index, text in enumerate(texts)]
-    return "".join([f"id;f MHz;{name}\n", *rows]).encode()
-
-
-@pytest.mark.parametrize(
-    "texts",
-    [
-        ["2020-12-31", "2098-12-31"],
-        ["31.12.2020", "toistaiseksi", "", "31.12.2098 23.59.59"],
-        ["20201231", "99991231"],
-        ["31-Jan-2098", "31-Dez-2020", "31-Okt-2020"],
-        ["20981231", "00000000", "99999999", "20980231"],
-        ["2098-12-31T00:00:00Z"],
-        ["31-Dec-20", "31-Dec-55"],
-        ["31.12.2020", "31.12.2098", "0", "0", "0"],
-        ["31.12.2020", "31.12.2098 (jatkettu)", "31.12.2098"],
-        ["31.12.2020 r.", "31.12.2098 r."],
-        ["2020. 12. 31.", "2098. 12. 31."],
-        ["2020年12月31日", "2098年12月31日"],
-        ["01.01.2010 - 31.12.2020", "01.01.2020-31.12.2098"],
-        ["2010-01-01 to 2020-12-31", "2020-01-01 to 2098-12-31"],
-        ["31-12-20", "31-12-55"],
-        pytest.param(
-            ["31 joulukuuta 2020", "31 joulukuuta 2098"],
-            marks=pytest.mark.xfail(strict=True, reason="only English months are read"),
-        ),
-        ["20-12-31", "55-12-31", "00-00-00"],
-    ],
-)
-def test_unknown_column_with_a_future_date_is_refused(texts):
-    with pytest.raises(InputError, match=r"line 2, column 'Päättymispäivä'.*'valid until'"):
-        parse_licences(format_date_column("Päättymispäivä", texts))
-
-
-@pytest.mark.parametrize(
-    ("name", "texts"),
-    [
-        ("Myöntämispäivä", ["2020-12-31", "01.03.98", f"{datetime.now(UTC):%Y-%m-%d} 23:59"]),
-        ("Päättymispäivä", ["9999-12-31", ""]),
-        ("Next inspection", ["2020-12-31", "2098-12-31"]),
-        ("Fee due", ["2098-12-31"]),
-        ("Rollout date", ["2098-12-31"]),
-        ("Deleted", ["1900-01-01", "1899-12-30", "0001-01-01 00:00:00"]),
-        ("Asiakas", ["20981231", "20981299x"]),
-        ("Asiakas", [str(number) for number in range(20981200, 20981300)]),
-        ("Myöntämispäivä", ["31-12-20", "01-03-98"]),
-        ("Myöntämispäivä", ["20-12-31", "98-03-01"]),
-        ("Pankki", ["40-47-84", "60-16-13", "11-12-55"]),
-        ("Customer ID", ["20981231"]),
-        ("SITE_CODE", ["20981231"]),
-        ("File ref.", ["2098/01/02"]),
-        ("Huomautus", ["Tarkastus 2098-12-31"]),
-        ("Huomautus", ["2098-12-31", "Masto 2", "2098-12-31 tarkastus"]),
-        ("Tarkastus;valid until", ["2098-12-31;2099-12-31"]),
-    ],
-)
-def test_unknown_column_that_ends_no_licence_is_ignored(name, texts):
-    assert len(parse_licences(format_date_column(name, texts))) == len(texts)
-
-
-@pytest.mark.parametrize(("text", "position"), [("20-12-31", "last"), ("31-12-20", "first")])
-def test_unknown_column_with_an_ambiguous_year_causes_a_warning(monkeypatch, text, position):
-    clock = SimpleNamespace(now=lambda zone: datetime(2027, 1, 1, tzinfo=zone))
-    monkeypatch.setattr("spectrum_watch.formats.licences.datetime", clock)
-    warning = parse_register(format_date_column("Pvm", [text])).warnings[-1]
-    assert "'Pvm' is ignored, but is ambiguous" in warning
-    assert f"if the year is {position}" in warning
-
-
-def test_holder_that_resembles_a_date_is_refused_with_both_remedies():
-    with pytest.raises(InputError, match=r"a date or a name.*'valid until' or 'holder'"):
-        parse_licences(b"id,f MHz,Licensed to\nA,1,3 Telecom 2000\n")
-
-
-def test_period_with_an_ambiguous_date_that_repeats_the_end_is_ignored():
-    data = b"id,f MHz,valid until,Licence period\nA,1,2098-12-06,07/12/2015 - 06/12/2098\n"
-    assert len(parse_licences(data)) == 1
-
-
-def test_centre_of_a_range_causes_no_warning():
-    assert parse_register(b"id,range MHz,frequency MHz\nA,800-820,810\n").warnings == []
-
-
-def test_bare_centre_with_a_bandwidth_is_an_assignment():
-    (licence,) = parse_licences(b"id,frequency band,centre,bandwidth\nA,1-9 kHz,5 kHz,2 kHz\n")
-    assert (licence.low_hz, licence.high_hz) == (4000, 6000)
 
 
 def test_midnight_is_an_instant_in_a_column_of_times():
@@ -444,47 +291,3 @@ def test_licence_that_ends_at_a_channel_edge_covers_no_further_channel():
     band = Band(start_hz=0, width_hz=2e9, channel_count=3000)
     coverage = LicenceTable([Licence("A", "", 64e6, 66e6)], band).compute_coverage(0)
     assert [channel for channel in range(3000) if coverage[channel]] == [96, 97, 98]
-
-
-@pytest.mark.parametrize("text", ["1900-01-01", "30/12/1899", "0001-01-01 00:00:00"])
-def test_status_decides_what_a_placeholder_cancellation_date_means(text):
-    data = f"id,f MHz,status,cancelled\nA,1,active,{text}\nB,2,cancelled,{text}\n".encode()
-    assert [(item.id, item.valid_until) for item in parse_licences(data)] == [("A", None)]
-
-
-def test_placeholder_cancellation_date_without_a_status_is_refused_unless_the_licence_expired():
-    data = b"id,f MHz,valid until,cancelled\nA,1,2020-12-31,1900-01-01\n"
-    assert [item.valid_until.year for item in parse_licences(data)] == [2021]
-    with pytest.raises(InputError, match=r"line 3, column 'cancelled'.*placeholder"):
-        parse_licences(data + b"B,2,2098-12-31,1900-01-01\n")
-
-
-@pytest.mark.parametrize(
-    ("name", "text"), [("cancelled", "1970-01-01"), ("valid until", "1900-01-01")]
-)
-def test_other_placeholder_date_does_not_end_an_active_licence(name, text):
-    data = f"id,f MHz,status,{name}\nA,1,active,{text}\n".encode()
-    assert [item.valid_until for item in parse_licences(data)] == [None]
-
-
-@pytest.mark.parametrize("status", ["n/a", "-"])
-def test_placeholder_dates_need_a_real_status(status):
-    data = f"id,f MHz,status,valid until\nA,1,{status},1900-01-01\n".encode()
-    assert parse_licences(data)[0].valid_until is not None
-    with pytest.raises(InputError, match="is a placeholder"):
-        parse_licences(data.replace(b"valid until", b"cancelled"))
-
-
-def test_placeholder_start_and_end_do_not_end_an_active_licence():
-    data = b"id,f MHz,status,valid from,valid until\nA,1,active,1900-01-01,1900-01-01\n"
-    assert [item.valid_until for item in parse_licences(data)] == [None]
-
-
-@pytest.mark.parametrize(
-    "period", ["2090-01-01 - 2098-12-31", "01/02/2090 to 31/12/2098", "2090-2098", "2090-01-01 -"]
-)
-def test_future_start_of_an_ignored_period_is_refused_unless_the_row_has_it(period):
-    data = f"id,f MHz,valid until,Licence period,valid from\nA,1,2098-12-31,{period},".encode()
-    assert len(parse_licences(data + b"2090-01-02\n")) == 1
-    with pytest.raises(InputError, match=r"'Licence period'.*'valid from'"):
-        parse_licences(data + b"\n")

@@ -299,13 +299,13 @@ def test_quarantine_asks_for_an_admin_token(page, mock):
 
 
 def test_licences_are_checked_loaded_searched_and_saved_as_text(page):
-    text = f"id,holder,low MHz,high MHz,site\nL1,{HOLDER},100,101,x\nL2,=1+1,5,6,x"
+    text = f"id,holder,low MHz,high MHz\nL1,{HOLDER},100,101\nL2,=1+1,5,6"
     page.goto("/#licences")
     file = {"name": "licences.csv", "mimeType": "text/csv", "buffer": text.encode()}
     page.get_by_label("CSV file").set_input_files(file)
     page.get_by_role("button", name="Check").click()
     enter_token(page, ADMIN_TOKEN)
-    expect(page.locator("main")).to_contain_text("Nothing was saved.Ignored columns: site")
+    expect(page.locator("main")).to_contain_text("Nothing was saved.")
     page.get_by_role("button", name="Replace all licences").click()
     expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
     page.goto("/#licences?search=l2")

@@ -35,7 +35,8 @@ def test_large_table_is_saved_in_parts_searched_and_cleared(tmp_path):
             return client.get(path, params=parameters).raise_for_status().json()
 
         mock.start_gateways(0)
-        report = client.put("/v1/licences", content=HEADER + "".join(rows)).json()
+        choices = {"choices": '{"columns": {"site": "ignore"}}'}
+        report = client.put("/v1/licences", params=choices, content=HEADER + "".join(rows)).json()
         assert (report["licence_count"], report["ignored_columns"]) == (30_000, ["site"])
         *parts, _ = (change.attachment for change in mock.coordinator.changes)
         assert len(parts) > 1 and max(map(len, parts)) < PART_BYTES + 1000
@@ -43,7 +44,7 @@ def test_large_table_is_saved_in_parts_searched_and_cleared(tmp_path):
         assert (change["frame"], change["author"]) == (report["frame"], "note")
         found = get_json("/v1/licences", search="l2999 HOLDER", frequency_hz=103.1e6, offset=8)
         assert [item["id"] for item in found["licences"]] == ["L29998", "L29999"]
-        assert found["total_count"] == 10
+        assert (found["total_count"], found["choices"][0]["text"]) == (10, "site")
         frame = mock.log.append([1, 3, 5]).frame
         alerts = get_json("/v1/alerts", from_frame=frame)["alerts"]
         assert [alert["unlicensed_channels"] for alert in alerts] == [[5]]

@@ -8,6 +8,7 @@ from msgspec import Struct
 TermKind = Literal["column", "status", "placeholder"]
 IGNORE = "ignore"
 """The meaning of a column that is not read."""
+UNRECOGNIZED_PROBLEM = "is not recognized"
 
 
 class Licence(Struct, frozen=True, gc=False):
@@ -68,6 +69,11 @@ class RegisterTerm(Struct):
     problem: str | None = None
     author: str | None = None
     is_reused: bool = False
+
+    def describe_problem(self) -> str:
+        samples = ", ".join(map(repr, self.samples))
+        context = f"with {samples}" if self.kind == "column" else f"in {samples}"
+        return f"{self.kind} {self.text!r}, {context}, {self.problem}"
 
 
 class LicenceRefusal(Struct):

@@ -36,7 +36,7 @@ _PANELS = {
         "alerts": "enforcement.list_alerts",
         "incidents": "incidents.incidents",
         "locate": "location.locate_frequency",
-        "licences": "enforcement.licences",
+        "licences": "licences.licences",
     },
     "Protect the map log": {
         "backup": "backup.back_up_log",

@@ -1,84 +1,18 @@
-"""Licences, and alerts for the emissions that they do not cover."""
+"""Alerts for the emissions that no licence covers."""
 
-import sys
 from collections.abc import Iterator
 from itertools import islice
-from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
-from spectrum_watch.api import Alert, AlertPage, LicenceList, LicenceLoad
+from spectrum_watch.api import Alert, AlertPage
 from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.location import LocateOption, RegionOption, format_origin
-from spectrum_watch.cli.options import JsonOption, format_json, print_json
-from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
+from spectrum_watch.cli.options import JsonOption, format_json
+from spectrum_watch.cli.queries import ToOption, inject_subscriber
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
-
-LOAD_TIMEOUT_S = 600.0
-
-licences = typer.Typer(help="Load and list the licences.", no_args_is_help=True)
-
-
-@licences.command("load")
-@inject_subscriber("admin")
-def load_licences(
-    subscriber: Subscriber,
-    path: Annotated[Path, typer.Argument(help="A licence CSV file.", show_default=False)],
-    dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="Read the file, but save nothing.")
-    ] = False,
-    allow_empty: Annotated[
-        bool, typer.Option("--allow-empty", help="Accept a file that removes every licence.")
-    ] = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Replace all licences with those of a CSV file. Needs an admin token."""
-    from spectrum_watch.formats.licences import MAX_FILE_BYTES
-
-    with path.open("rb") as file:
-        content = file.read(MAX_FILE_BYTES + 1)
-    if len(content) > MAX_FILE_BYTES:
-        raise InputError(f"{path} exceeds the limit of {MAX_FILE_BYTES} bytes")
-    parameters = {"dry_run": dry_run, "allow_empty": allow_empty}
-    response = subscriber.open_response(
-        "PUT", "/v1/licences", parameters, content=content, timeout_s=LOAD_TIMEOUT_S, stream=False
-    )
-    report = msgspec.json.decode(response.content, type=LicenceLoad)
-    if report.ignored_columns:
-        names = ", ".join(map(repr, report.ignored_columns))
-        print(f"warning: ignored columns: {names}", file=sys.stderr)
-    for warning in report.warnings:
-        print(f"warning: {warning}", file=sys.stderr)
-    if as_json:
-        print_json(report)
-    elif dry_run:
-        print(f"{report.licence_count:,} licences would apply. Nothing was saved.")
-    else:
-        print(f"{report.licence_count:,} licences apply from frame {report.frame} ({report.time}).")
-
-
-@licences.command("list")
-@inject_subscriber()
-def list_licences(
-    subscriber: Subscriber,
-    search: Annotated[str | None, typer.Option(help="Words in the id or the holder.")] = None,
-    frequency: Annotated[
-        str | None, typer.Option(help="Only licences in the channel of, say, 433.92MHz.")
-    ] = None,
-    as_json: JsonOption = False,
-) -> None:
-    """List the licences that were loaded last."""
-    query = {"search": search, "frequency_hz": parsing.parse_frequency(frequency)}
-    table = subscriber.get_object("/v1/licences", LicenceList, query, timeout_s=QUERY_TIMEOUT_S)
-    if as_json:
-        print_json(table)
-    elif table.licences:
-        tables.print_licences(table.licences)
-    else:
-        print("No licence matches." if search or frequency else "No licence is loaded.")
 
 
 @inject_subscriber()

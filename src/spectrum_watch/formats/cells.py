@@ -6,7 +6,7 @@ them, and where they do not, the cell is refused.
 
 import re
 from collections.abc import Callable, Mapping, Sequence
-from datetime import UTC, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from typing import NamedTuple, TypeVar
 
 from spectrum_watch.errors import InputError
@@ -27,13 +27,7 @@ _DATE_AND_TIME = re.compile(
 _TIME_AFTER_MIDNIGHT = re.compile(
     r"[t ](?!0?0:00(:00)?(?![:\d])|12:00(:00)? ?am)\d\d?:\d\d", re.IGNORECASE
 )
-_YEAR = re.compile(r"(?<!\d)(?:19|20)\d\d(?!\d)")
-_SHORT_YEAR = re.compile(
-    r"^((?:\d\d?[-/.]){2}|\d\d?/|(?:\d\d?[- ])?[a-z]{3}[- ])(\d\d)(?![\d,])(?!.*\d{4})",
-    re.IGNORECASE,
-)
-_DAY_NUMBER = re.compile(r"([3-6]\d{4})(?:[.,]\d+)?")  # From 1982 to 2091.
-_SPREADSHEET_EPOCH = datetime(1899, 12, 30, tzinfo=UTC)
+_RECENT_YEAR = re.compile(r"(?<!\d)20\d\d")
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"
 )
@@ -111,31 +105,24 @@ def parse_dates(cells: Sequence[Cell]) -> list[tuple[datetime, datetime]]:
     )
 
 
-def list_possible_dates(
-    text: str, min_short_year: int, reads_numbers: bool
-) -> list[tuple[datetime, datetime]]:
-    """Return the interval of each reading of `text` in UTC, or none if it is no date.
+def is_placeholder(cell: Cell, *, is_expiry: bool) -> bool:
+    """Return whether a cell of a date column may stand for "no date".
 
-    Unlike `parse_dates`, it reads a two-digit year, in the century from `min_short_year`. If it
-    `reads_numbers`, it also reads a spreadsheet's day number, and a year in any text.
+    Exports write a word, zeros, nines, or the epoch of a database, a spreadsheet or Unix time.
+    An expiry in the year 9999 has the same effect as none, so it is no placeholder.
     """
-    if reads_numbers and (match := _DAY_NUMBER.fullmatch(text)):
-        start = _SPREADSHEET_EPOCH + timedelta(days=int(match[1]))
-        return [(start, start + timedelta(days=1))]
-    expanded = _SHORT_YEAR.sub(
-        lambda item: f"{item[1]}{min_short_year + (int(item[2]) - min_short_year) % 100}", text
-    )
+    if _RECENT_YEAR.search(cell.text):
+        return False
     try:
-        return list(_read_date(Cell(0, "", expanded, "utc"), False).values())
+        readings = _read_date(cell._replace(unit="utc"), False).values()
     except InputError:
-        return [
-            (datetime(year, 1, 1, tzinfo=UTC), datetime(year + 1, 1, 1, tzinfo=UTC))
-            for year in map(int, _YEAR.findall(expanded) if reads_numbers else ())
-        ]
-
-
-def has_non_date_word(text: str) -> bool:
-    return any(word not in _MONTHS for word in re.findall(r"[^\W\d]{4,}", text.lower()))
+        return not re.search("[1-8]", cell.text)
+    return any(
+        start.year <= 1900
+        or start.date() == date(1970, 1, 1)
+        or (start.year == 9999 and not is_expiry)
+        for start, _ in readings
+    )
 
 
 def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:

@@ -1,12 +1,19 @@
-"""Recognizes the columns of a licence register by their names."""
+"""Assigns each column of a licence register a field, by its name or by an operator's choice."""
 
 import re
+from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
+from itertools import combinations
 from typing import NamedTuple
 
+from spectrum_watch.api.licences import IGNORE, UNRECOGNIZED_PROBLEM
 from spectrum_watch.errors import InputError
+from spectrum_watch.formats.cells import DISTANCE_KM, FREQUENCY_HZ
+from spectrum_watch.formats.licence_terms import Glossary
 
 MAX_COLUMN_COUNT = 500
+SAMPLE_COUNT = 4
+MAX_SAMPLE_LENGTH = 40
 
 # Header names, in lower case without units, punctuation or spaces. A column that matches a field's
 # earlier pattern takes precedence over one that matches a later pattern.
@@ -55,30 +62,30 @@ _QUALIFIER = re.compile(
     r"uplink|downlink|upper|lower|up|down|ul|dl|lw|tx|rx|transmit|receive|paired|base|mobile|[1-9]"
 )
 _UNIT = "(?:(?:in)?(?P<unit>[kmg]?hz|utc|k?m))?"
+_TRAILING_UNIT = re.compile(r"[\W_]([kmg]?hz|utc|k?m)\W*$")
 _LAYOUTS: tuple[tuple[str, ...], ...] = (("low", "high"), ("range",), ("centre",))
+_LAYOUT_FIELDS = ("low", "high", "range", "centre")
 WIDTH_FIELDS = ("bandwidth", "designator")
 AREA_FIELDS = ("latitude", "longitude", "radius")
-# Ignoring a column with such a name, when none of these fields exists, keeps a licence in force.
-_VALIDITY_WORDS = {
-    "expir|valid|until": ("valid_until",),
-    "status|cancel|revo[ck]|terminat|surrender|suspen": ("status", "cancelled"),
+DATE_FIELDS = ("valid_from", "valid_until", "cancelled")
+LIMIT_FIELDS = (*DATE_FIELDS, "status")
+"""Several columns can be chosen for one of these. Each of them then limits the licence."""
+_QUANTITY_UNITS = {
+    **dict.fromkeys((*_LAYOUT_FIELDS, "bandwidth"), FREQUENCY_HZ.exponents),
+    "radius": DISTANCE_KM.exponents,
 }
-
-
-class Column(NamedTuple):
-    position: int
-    name: str
-    unit: str | None
-
-
-class Columns(NamedTuple):
-    fields: dict[str, Column]
-    """Every field that does not describe frequencies."""
-    ranges: list[dict[str, Column]]
-    """The frequency fields of each range that a row can hold."""
-    ignored_names: list[str]
-    edge_indexes: dict[int, int]
-    """For each of `ranges` that is given beside `low` and `high`, the index of those."""
+_UNITS = {**_QUANTITY_UNITS, **dict.fromkeys(DATE_FIELDS, ("utc",))}
+_LABELS = {"designator": "emission designator"}
+USUAL_MEANINGS = [
+    IGNORE,
+    *("id", "holder", "first name", "surname", "status", "valid from", "valid until", "cancelled"),
+    *("latitude", "longitude", "radius (km)", "radius (m)", "emission designator"),
+    *(
+        f"{name} ({unit})"
+        for name in (*_LAYOUT_FIELDS, "bandwidth", *(f"paired {field}" for field in _LAYOUT_FIELDS))
+        for unit in ("Hz", "kHz", "MHz", "GHz")
+    ),
+]
 
 
 class ColumnMeaning(NamedTuple):
@@ -86,6 +93,34 @@ class ColumnMeaning(NamedTuple):
     field: str
     precedence: int
     unit: str | None
+
+
+class Column(NamedTuple):
+    position: int
+    name: str
+    field: str
+    qualifier: str
+    unit: str | None
+    choice: str | None
+    """The recognized name that an operator chose for it."""
+
+    def format_meaning(self) -> str:
+        """Return a recognized name with this qualifier, field and unit."""
+        name = f"{self.qualifier} {_LABELS.get(self.field, self.field.replace('_', ' '))}".strip()
+        units = {"hz": "Hz", "khz": "kHz", "mhz": "MHz", "ghz": "GHz", "utc": "UTC"}
+        return f"{name} ({units.get(self.unit, self.unit)})" if self.unit else name
+
+
+class Columns(NamedTuple):
+    fields: dict[str, Column]
+    """The fields that describe neither frequencies nor limits."""
+    limits: dict[str, list[Column]]
+    ranges: list[dict[str, Column]]
+    """The frequency fields of each range that a row can hold."""
+
+    def list_columns(self) -> list[Column]:
+        groups = [self.fields.values(), *self.limits.values(), *map(dict.values, self.ranges)]
+        return list(dict.fromkeys(column for group in groups for column in group))
 
 
 @lru_cache(maxsize=MAX_COLUMN_COUNT)
@@ -98,89 +133,129 @@ def classify_column(name: str) -> ColumnMeaning | None:
     for qualifier, text, fields in candidates:
         for field, patterns in fields.items():
             for precedence, pattern in enumerate(patterns):
-                if found := re.fullmatch(f"(?:{pattern}){_UNIT}", text):
+                found = re.fullmatch(f"(?:{pattern}){_UNIT}", text)
+                if found and found["unit"] in (None, *_UNITS.get(field, ())):
                     return ColumnMeaning(qualifier, field, precedence, found["unit"])
     return None
 
 
-def map_columns(line: int, header: list[str]) -> Columns:
-    if len(header) > MAX_COLUMN_COUNT:
-        raise InputError(f"line {line} exceeds the limit of {MAX_COLUMN_COUNT} columns")
-    groups = _group_columns(line, header)
+def list_named_columns(header: Sequence[str], choices: Mapping[str, str]) -> list[Column]:
+    """Return the columns with a recognized or chosen field, by descending precedence."""
+    ranked = []
+    for position, name in enumerate(header):
+        choice = choices.get(name.lower())
+        if meaning := classify_column(name if choice is None else choice):
+            unit = meaning.unit or _find_unit(name, meaning.field)
+            column = Column(position, name, meaning.field, meaning.qualifier, unit, choice)
+            ranked.append((_rank_column(column), column))
+        elif choice not in (None, IGNORE):
+            raise InputError(
+                f"{choice!r}, chosen for column {name!r}, is not a field; choose one of "
+                + ", ".join(map(repr, dict.fromkeys(m.split(" (")[0] for m in USUAL_MEANINGS)))
+            )
+    return [column for _, column in sorted(ranked)]
+
+
+def _find_unit(name: str, field: str) -> str | None:
+    """Return the unit at the end of a column's `name`, in any language, if `field` can have it."""
+    suffix = _TRAILING_UNIT.search(name.lower())
+    return suffix[1] if suffix and suffix[1] in _UNITS.get(field, ()) else None
+
+
+def _rank_column(column: Column) -> int:
+    meaning = classify_column(column.name)
+    return meaning.precedence if meaning and not column.choice else -1
+
+
+def group_columns(named: Sequence[Column]) -> Columns:
+    """Return the columns that are read. Of several with one meaning, that is the first."""
+    groups: dict[str, dict[str, Column]] = {"": {}}
+    limits: dict[str, list[Column]] = {field: [] for field in LIMIT_FIELDS}
+    for column in named:
+        if column.field not in limits:
+            groups.setdefault(column.qualifier, {}).setdefault(column.field, column)
+        elif column.choice or not limits[column.field]:
+            limits[column.field].append(column)
     common = groups[""]
-    _drop_band_columns(groups)
-    ranges: list[dict[str, Column]] = []
-    edge_indexes = {}
+    ranges = []
     for group in groups.values():
         for field in group.keys() & common.keys():  # A pair's unit may be named only once.
             group[field] = group[field]._replace(unit=group[field].unit or common[field].unit)
-        for offset, layout in enumerate(layouts := _select_layouts(group)):
-            if offset and "low" in layouts[0]:
-                edge_indexes[len(ranges)] = len(ranges) - offset
+        for layout in (item for item in _LAYOUTS if group.keys() >= set(item)):
             names = (*layout, *WIDTH_FIELDS) if "centre" in layout else layout
             ranges.append({name: item for name, item in (common | group).items() if name in names})
-    if not ranges or "id" not in common:
-        raise InputError(
-            f"line {line}: the header needs 'id', and either 'low (MHz)' and 'high (MHz)', or "
-            f"'range (MHz)', or 'frequency (MHz)'; found {str(header)[:200]}"
-        )
     unused = {*_FREQUENCY_PATTERNS, *(() if common.keys() >= set(AREA_FIELDS) else AREA_FIELDS)}
     fields = {field: column for field, column in common.items() if field not in unused}
-    positions = {column.position for group in (fields, *ranges) for column in group.values()}
-    ignored = [name[:80] for index, name in enumerate(header) if name and index not in positions]
-    for words, alternatives in _VALIDITY_WORDS.items():
-        for name in ignored if fields.keys().isdisjoint(alternatives) else ():
-            if re.search(words, name, re.IGNORECASE) and not classify_column(name):
-                expected = " or ".join(repr(field.replace("_", " ")) for field in alternatives)
-                raise InputError(
-                    f"line {line}: column {name!r} is not recognized, but may end a licence; "
-                    f"rename it to {expected}, or delete it"
-                )
-    return Columns(fields, ranges, ignored, edge_indexes)
+    return Columns(fields, limits, ranges)
 
 
-def _has_assigned_frequency(group: dict[str, Column]) -> bool:
-    """A bare `carrier` or `centre` without a bandwidth may also name an operator or a site."""
-    bare_names = "carrier", "centre", "center", "assigned"
-    has_width = not group.keys().isdisjoint(WIDTH_FIELDS)
-    return "centre" in group and (has_width or group["centre"].name.lower() not in bare_names)
+def map_columns(
+    header: Sequence[str], texts: Sequence[Sequence[str]], glossary: Glossary
+) -> Columns:
+    """Add a term for each non-empty column, and return the columns that need no further choice.
+
+    `texts` holds each column's cells. An empty column is read only if no other has its meaning.
+    """
+    named = list_named_columns(header, glossary.get_meanings("column"))
+    named.sort(key=lambda column: not any(texts[column.position]))
+    columns = group_columns(named)
+    problems = dict(_find_problems(named, columns, texts))
+    read = {column.position: column for column in (*named, *columns.list_columns())}
+    for position, name in enumerate(header):
+        if any(texts[position]):
+            column = read.get(position)
+            recognized = column.format_meaning() if column else None
+            term = glossary.add_term("column", name, recognized, UNRECOGNIZED_PROBLEM)
+            term.samples = _list_samples(texts[position])
+            if position in problems:
+                term.meaning, term.problem = None, problems[position]
+    return group_columns([column for column in named if column.position not in problems])
 
 
-def _select_layouts(group: dict[str, Column]) -> list[tuple[str, ...]]:
-    """Return every layout that fits, since any one of them could be only the band of another."""
-    layouts = [item for item in _LAYOUTS if group.keys() >= set(item)]
-    if len(layouts) > 1 and "centre" in group and not _has_assigned_frequency(group):
-        layouts.pop()
-    if len(layouts) > 1 and "range" in group and group["range"].unit in ("m", "km"):
-        layouts.remove(("range",))
-    return layouts
+def _list_samples(texts: Sequence[str]) -> list[str]:
+    samples: dict[str, None] = {}
+    for text in filter(None, texts):
+        samples[text[:MAX_SAMPLE_LENGTH]] = None
+        if len(samples) == SAMPLE_COUNT:
+            break
+    return list(samples)
 
 
-def _drop_band_columns(groups: dict[str, dict[str, Column]]) -> None:
-    """Beside an assignment, a `frequency band` only names the allocation that holds it."""
-    for qualifier, group in groups.items():
-        others = [group] if qualifier else groups.values()
-        is_band = "range" in group and "band" in group["range"].name.lower()
-        if is_band and any(
-            _has_assigned_frequency(item) or {"low", "high"} <= item.keys() for item in others
-        ):
-            del group["range"]
-
-
-def _group_columns(line: int, header: list[str]) -> dict[str, dict[str, Column]]:
-    """Return each field's column of highest precedence, by qualifier."""
-    groups: dict[str, dict[str, Column]] = {"": {}}
-    precedences = {}
-    meanings = [
-        (item, index) for index, name in enumerate(header) if (item := classify_column(name))
+def _find_problems(
+    named: Sequence[Column], columns: Columns, texts: Sequence[Sequence[str]]
+) -> Iterator[tuple[int, str]]:
+    """Yield the position of each non-empty column that has a field but needs a choice, and why."""
+    read = {column.position: column for column in columns.list_columns()}
+    for column in (item for item in read.values() if any(texts[item.position])):
+        has_bare_number = (text[-1:].isdigit() and text != "0" for text in texts[column.position])
+        if column.field in _QUANTITY_UNITS and not column.unit and any(has_bare_number):
+            yield column.position, "has no unit"
+        if column.choice and _find_unit(column.name, column.field) not in (None, column.unit):
+            yield column.position, f"has another unit in its name than {column.choice!r}"
+    for column in named:
+        if column.position in read or not any(texts[column.position]):
+            continue
+        first = next(x for x in named if (x.field, x.qualifier) == (column.field, column.qualifier))
+        if first != column:
+            yield column.position, f"has the same meaning as {first.name!r}"
+            if _rank_column(first) == _rank_column(column):
+                yield first.position, f"has the same meaning as {column.name!r}"
+        elif column.field in AREA_FIELDS:
+            yield column.position, "needs a latitude, a longitude and a radius column"
+        else:
+            partner = {"low": "high", "high": "low"}.get(column.field, "centre")
+            yield column.position, f"cannot be read without a {partner!r} column"
+    layouts = [
+        [column for field, column in group.items() if field not in WIDTH_FIELDS]
+        for group in columns.ranges
     ]
-    for meaning, index in sorted(meanings, key=lambda pair: pair[0].precedence):
-        column = Column(index, header[index], meaning.unit)
-        chosen = groups.setdefault(meaning.qualifier, {}).setdefault(meaning.field, column)
-        precedences[column] = meaning.precedence
-        if chosen != column and precedences[chosen] == meaning.precedence:
-            raise InputError(
-                f"line {line}: columns {chosen.name!r} and {column.name!r} both mean "
-                f"{meaning.field!r}; rename or delete one"
-            )
-    return groups
+    for pair in combinations(layouts, 2):
+        rows = zip(*(texts[layout[0].position] for layout in pair), strict=True)
+        is_same_layout = {item.field for item in pair[0]} == {item.field for item in pair[1]}
+        if not is_same_layout and any(map(all, rows)):
+            for layout, other in (pair, pair[::-1]):
+                for column in (item for item in layout if not item.choice):
+                    yield (
+                        column.position,
+                        f"gives the frequencies of the same rows as {other[0].name!r}",
+                    )

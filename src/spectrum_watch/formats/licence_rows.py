@@ -4,28 +4,33 @@ import csv
 import io
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import islice, repeat
 from typing import TypeVar
 
+from spectrum_watch.api import RegisterLayout
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.cells import Cell
 from spectrum_watch.formats.licence_columns import (
+    LIMIT_FIELDS,
+    MAX_COLUMN_COUNT,
+    SAMPLE_COUNT,
     WIDTH_FIELDS,
     Column,
     classify_column,
+    group_columns,
+    list_named_columns,
     map_columns,
 )
-from spectrum_watch.formats.licence_conflicts import NOT_IN_FORCE_STATUSES, infer_meaning
-from spectrum_watch.formats.licence_dates import UnknownDateColumns
+from spectrum_watch.formats.licence_terms import Glossary
 
 MAX_ROW_COUNT = 500_000
 MAX_CELL_LENGTH = 256
+MAX_NAME_LENGTH = 80
 MAX_TITLE_ROW_COUNT = 50
+_BATCH_ROW_COUNT = 1000
 
-_NO_VALUE = re.compile(
-    r"|[-\u2013\u2014]+|n/?a|none|null|never|indefinite|perpetual|unlimited", re.IGNORECASE
-)
+_NO_VALUE = re.compile(r"|[-\u2013\u2014]+|n/?a|none|null", re.IGNORECASE)
 _TOTAL = re.compile(r"(grand |sub-?)?totals?:?|sum:?|average:?", re.IGNORECASE)
 _FREQUENCY = re.compile(r"(?!\d\d?\.\d\d?\.\d{4})\d[\d., ]*(-[\d., ]+)?([kmg]?hz)?", re.IGNORECASE)
 # Not a name, as in "#1 Taxi".
@@ -37,64 +42,56 @@ Value = TypeVar("Value")
 
 
 class RegisterTable:
-    """The recognized columns of a file, without its title, comment, total and empty rows."""
+    """The columns of a file that are read, without its title, comment, total and empty rows."""
 
-    def __init__(self, text: str) -> None:
-        self.delimiter, header_line, header = _find_header(text)
-        self.columns = map_columns(header_line, header)
-        groups = self.columns.fields, *self.columns.ranges
-        self.texts: dict[Column, list[str]] = {
-            item: [] for group in groups for item in group.values()
-        }
+    def __init__(self, text: str, glossary: Glossary, layouts: Sequence[RegisterLayout]) -> None:
+        """`layouts` are those of earlier loads, newest first."""
+        saved = {_fold_case(item.header): item.choices for item in reversed(layouts)}
+        stated = glossary.get_meanings("column")
+        self.delimiter, self.header_line, header = _find_header(text, stated, saved)
+        if len(header) > MAX_COLUMN_COUNT:
+            raise InputError(
+                f"line {self.header_line} exceeds the limit of {MAX_COLUMN_COUNT} columns"
+            )
+        self.names = _name_columns(header)
+        glossary.reuse_choices(saved.get(_fold_case(self.names), ()))
+        if absent := [name for name in stated if name not in _fold_case(self.names)]:
+            raise InputError(
+                f"the header in line {self.header_line} has no column {absent[0]!r}; "
+                f"found {str(self.names)[:1000]}"
+            )
+        # Until the cells are known, these columns only tell licences from other rows.
+        self._named_columns = list_named_columns(self.names, glossary.get_meanings("column"))
+        self.columns = group_columns(self._named_columns)
         self.lines: list[int] = []
+        texts = self._read_texts(text, header)
+        self.columns = map_columns(self.names, texts, glossary)
+        self.texts = {column: texts[column.position] for column in self.columns.list_columns()}
         self._warning_counts: Counter[str] = Counter()
         self._warning_lines: dict[str, int] = {}
-        self.frequency_columns = [
-            column
-            for group in self.columns.ranges
-            for field, column in group.items()
-            if field not in WIDTH_FIELDS
-        ]
-        self.ignored_cells: dict[int, list[tuple[str, str]]] = {}
-        """By row index: the column name and text of ignored cells that may limit the licence."""
-        read_positions = {column.position for column in self.texts}
-        ignored = [
-            (position, name, infer_meaning(name))
-            for position, name in enumerate(header)
-            if position not in read_positions
-        ]
-        self.date_columns = UnknownDateColumns(
-            {
-                position: name
-                for position, name, meaning in ignored
-                if not ("valid_until" in self.columns.fields or meaning or classify_column(name))
-            }
-        )
-        for line, row in self._iterate_licence_rows(text, header_line, header):
-            if any(map(_normalize_text, row[len(header) :])):
-                raise InputError(
-                    f"line {line} has more than the header's {len(header)} cells; "
-                    f"put quotation marks around a value that contains {self.delimiter!r}"
-                )
-            if len(self.lines) == MAX_ROW_COUNT:
-                raise InputError(f"the licence file exceeds the limit of {MAX_ROW_COUNT} rows")
-            if found := [
-                (name, value)
-                for position, name, meaning in ignored
-                if meaning or row[position].strip().lower() in NOT_IN_FORCE_STATUSES
-                if (value := _normalize_text(row[position][:MAX_CELL_LENGTH]))
-            ]:
-                self.ignored_cells[len(self.lines)] = found
-            self.date_columns.add_row(line, row)
-            self.lines.append(line)
-            for column, texts in self.texts.items():
-                texts.append(row[column.position])
-        for column, texts in self.texts.items():
-            normalized = {item: _normalize_text(item) for item in set(texts)}
-            texts[:] = map(normalized.__getitem__, texts)
-            if len(longest := max(texts, key=len, default="")) > MAX_CELL_LENGTH:
+        for column, cells in self.texts.items():
+            if len(longest := max(cells, key=len, default="")) > MAX_CELL_LENGTH:
                 problem = f"is longer than {MAX_CELL_LENGTH} characters"
-                raise self.create_error(column, texts.index(longest), problem)
+                raise self.create_error(column, cells.index(longest), problem)
+
+    def _read_texts(self, text: str, header: list[str]) -> list[list[str]]:
+        """Set `lines`, and return each column's cells. One without a field keeps only samples."""
+        positions = {item.position for item in self._named_columns}
+        texts: list[list[str]] = [[] for _ in header]
+        rows = self._iterate_licence_rows(text, self.header_line, header)
+        while batch := list(islice(rows, _BATCH_ROW_COUNT)):
+            self.lines += [line for line, _ in batch]
+            if len(self.lines) > MAX_ROW_COUNT:
+                raise InputError(f"the licence file exceeds the limit of {MAX_ROW_COUNT} rows")
+            columns = zip(*(row for _, row in batch), strict=False)
+            for position, (kept, cells) in enumerate(zip(texts, columns, strict=False)):
+                if position in positions:
+                    normalized = {item: _normalize_text(item) for item in set(cells)}
+                    kept += map(normalized.__getitem__, cells)
+                elif len(kept) < SAMPLE_COUNT:
+                    distinct = map(_normalize_text, dict.fromkeys(cells))
+                    kept[:] = dict.fromkeys(filter(None, (*kept, *distinct)))
+        return texts
 
     def _iterate_licence_rows(
         self, text: str, header_line: int, header: list[str]
@@ -104,8 +101,10 @@ class RegisterTable:
         # A comment mark is no comment only if it starts a serial number in every row.
         is_numbered = not (_COMMENT_MARK.match(header[0]) and classify_column(header[0]))
         line, is_incomplete = 0, False
-        limits = map(self.columns.fields.get, ("valid_from", "valid_until", "cancelled", "status"))
-        ends_with_limit = any(item and item.position == len(header) - 1 for item in limits)
+        ends_with_limit = any(
+            item.field in LIMIT_FIELDS and item.position == len(header) - 1
+            for item in self._named_columns
+        )
         is_last_cell_optional = None if ends_with_limit else True  # None until the first row.
         for line, row in _split_rows(text, self.delimiter, strict=True):
             missing_count, is_incomplete = len(header) - len(row), False
@@ -116,6 +115,11 @@ class RegisterTable:
                     f"{header_line}; put every licence under one header"
                 )
             if line > header_line and self._is_licence(row, header):
+                if missing_count < 0 and any(map(_normalize_text, row[len(header) :])):
+                    raise InputError(
+                        f"line {line} has more than the header's {len(header)} cells; "
+                        f"put quotation marks around a value that contains {self.delimiter!r}"
+                    )
                 is_last_cell_empty = not row[len(header) - 1]
                 is_incomplete = missing_count > 0 or (
                     is_last_cell_empty and is_last_cell_optional is False
@@ -137,18 +141,17 @@ class RegisterTable:
 
     def _is_title(self, row: list[str]) -> bool:
         texts = list(map(_normalize_text, row))
-        fields = {found.field for found in map(classify_column, texts) if found}
-        if "id" in fields and fields & {"low", "range", "centre"}:
+        if _has_required_fields(_list_fields(texts)):
             return False
         has_frequency = any(
             all(
                 _FREQUENCY.fullmatch(texts[column.position])
                 for column in group.values()
-                if column in self.frequency_columns
+                if column.field not in WIDTH_FIELDS
             )
             for group in self.columns.ranges
         )
-        has_id = bool(texts[self.columns.fields["id"].position])
+        has_id = bool(self._get_id(texts))
         return not (has_id and has_frequency and sum(map(bool, texts)) >= min(len(texts), 3))
 
     def _is_licence(self, row: list[str], header: list[str]) -> bool:
@@ -157,8 +160,11 @@ class RegisterTable:
             texts = list(map(_normalize_text, row))
             return any(texts[1:]) and texts != header
         # A row with an id of its own is a licence, even if its holder is called "Total".
-        licence_id = row[self.columns.fields["id"].position]
-        return not (_TOTAL.fullmatch(first) and _normalize_text(licence_id) in ("", first))
+        return not (_TOTAL.fullmatch(first) and self._get_id(row) in ("", first))
+
+    def _get_id(self, row: list[str]) -> str:
+        column = self.columns.fields.get("id")
+        return _normalize_text(row[column.position]) if column else ""
 
     def list_cells(self, column: Column | None) -> list[Cell]:
         """Return the first cell with each distinct text, except for texts that mean "no value"."""
@@ -236,15 +242,54 @@ def _holds_row(row: list[str], delimiter: str) -> bool:
     )
 
 
-def _find_header(text: str) -> tuple[str, int, list[str]]:
-    """Return the delimiter, line number and cells of the row that names the most known columns."""
+def _fold_case(names: Iterable[str]) -> tuple[str, ...]:
+    return tuple(map(str.lower, names))
+
+
+def _list_fields(names: Iterable[str]) -> set[str]:
+    return {found.field for found in map(classify_column, names) if found}
+
+
+def _has_required_fields(fields: set[str]) -> bool:
+    return "id" in fields and not fields.isdisjoint(("low", "range", "centre"))
+
+
+def _find_header(
+    text: str, choices: Mapping[str, str], saved_headers: Collection[tuple[str, ...]]
+) -> tuple[str, int, list[str]]:
+    """Return the delimiter, line number and cells of the row that names the most known columns.
+
+    If none names an id and a frequency, as in another language, it is the first row with the most
+    words and the fewest numbers. The user then confirms it by choosing its columns' fields.
+    """
+
+    def score_row(row: list[str]) -> tuple[bool, int, int]:
+        names = _fold_case(_name_columns(row))
+        fields = _list_fields(choices.get(name, name) for name in names)
+        number_count = sum(cell[:1].isdigit() for cell in row)
+        if _has_required_fields(fields) and len(fields) > number_count:
+            return names in saved_headers, len(fields), 0
+        return names in saved_headers, 0, sum(map(bool, row)) - 2 * number_count
+
     head = text[: csv.field_size_limit() // 2]
     return max(
         (
             (delimiter, line, list(map(_normalize_text, row)))
             for delimiter in ",;\t|"
             for line, row in islice(_split_rows(head, delimiter, False), MAX_TITLE_ROW_COUNT)
+            if row
         ),
-        key=lambda item: len({found.field for found in map(classify_column, item[2]) if found}),
-        default=(",", 1, []),
+        key=lambda item: score_row(item[2]),
+        default=(",", 1, [""]),
     )
+
+
+def _name_columns(header: list[str]) -> list[str]:
+    """Return a distinct, non-empty name for each column, by which a choice refers to it."""
+    names: dict[str, str] = {}
+    for number, cell in enumerate(header, 1):
+        name = cell[:MAX_NAME_LENGTH].strip() or f"column {number}"
+        while name.lower() in names:
+            name = f"{name} (column {number})"
+        names[name.lower()] = name
+    return list(names.values())

@@ -1,11 +1,11 @@
 // The licences view: searches the table in force, and loads a new one.
 
 import { getJson } from "./api.js";
-import { ChangeSender } from "./changes.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
-import { createActionForm, showForm } from "./forms.js";
+import { showForm } from "./forms.js";
+import { createLoadForm } from "./licence-load.js";
 import { parseFrequency } from "./parsing.js";
 import { updateChildren } from "./refresh.js";
 
@@ -18,10 +18,6 @@ const SEARCH_FIELDS = [
     hint: "such as 433.92 MHz",
     parse: parseFrequency,
   },
-];
-const LOAD_FIELDS = [
-  { name: "file", label: "CSV file", type: "file" },
-  { name: "allowEmpty", label: "Accept a file without licences", type: "checkbox" },
 ];
 
 export const createNoLicencesNote = () =>
@@ -59,41 +55,11 @@ export function showLicences(context) {
       updateChildren(list, [panel]);
     };
     await refresh();
-    const sender = new ChangeSender("v1/licences");
-    const form = createActionForm(LOAD_FIELDS, {
-      Check: () => uploadFile(form, sender, true),
-      "Replace all licences": async (_, clearFields) => {
-        const report = await uploadFile(form, sender, false);
-        clearFields();
-        refresh().catch((error) => list.replaceChildren(createError(error)));
-        return report;
-      },
-    });
+    const form = createLoadForm(() =>
+      refresh().catch((error) => list.replaceChildren(createError(error))),
+    );
     return [createElement("div.screen-only", {}, createPanel("Load a register", form)), list];
   });
-}
-
-async function uploadFile({ elements }, sender, isDryRun) {
-  const [body] = elements.file.files;
-  if (!body) throw new Error("choose a CSV file first");
-  const parameters = { dry_run: isDryRun, allow_empty: elements.allowEmpty.checked };
-  const options = { method: "PUT", body };
-  const { answer: report, notice } = isDryRun
-    ? { answer: await getJson(sender.path, parameters, options) }
-    : await sender.sendChange(parameters, options);
-  if (notice) return notice;
-  const outcome = isDryRun
-    ? "would apply. Nothing was saved"
-    : `apply from ${formatTime(report.time)}`;
-  const ignored = report.ignored_columns.length
-    ? [`Ignored columns: ${report.ignored_columns.join(", ")}`]
-    : [];
-  return createElement(
-    "div",
-    {},
-    `${formatCount(report.licence_count)} licences ${outcome}.`,
-    [...ignored, ...report.warnings].map((text) => createElement("p.warning", {}, text)),
-  );
 }
 
 export function renderLicences(licences) {

@@ -7,19 +7,21 @@ interrupted load therefore changes nothing.
 
 import sqlite3
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import msgspec
 from cachetools import LRUCache, cached
 
 from spectrum_watch import api
 from spectrum_watch.api import Licence
+from spectrum_watch.api.licences import IGNORE
 from spectrum_watch.api.selection import compute_edge_hz, compute_fractional_channel
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.licence_table import LicenceTable
-from spectrum_watch.formats.licences import parse_register
+from spectrum_watch.formats.licences import MEANINGS, parse_register
 from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.database import decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area
@@ -33,6 +35,12 @@ class LicenceQuery(NamedTuple):
     frequency_hz: float | None = None
     offset: int = 0
     limit: int | None = None
+
+
+class _LayoutAttachment(msgspec.Struct):
+    """The one field of an `Attachment` that is decoded without its licences."""
+
+    register_layout: api.RegisterLayout | None = None
 
 
 class Licensing:
@@ -109,32 +117,60 @@ def _decode_licensing(
     return Licensing(band, frame, attachment.licences or [])
 
 
+def _iterate_layouts(
+    database: sqlite3.Connection, end_frame: int
+) -> Iterator[api.RegisterLayout | None]:
+    """Yield the layout of each table before `end_frame`, newest first."""
+    for (data,) in database.execute(
+        "SELECT attachment FROM changes WHERE licence_count IS NOT NULL AND frame < ? "
+        "ORDER BY frame DESC, rowid DESC",
+        (end_frame,),
+    ):
+        yield msgspec.msgpack.decode(decompress(data), type=_LayoutAttachment).register_layout
+
+
+def read_layouts(reader: LogReader, end_frame: int) -> list[api.RegisterLayout]:
+    """Return the newest layout of each header that was loaded before `end_frame`."""
+    layouts: dict[tuple[str, ...], api.RegisterLayout] = {}
+    with open_snapshot(reader, end_frame) as database:
+        for layout in filter(None, _iterate_layouts(database, end_frame)):
+            layouts.setdefault(tuple(layout.header), layout)
+    return list(layouts.values())
+
+
 def prepare_licences(
-    reader: LogReader, csv_data: bytes, author: str, change_id: bytes
+    reader: LogReader,
+    csv_data: bytes,
+    choices: api.RegisterChoices,
+    layouts: list[api.RegisterLayout],
+    author: str,
+    change_id: bytes,
 ) -> tuple[list[bytes], api.LicenceLoad]:
     """Return the attachments to save, in order, and the report of a dry run."""
-    licences, ignored_columns, warnings = parse_register(csv_data)
+    licences, warnings, terms, layout = parse_register(csv_data, choices, author, layouts)
+    ignored_columns = [term.text for term in terms if term.meaning == IGNORE]
     band, count = reader.configuration.band, len(licences)
     low_hz, high_hz = band.start_hz, band.start_hz + band.width_hz
     if outside_count := sum(item.high_hz <= low_hz or item.low_hz >= high_hz for item in licences):
         warnings.append(f"{outside_count:,} of {count:,} licences lie outside the monitored band")
-    report = api.LicenceLoad(None, None, count, ignored_columns, warnings)
-    data = encode_attachment(change_id, licences=licences, author=author)
+    report = api.LicenceLoad(None, None, count, ignored_columns, warnings, terms, MEANINGS)
+    data = encode_attachment(change_id, licences=licences, author=author, register_layout=layout)
     if len(data) <= PART_BYTES:
         return [data], report
     offsets = range(0, len(data), PART_BYTES)
     parts = [encode_attachment(part=data[offset : offset + PART_BYTES]) for offset in offsets]
     part_ids = [decode_attachment(part).id for part in parts]
-    return [
-        *parts,
-        encode_attachment(change_id, part_ids=part_ids, licence_count=count, author=author),
-    ], report
+    last_attachment = encode_attachment(
+        change_id, part_ids=part_ids, licence_count=count, author=author, register_layout=layout
+    )
+    return [*parts, last_attachment], report
 
 
 def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> bytes:
     band = reader.configuration.band
     with open_snapshot(reader, end_frame) as database:
         licensing = load_licensing(database, band, end_frame - 1)
+        layout = next(_iterate_layouts(database, end_frame), None)
     if licensing is None:
         return encode_json(api.LicenceList(None, [], 0))
     licences = licensing.licences
@@ -145,4 +181,5 @@ def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> byt
     for word in query.search.casefold().split():
         licences = [item for item in licences if word in f"{item.id} {item.holder}".casefold()]
     page = licences[query.offset :][: query.limit]
-    return encode_json(api.LicenceList(licensing.frame, page, len(licences)))
+    choices = layout.choices if layout else []
+    return encode_json(api.LicenceList(licensing.frame, page, len(licences), choices))

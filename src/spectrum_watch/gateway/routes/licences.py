@@ -3,21 +3,34 @@
 import asyncio
 from typing import Annotated
 
+import msgspec
 from fastapi import APIRouter, Depends, Query, Request, Response
 from pydantic import Field
 
-from spectrum_watch.api import LicenceList, LicenceLoad
+from spectrum_watch.api import (
+    LicenceList,
+    LicenceLoad,
+    LicenceRefusal,
+    RegisterChoices,
+    RegisterLayout,
+)
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.licences import MAX_FILE_BYTES
+from spectrum_watch.formats.licence_terms import RegisterError
+from spectrum_watch.formats.licences import MAX_FILE_BYTES, MEANINGS
 from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history.licences import LicenceQuery, prepare_licences, read_licences
+from spectrum_watch.gateway.history.licences import (
+    LicenceQuery,
+    prepare_licences,
+    read_layouts,
+    read_licences,
+)
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.parameters import Hertz, Parameters, read_body
 from spectrum_watch.gateway.routes.queries import run_query
-from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
+from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import count_changes_per_frame
 
 router = APIRouter(tags=["licences"])
@@ -33,6 +46,18 @@ class SearchParameters(Parameters):
 class LoadParameters(Parameters):
     dry_run: bool = Field(False, description="Read the file and report, but save nothing.")
     allow_empty: bool = Field(False, description="Accept a file that removes every licence.")
+    choices: str = Field(
+        "{}",
+        description="A JSON object with any of `columns`, `statuses` and `placeholders`, each of "
+        'which maps texts to meanings: `{"columns": {"Zustand": "status", "Ort": "ignore"}}`.',
+    )
+    forget_choices: bool = Field(False, description="Do not reuse the choices of earlier loads.")
+
+    def decode_choices(self) -> RegisterChoices:
+        try:
+            return msgspec.json.decode(self.choices, type=RegisterChoices)
+        except msgspec.DecodeError as error:
+            raise InputError(f"malformed choices: {error}") from None
 
 
 @router.get("/v1/licences", responses=describe_responses(LicenceList))
@@ -47,7 +72,8 @@ async def get_licences(
 
 @router.put(
     "/v1/licences",
-    responses=describe_responses(LicenceLoad),
+    responses=describe_responses(LicenceLoad)
+    | {400: {"description": "The file is refused.", **describe_type(LicenceRefusal)}},
     dependencies=[Depends(require_admin)],
     openapi_extra={
         "requestBody": {"required": True, "content": {"text/csv": {"schema": {"type": "string"}}}}
@@ -63,20 +89,35 @@ async def replace_licences(
     """Replace the licence table with a CSV file's. Earlier frames keep their alerts."""
     if request.headers.get("content-type", "").startswith("multipart/"):
         raise InputError("send the CSV file itself as the request body, not a multipart form")
-    body = await read_body(request, MAX_FILE_BYTES)
-    identity = await client.identify_change(body)
-    attachments, report = await gateway.report_pool.call(
-        prepare_licences, body, author, identity.id
-    )
-    if not report.licence_count and not query.allow_empty:
-        raise InputError(
-            "; ".join([*report.warnings, "the file has no licence, so every emission would alert"])
-            + "; to remove every licence, give --allow-empty (HTTP: allow_empty=true)"
+    body, choices = await read_body(request, MAX_FILE_BYTES), query.decode_choices()
+    options = msgspec.json.encode([choices, query.forget_choices], order="sorted")
+    identity = await client.identify_change(body, options)
+    layouts = [] if query.forget_choices else await _find_layouts(gateway)
+    try:
+        attachments, report = await gateway.report_pool.call(
+            prepare_licences, body, choices, layouts, author, identity.id
         )
+    except RegisterError as error:
+        detail = error.problem
+        if any(term.problem for term in error.terms):
+            detail += "\nstate each meaning in the parameter `choices`"
+        return JsonResponse(LicenceRefusal(detail, error.problem, error.terms, MEANINGS), 400)
+    if not report.licence_count and not query.allow_empty:
+        problem = "; ".join(
+            [*report.warnings, "the file has no licence, so every emission would alert"]
+        )
+        detail = f"{problem}; to remove every licence, give allow_empty=true"
+        return JsonResponse(LicenceRefusal(detail, problem, report.terms, MEANINGS, True), 400)
     if not query.dry_run:
         report.frame = await _save_table(gateway.log, attachments, identity)
         report.time = gateway.log.configuration.band.format_time(report.frame)
     return JsonResponse(report)
+
+
+async def _find_layouts(gateway: CurrentGateway) -> list[RegisterLayout]:
+    gateway.log.require_holder()
+    end_frame = gateway.log.follower.saved_end_frame
+    return await gateway.index.query(gateway.report_pool, end_frame, read_layouts, end_frame)
 
 
 async def _save_table(log: MapLog, attachments: list[bytes], identity: ChangeRequest) -> int:
