@@ -147,7 +147,11 @@ def test_one_refusal_has_every_problem_and_its_samples():
 
 def test_cell_far_down_an_otherwise_empty_column_needs_a_choice():
     rows = "".join(f"L{number},1,\n" for number in range(2500))
-    assert list_problems(f"id,f MHz,Zustand\n{rows}X,1,widerrufen\n") == [("column", "Zustand")]
+    register = f"id,f MHz,Zustand\n{rows}X,1,widerrufen\n"
+    with pytest.raises(InputError, match="line 2502: column 'Zustand', with 'widerrufen'"):
+        parse_licences(register)
+    with pytest.raises(InputError, match="line 2502: status 'widerrufen'"):
+        parse_licences(register, {"Zustand": "status"})
 
 
 def test_header_without_known_names_is_found_below_a_title():
@@ -190,6 +194,13 @@ def test_two_layouts_both_apply_only_if_each_is_chosen():
     ]
 
 
+def test_band_beside_paired_frequencies_licenses_nothing():
+    register = "id,frequency band MHz,tx MHz,rx MHz,bandwidth MHz\nA,450-470,455.5,465.5,1\n"
+    assert ("column", "frequency band MHz") in list_problems(register)
+    licences = parse_licences(register, {"frequency band MHz": "ignore"})
+    assert [(item.low_hz, item.high_hz) for item in licences] == [(455e6, 456e6), (465e6, 466e6)]
+
+
 def test_layouts_of_different_rows_need_no_choice():
     licences = parse_licences("id,range MHz,f MHz\nA,1-2,\nB,,3\n")
     assert [item.low_hz for item in licences] == [1e6, 3e6]
@@ -216,6 +227,11 @@ def test_placeholder_date_is_empty_only_by_choice(name, text):
     assert parse_licences(register, placeholders={text: "empty"}) == [
         Licence("A", "", 1e6, 1e6 + 1)
     ]
+
+
+def test_ordinary_date_can_be_chosen_as_a_placeholder():
+    register = "id,f MHz,status,cancelled\nA,1,cancelled,2099-12-31\n"
+    assert parse_licences(register, placeholders={"2099-12-31": "empty"}) == []
 
 
 def test_placeholder_can_be_chosen_as_a_date():

@@ -63,6 +63,8 @@ class RegisterTerm(Struct):
 
     kind: TermKind
     text: str
+    line: int
+    """The line of its first non-empty cell."""
     samples: list[str] = []
     """The first distinct cells of a column, or the names of the columns that hold a value."""
     meaning: str | None = None
@@ -73,7 +75,7 @@ class RegisterTerm(Struct):
     def describe_problem(self) -> str:
         samples = ", ".join(map(repr, self.samples))
         context = f"with {samples}" if self.kind == "column" else f"in {samples}"
-        return f"{self.kind} {self.text!r}, {context}, {self.problem}"
+        return f"line {self.line}: {self.kind} {self.text!r}, {context}, {self.problem}"
 
 
 class LicenceRefusal(Struct):

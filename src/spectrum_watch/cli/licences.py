@@ -141,6 +141,8 @@ def _describe_refusal(refusal: LicenceRefusal) -> Iterator[str]:
         fields = dict.fromkeys(name.partition(" (")[0] for name in refusal.meanings["column"])
         yield "FIELD is one of: " + ", ".join(name for name in fields if name != IGNORE) + "."
         yield "Add the unit if neither the header nor the cells have it, as in 'NAME=low (MHz)'."
+    if any(term.kind == "placeholder" and term.text.isalpha() for term in terms):
+        yield "If a column's words, such as yes and no, are statuses, give --column NAME=status."
     if len(unrecognized := [term for term in terms if term.problem == UNRECOGNIZED_PROBLEM]) > 1:
         yield "To ignore the unrecognized columns, after removing those that describe a licence:"
         yield "      " + " ".join(_format_option(term, IGNORE) for term in unrecognized)

@@ -190,11 +190,15 @@ def group_columns(named: Sequence[Column]) -> Columns:
 
 
 def map_columns(
-    header: Sequence[str], texts: Sequence[Sequence[str]], glossary: Glossary
+    header: Sequence[str],
+    texts: Sequence[Sequence[str]],
+    first_lines: Mapping[int, int],
+    glossary: Glossary,
 ) -> Columns:
     """Add a term for each non-empty column, and return the columns that need no further choice.
 
-    `texts` holds each column's cells. An empty column is read only if no other has its meaning.
+    `texts` holds each column's cells, and `first_lines` the line of the first non-empty one, by
+    position. An empty column is read only if no other has its meaning.
     """
     named = list_named_columns(header, glossary.get_meanings("column"))
     named.sort(key=lambda column: not any(texts[column.position]))
@@ -202,10 +206,10 @@ def map_columns(
     problems = dict(_find_problems(named, columns, texts))
     read = {column.position: column for column in (*named, *columns.list_columns())}
     for position, name in enumerate(header):
-        if any(texts[position]):
+        if line := first_lines.get(position):
             column = read.get(position)
             recognized = column.format_meaning() if column else None
-            term = glossary.add_term("column", name, recognized, UNRECOGNIZED_PROBLEM)
+            term = glossary.add_term("column", name, line, recognized, UNRECOGNIZED_PROBLEM)
             term.samples = _list_samples(texts[position])
             if position in problems:
                 term.meaning, term.problem = None, problems[position]

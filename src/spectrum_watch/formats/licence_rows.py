@@ -64,8 +64,8 @@ class RegisterTable:
         self._named_columns = list_named_columns(self.names, glossary.get_meanings("column"))
         self.columns = group_columns(self._named_columns)
         self.lines: list[int] = []
-        texts = self._read_texts(text, header)
-        self.columns = map_columns(self.names, texts, glossary)
+        texts, first_lines = self._read_texts(text, header)
+        self.columns = map_columns(self.names, texts, first_lines, glossary)
         self.texts = {column: texts[column.position] for column in self.columns.list_columns()}
         self._warning_counts: Counter[str] = Counter()
         self._warning_lines: dict[str, int] = {}
@@ -74,8 +74,12 @@ class RegisterTable:
                 problem = f"is longer than {MAX_CELL_LENGTH} characters"
                 raise self.create_error(column, cells.index(longest), problem)
 
-    def _read_texts(self, text: str, header: list[str]) -> list[list[str]]:
-        """Set `lines`, and return each column's cells. One without a field keeps only samples."""
+    def _read_texts(self, text: str, header: list[str]) -> tuple[list[list[str]], dict[int, int]]:
+        """Set `lines`, and return each column's cells and the line of its first non-empty one.
+
+        A column without a field keeps only samples.
+        """
+        first_lines: dict[int, int] = {}
         positions = {item.position for item in self._named_columns}
         texts: list[list[str]] = [[] for _ in header]
         rows = self._iterate_licence_rows(text, self.header_line, header)
@@ -91,7 +95,11 @@ class RegisterTable:
                 elif len(kept) < SAMPLE_COUNT:
                     distinct = map(_normalize_text, dict.fromkeys(cells))
                     kept[:] = dict.fromkeys(filter(None, (*kept, *distinct)))
-        return texts
+                if position not in first_lines and any(kept[-_BATCH_ROW_COUNT:]):
+                    first_lines[position] = next(
+                        line for line, row in batch if _normalize_text(row[position])
+                    )
+        return texts, first_lines
 
     def _iterate_licence_rows(
         self, text: str, header_line: int, header: list[str]

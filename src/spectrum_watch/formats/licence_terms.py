@@ -51,11 +51,11 @@ class Glossary:
         return {key[1]: item.meaning for key, item in self.choices.items() if item.kind == kind}
 
     def add_term(
-        self, kind: TermKind, text: str, recognized: str | None, problem: str
+        self, kind: TermKind, text: str, line: int, recognized: str | None, problem: str
     ) -> RegisterTerm:
         """Return the term, which has `problem` without a choice or a `recognized` meaning."""
         if (key := (kind, text.lower())) not in self._terms:
-            term = self._terms[key] = RegisterTerm(kind, text, meaning=recognized)
+            term = self._terms[key] = RegisterTerm(kind, text, line, meaning=recognized)
             if choice := self.choices.get(key):
                 term.meaning, term.author = choice.meaning, choice.author
                 term.is_reused = key not in self._stated_keys

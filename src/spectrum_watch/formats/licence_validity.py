@@ -38,31 +38,44 @@ def resolve_values(table: RegisterTable, glossary: Glossary) -> None:
                 + ", ".join(map(repr, USUAL_STATUSES))
             )
     for column in table.columns.limits["status"]:
-        texts = table.texts[column] = list(map(str.lower, table.texts[column]))
-        statuses = [text for text in dict.fromkeys(texts) if text]
-        _check_value_count(column, [text for text in statuses if not _is_status(text)])
-        meanings = {}
-        for text in statuses:
-            problem = "does not show whether a licence is in force"
-            term = glossary.add_term("status", text, text if _is_status(text) else None, problem)
-            term.samples.append(column.name)
-            meanings[text] = term.meaning or ""
-        texts[:] = map(meanings.get, texts, texts)
-    for column in (item for field in DATE_FIELDS for item in table.columns.limits[field]):
-        distinct, no_date = table.list_cells(column), _NO_DATE.get(column.field)
-        meanings = {cell.text: "" for cell in distinct if no_date and no_date.fullmatch(cell.text)}
-        placeholders = [
-            cell.text
-            for cell in distinct
-            if cell.text not in meanings
-            and cells.is_placeholder(cell, is_expiry=column.field == "valid_until")
-        ]
-        _check_value_count(column, placeholders)
-        for text in placeholders:
-            term = glossary.add_term("placeholder", text, None, "may stand for an empty cell")
-            term.samples.append(column.name)
-            meanings[text] = "" if term.meaning == "empty" else text
-        table.texts[column] = list(map(meanings.get, table.texts[column], table.texts[column]))
+        _resolve_statuses(table, column, glossary)
+    for field in DATE_FIELDS:
+        for column in table.columns.limits[field]:
+            _resolve_placeholders(table, column, glossary)
+
+
+def _resolve_statuses(table: RegisterTable, column: Column, glossary: Glossary) -> None:
+    texts = table.texts[column] = list(map(str.lower, table.texts[column]))
+    first_lines = dict(zip(reversed(texts), reversed(table.lines), strict=True))
+    statuses = [text for text in dict.fromkeys(texts) if text]
+    _check_value_count(column, [text for text in statuses if not _is_status(text)])
+    meanings = {}
+    for text in statuses:
+        recognized = text if _is_status(text) else None
+        problem = "does not show whether a licence is in force"
+        term = glossary.add_term("status", text, first_lines[text], recognized, problem)
+        term.samples.append(column.name)
+        meanings[text] = term.meaning or ""
+    texts[:] = map(meanings.get, texts, texts)
+
+
+def _resolve_placeholders(table: RegisterTable, column: Column, glossary: Glossary) -> None:
+    chosen, no_date = glossary.get_meanings("placeholder"), _NO_DATE.get(column.field)
+    meanings, placeholders = {}, []
+    for cell in table.list_cells(column):
+        if no_date and no_date.fullmatch(cell.text):
+            meanings[cell.text] = ""
+        elif cell.text.lower() in chosen or cells.is_placeholder(
+            cell, is_expiry=column.field == "valid_until"
+        ):
+            placeholders.append(cell)
+    _check_value_count(column, [cell.text for cell in placeholders])
+    for cell in placeholders:
+        problem = "may stand for an empty cell"
+        term = glossary.add_term("placeholder", cell.text, cell.line, None, problem)
+        term.samples.append(column.name)
+        meanings[cell.text] = "" if term.meaning == "empty" else cell.text
+    table.texts[column] = list(map(meanings.get, table.texts[column], table.texts[column]))
 
 
 def _is_status(text: str) -> bool:

@@ -92,8 +92,8 @@ export class ChoiceTable {
   }
 }
 
-const describeSamples = ({ kind, samples }) =>
-  kind === "column" ? samples.join(" · ") : `in ${samples.join(", ")}`;
+const describeSamples = ({ kind, samples, line }) =>
+  kind === "column" ? samples.join(" · ") : `in ${samples.join(", ")}, first in line ${line}`;
 
 function describeOrigin({ problem, author, is_reused }) {
   if (problem) return problem;
