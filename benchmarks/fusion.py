@@ -36,6 +36,7 @@ from spectrum_watch.recovery.planner import (
 )
 from spectrum_watch.recovery.pursuit import LOCAL_STEP_COUNT, LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.quiet_levels import QuietLevels
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
 from spectrum_watch.recovery.verifier import verify_frame
@@ -136,7 +137,7 @@ class Fleet:
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
         """Run consecutive frames, each with the earlier results that a coordinator would have."""
         solutions: list[Solution] = []
-        lookahead = CrowdingLookahead[Solution]()
+        lookahead, quiet_levels = CrowdingLookahead[Solution](), QuietLevels()
         for index, frame in enumerate(frames):
             result_end, prediction_end = (
                 max(index - lags[self.is_round_trip_costly] + 1, 0)
@@ -148,6 +149,10 @@ class Fleet:
             solutions.append(solution)
             for item in lookahead.add_frame(solution, solution.occupancy):
                 item.occupancy = replace(item.occupancy, saturated=True)
+        for item in solutions:
+            if not item.occupancy.saturated and (levels := item.occupancy.levels):
+                quiet_levels.learn_frame(levels)
+                item.occupancy = replace(item.occupancy, saturated=quiet_levels.is_exceeded(levels))
         return solutions
 
     def _time_call(self, function: Callable[..., Any], *arguments: object) -> Any:

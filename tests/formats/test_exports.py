@@ -68,6 +68,7 @@ def test_csv_has_one_row_per_frame_of_the_range():
         "hash": HASHES[2].hex(),
         "log_frame": str(FIRST + 9),
         "single_receiver_channels": "",
+        "detection_limit_db": "",
     }
     assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
 
@@ -91,7 +92,7 @@ def load_annotations(tmp_path, from_frame, to_frame):
     maps = [item for item in RECORDS if item.frame in frames and item.frame_count == 1]
     spans = list_spans(REGIONS, frames, maps, [])
     annotations = b"".join(generate_annotations(BAND, frames, spans, track_emissions(RECORDS)))
-    path.write_bytes(encode_header(BAND, frames) + annotations[1:] + FOOTER)
+    path.write_bytes(encode_header(BAND, frames, -97.5) + annotations[1:] + FOOTER)
     metadata = json.loads(path.read_text())
     sigmf.validate.validate(metadata)
     sigmf.fromfile(path).validate()

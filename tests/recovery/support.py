@@ -3,6 +3,8 @@
 import numpy as np
 
 from benchmarks.fusion import Fleet
+from benchmarks.worlds import create_frames
+from spectrum_watch.recovery.quiet_levels import SAMPLE_COUNT
 from spectrum_watch.recovery.reference import Reference
 
 WIDE_AREA_CHANNELS = (10, 20, 30)
@@ -71,3 +73,12 @@ def compute_terms(matrix, measurement, support):
 
 def compute_scores(matrices, frame, support):
     return sum(compute_terms(*pair, support) for pair in zip(matrices, frame, strict=True))
+
+
+def list_flags_after_quiet_band(world, matrices, frame_count):
+    """Return whether each frame of `world` is `saturated`, once the fleet has heard only noise."""
+    noise = np.random.default_rng(0).standard_normal((SAMPLE_COUNT, *matrices.shape[:2]), "f")
+    frames = np.concatenate([noise, create_frames(world, matrices, frame_count)[0]])
+    return [item.occupancy.saturated for item in Fleet(matrices).solve_stream(frames)][
+        SAMPLE_COUNT:
+    ]

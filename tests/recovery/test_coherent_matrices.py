@@ -10,6 +10,7 @@ from benchmarks.worlds import World, compare_world, create_frames, create_matrix
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.reference import Reference
+from tests.recovery.support import list_flags_after_quiet_band
 
 CARRIERS = World(
     0, 100, amplitudes="constant", wide_area_count=0, mast_count=4, mast_db=(1, 1), near_count=100
@@ -84,14 +85,9 @@ def test_band_of_30_channels_is_ok_with_two_entries_per_column():
     assert not any(fleet.solve(frame).occupancy.saturated for frame in frames)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/fusion/sub-band-matrices-are-saturated.md",
-)
 def test_150_equal_channels_are_saturated_with_two_entries_per_column_and_32_receivers():
     world = World(3, 32, wide_area_count=150, wide_area_db=(20, 20), hop_period=3)
-    assert count_unsaturated_frames(world, create_two_entry_matrices(world), 20) == 0
+    assert all(list_flags_after_quiet_band(world, create_two_entry_matrices(world), 20))
 
 
 def test_empty_band_with_sub_band_matrices_is_not_saturated():

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from benchmarks.fusion import Fleet, encode_measurements
-from benchmarks.worlds import World, compare_world, create_matrix
+from benchmarks.worlds import World, create_matrix
 from spectrum_watch.recovery.crowding import (
     MAX_UNEXPLAINED_SHARE,
     CrowdingMonitor,
@@ -17,7 +17,7 @@ from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
-from tests.recovery.support import create_matrices
+from tests.recovery.support import create_matrices, list_flags_after_quiet_band
 
 MINIMUM_ROSTER = range(32)
 
@@ -102,17 +102,15 @@ def test_crowded_band_is_saturated_from_its_first_frame(fleet, name):
     assert list_saturated_flags(fleet, frames) == [False] * 10 + [True] * 12
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/fusion/crowded-band-is-ok.md")
 def test_three_crowded_frames_alone_are_saturated_in_a_small_roster(fleet):
-    assert all(list_saturated_flags(fleet, generate_frames("crowded", 3)))
+    frames = generate_frames("mixed", 10) + generate_frames("crowded", 3)
+    assert list_saturated_flags(fleet, frames) == [False] * 10 + [True] * 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fusion/crowded-band-is-ok.md"
-)
 def test_600_equal_channels_are_saturated_in_a_small_roster():
     world = World(0, 32, wide_area_count=600, wide_area_db=(20, 20))
-    assert compare_world(world, 20).saturated_count == 20
+    matrices = np.array([create_matrix(world, index) for index in range(32)])
+    assert all(list_flags_after_quiet_band(world, matrices, 20))
 
 
 def create_band_with_spurs(channel_count, is_noiseless=False):

@@ -56,6 +56,8 @@ def show_activity(
     print(f"{answer.verdict.upper()}: {_VERDICT_REASONS[answer.verdict]}.")
     if answer.emissions and all(item.single_receiver for item in answer.emissions):
         print("Each emission below rests on one receiver, so it can be a spur of that radio.")
+    if answer.verdict != "active":
+        print(tables.describe_detection_limit(answer.observation.detection_limit_db))
     for caveat in tables.list_caveats(answer.observation):
         print(caveat)
     print(f"Frequency  {tables.format_channels(answer.channel_range)}")
@@ -97,7 +99,10 @@ def list_emissions(
         parameters,
         limit,
         _print_emissions,
-        lambda _: "No emission matches in the available maps.",
+        lambda page: (
+            "No emission matches in the available maps. "
+            + tables.describe_detection_limit(page.observation.detection_limit_db)
+        ),
         as_json,
     )
 
@@ -207,6 +212,7 @@ def _print_totals(reports: list[OccupancyReport]) -> None:
             report.interval.to_time,
             tables.format_counts(report.frame_counts.items()),
             format_percent(report.band.coverage),
+            tables.format_level(report.observation.detection_limit_db),
             _format_occupancy(report.band),
             f"{hour.from_time}, {format_percent(hour.occupancy)}"
             if (hour := report.busy_hour)
@@ -214,7 +220,15 @@ def _print_totals(reports: list[OccupancyReport]) -> None:
         )
         for report in reports
     ]
-    labels = ("From", "To", "Frames", "Coverage", "Band occupancy (FBO)", "Busy hour")
+    labels = (
+        "From",
+        "To",
+        "Frames",
+        "Coverage",
+        "Detection limit",
+        "Band occupancy (FBO)",
+        "Busy hour",
+    )
     print_table(
         ("", "Interval", "Comparison")[: 1 + len(reports)], zip(labels, *columns, strict=True)
     )

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from spectrum_watch.cli.options import error_console, print_json
-from spectrum_watch.cli.tables import format_ids, replace_unprintable
+from spectrum_watch.cli.tables import describe_detection_limit, format_ids, replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import Bundle, Manifest, verify_bundle
@@ -54,6 +54,7 @@ def report_bundle(
                 "signed_by": bundle.signed_by,
                 "unsigned_frames": [(span.start, span.stop) for span in bundle.unsigned_frames],
                 "single_receiver_counts": dict(bundle.single_receiver_counts),
+                "detection_limit_db": bundle.detection_limit_db,
                 "compared": bool(subscriber),
             }
         )
@@ -75,6 +76,7 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
     start, end = map(manifest.band.format_time, (manifest.from_frame, manifest.to_frame))
     print(f"The bundle is intact: {summary.record_count:,} records, {start} to {end}.")
     print(f"Hash of frame {manifest.to_frame - 1}: {summary.final_hash}")
+    print(describe_detection_limit(bundle.detection_limit_db))
     if channels := bundle.single_receiver_counts:
         print(
             f"{channels.total():,} listings rest on one receiver, and can be a spur of its radio: "

@@ -131,6 +131,16 @@ def replace_unprintable(text: str) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
 
 
+def format_level(level_db: float | None) -> str:
+    return "unknown" if level_db is None else f"{level_db:.1f} dB"
+
+
+def describe_detection_limit(limit_db: float | None) -> str:
+    if limit_db is None:
+        return "The detection limit is unknown."
+    return f"The detection limit is {format_level(limit_db)}: a weaker emitter can be unlisted."
+
+
 def list_caveats(observation: Observation) -> Iterator[str]:
     """Yield what limits an answer about an interval, and whether it uses recovered maps."""
     if observation.stale_s is not None:

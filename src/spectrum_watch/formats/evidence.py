@@ -1,9 +1,10 @@
-"""The evidence bundle (version 2): JSON Lines with a manifest, the log's records, and a summary.
+"""The evidence bundle (version 3): JSON Lines with a manifest, the log's records, and a summary.
 
 Every byte is a function of the manifest and the raw records, and the summary holds a checksum of
 all that precedes it. Verification writes the bundle again from those inputs and compares the bytes.
 The holders' checkpoints vouch for the records, and the gateway's signature of the checksum vouches
 for the rest. A version 1 bundle has neither, and lacks the fields that have defaults.
+Version 3 adds each map's `detection_limit_db`.
 """
 
 import hashlib
@@ -66,7 +67,7 @@ class Section(msgspec.Struct):
 
 class Manifest(msgspec.Struct, omit_defaults=True):
     format: Literal["spectrum-watch-evidence"]
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     cluster_id: str
     first_frame: Frame
     band: Band
@@ -109,6 +110,8 @@ class Bundle(NamedTuple):
     """The frames that no verified checkpoint covers."""
     single_receiver_counts: Counter[int]
     """By channel, the maps of the manifest's frames in which it rests on one receiver."""
+    detection_limit_db: float | None
+    """The highest of those frames' `ok` maps. None if there is none, or if one has no limit."""
 
 
 class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
@@ -120,6 +123,7 @@ class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
     scores: list[float] | None
     contributors: Ranges
     excluded: dict[str, Ranges]
+    detection_limit_db: float | msgspec.UnsetType | None = msgspec.UNSET
     hash: str | None = None
     record: bytes | None = None
     recovered: "list[_MapLine] | None" = None
@@ -136,7 +140,7 @@ def create_manifest(
     """Return a manifest that still lacks its `sections`."""
     return Manifest(
         format="spectrum-watch-evidence",
-        format_version=2,
+        format_version=3,
         cluster_id=configuration.cluster_id,
         first_frame=configuration.first_frame,
         band=configuration.band,
@@ -178,18 +182,19 @@ def verify_bundle(path: Path, authority: Authority | None = None) -> Bundle:
         raise InputError(f"{path} failed verification: {error}") from None
 
 
-def _describe_map(band: Band, record: MapRecord) -> _MapLine:
+def _describe_map(manifest: Manifest, record: MapRecord) -> _MapLine:
     is_observed = record.status is not Status.INSUFFICIENT
     return _MapLine(
         record.frame,
         record.frame_count,
-        band.format_time(record.frame),
+        manifest.band.format_time(record.frame),
         STATUS_NAMES[record.status],
         record.channels if is_observed else None,
         [tenths / 10 for tenths in record.score_tenths] if is_observed else None,
         record.contributors,
         {REASON_NAMES[reason]: ranges for reason, ranges in record.excluded},
-        recovered=[_describe_map(band, item) for item in record.recovered] or None,
+        record.detection_limit_db if manifest.format_version >= 3 else msgspec.UNSET,
+        recovered=[_describe_map(manifest, item) for item in record.recovered] or None,
         unproven_contributors=record.unproven_contributors or None,
     )
 
@@ -204,7 +209,7 @@ def _generate_lines(
     checksum = hashlib.sha256(manifest_line)
     summary = Summary(0, "", "")
     for record, data, _, record_hash in entries:
-        fields = _describe_map(manifest.band, record)
+        fields = _describe_map(manifest, record)
         fields.hash, fields.record = record_hash.hex(), data
         summary.record_count += 1
         if record.frame < manifest.to_frame:
@@ -221,7 +226,7 @@ def _decode_manifest(line: bytes) -> Manifest:
     try:
         manifest = msgspec.json.decode(line, type=Manifest)
     except msgspec.DecodeError as error:
-        raise InputError(f"line 1 is not an evidence manifest of version 1 or 2: {error}") from None
+        raise InputError(f"line 1 is not an evidence manifest of version 1 to 3: {error}") from None
     if line != _encode(manifest) + b"\n":
         raise InputError("line 1 has an unknown or repeated field, or was reformatted")
     start, end = manifest.from_frame, manifest.to_frame
@@ -254,6 +259,7 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
     section_hashes: dict[int, str] = {}
     unsigned_frames: list[range] = []
     single_receiver_counts: Counter[int] = Counter()
+    limits_db: set[float | None] = set()
 
     def audit_entries() -> Iterator[Entry]:
         numbered_lines = enumerate(unread_lines, 2)
@@ -270,6 +276,8 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
                 for item in (entry.record, *entry.record.recovered):
                     if manifest.from_frame <= item.frame < manifest.to_frame:
                         single_receiver_counts.update(list_single_receiver_channels(item))
+                        if item.status is Status.OK:
+                            limits_db.add(item.detection_limit_db)
             section_hashes[section.to_frame - 1] = entry.hash.hex()
             audit.add_checkpoint(section.checkpoint)
             unsigned_frames.extend(audit.list_unsigned_frames(section.to_frame))
@@ -291,8 +299,16 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
         raise InputError("data follows the summary line")
     summary = msgspec.json.decode(line, type=Summary)
     signed_by = _identify_gateway(authority, manifest, summary) if authority else None
+    known_db = [limit_db for limit_db in limits_db if limit_db is not None]
+    worst_db = None if None in limits_db else max(known_db, default=None)
     return Bundle(
-        manifest, summary, section_hashes, signed_by, unsigned_frames, single_receiver_counts
+        manifest,
+        summary,
+        section_hashes,
+        signed_by,
+        unsigned_frames,
+        single_receiver_counts,
+        worst_db,
     )
 
 

@@ -39,7 +39,7 @@ class _Annotation(msgspec.Struct, omit_defaults=True, gc=False):
     single_receiver: bool = msgspec.field(name="spectrum_watch:single_receiver", default=False)
 
 
-def encode_header(band: Band, frames: range) -> bytes:
+def encode_header(band: Band, frames: range, detection_limit_db: float | None) -> bytes:
     """Return the file up to its first annotation. Sample 0 is the start of `frames`."""
     metadata = {
         "global": {
@@ -52,6 +52,7 @@ def encode_header(band: Band, frames: range) -> bytes:
             "spectrum_watch:band": band,
             "spectrum_watch:from_frame": frames.start,
             "spectrum_watch:to_frame": frames.stop,
+            "spectrum_watch:detection_limit_db": detection_limit_db,
         },
         "captures": [
             {

@@ -18,7 +18,7 @@ from spectrum_watch.api import ExportFormat
 from spectrum_watch.formats import maps_csv, sigmf
 from spectrum_watch.formats.emissions import Emission
 from spectrum_watch.gateway.errors import UnavailableError
-from spectrum_watch.gateway.history import recovered
+from spectrum_watch.gateway.history import counts, recovered
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.emissions import EmissionSearch
@@ -139,12 +139,18 @@ def generate_maps_part(
         yield from maps_csv.generate_rows(band, saved)
 
 
+def _encode_sigmf_header(reader: LogReader, frames: range) -> bytes:
+    with open_snapshot(reader, frames.stop) as database:
+        code = counts.sum_channels(reader, database, frames).item(counts.WORST_LIMIT)
+    return sigmf.encode_header(reader.configuration.band, frames, counts.decode_limit(code))
+
+
 def generate_sigmf_part(
     reader: LogReader, frames: range, part: range
 ) -> Iterator[bytes | PartBoundary]:
     band, is_first = reader.configuration.band, part.start == frames.start
     # The space keeps the download of an idle band from timing out.
-    yield sigmf.encode_header(band, frames) if is_first else b" "
+    yield _encode_sigmf_header(reader, frames) if is_first else b" "
     with open_snapshot(reader, part.stop) as database:
         search, maps = EmissionSearch(reader, database), []
         earlier = search.list_open(get_block_start(part.start))

@@ -21,7 +21,7 @@ ACTIVITY_EMISSION_COUNT = 20
 DETECTION_RULE = (
     "A channel is occupied in a frame if the frame's live or recovered map lists it. Frames "
     "without a map, maps with an uncovered region, and the unlisted channels of saturated maps "
-    "are unobserved and leave the ratio."
+    "are unobserved and leave the ratio. An emitter below the detection limit can be unlisted."
 )
 
 

@@ -1,0 +1,170 @@
+"""Learns each receiver's quiet level, and tells whether a frame's residual is far above those.
+
+Very many channels of similar power look like noise to every test of the scores. They show only in
+the residual level. Receivers differ in unit, so each is compared with its own quiet level, and the
+median contributor decides. See journal/decisions/fusion/quiet-level.md.
+
+A quiet level never rises: a signal that lasts cannot be told from a higher gain. It is replaced if
+its receiver's matrix or calibration changes, and it falls only when most of the fleet's fall.
+"""
+
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.recovery.query import LEVEL_CODES_PER_DB
+from spectrum_watch.recovery.receiver_levels import ReceiverLevels
+
+MAX_EXCESS_DB = 10
+"""A frame is `saturated` if more than half of the contributors exceed their levels by this much."""
+SAMPLE_COUNT = 9
+"""Levels are learned from each receiver's median over this many frames."""
+SAMPLE_STRIDE = 7
+"""In frames, once the fleet has quiet levels."""
+_MIN_FALL_DB = 1
+_MAX_FALL_RATIO = 2
+"""A receiver's level falls at most this many times as far as the fleet's."""
+_MIN_KNOWN_FRACTION = 1 / 4
+"""Of the contributors. Fewer with a quiet level do not represent the fleet."""
+
+_ID_COUNT = 2**16
+_UNKNOWN = -1
+_CODE_BITS = 20
+_STORED_STEP = 4
+_ROW_TYPE = np.dtype([("id", "<u2"), ("front_end", "<u2"), ("level", "<i2")])
+
+
+class _Table(msgspec.Struct, array_like=True):
+    fixed_level_db: float | None
+    rows: bytes
+    """Of `_ROW_TYPE`, with levels in steps of `_STORED_STEP` codes."""
+
+
+class QuietLevels:
+    def __init__(self) -> None:
+        self.level_db: float | None = None
+        """The fleet's: the operator's setting, or else the median receiver's."""
+        self.is_fixed = False
+        self.has_changed = False
+        """Since the last call of `encode`."""
+        self._front_ends = np.full(_ID_COUNT, _UNKNOWN, np.int32)
+        self._codes = np.zeros(_ID_COUNT, np.int32)
+        self._samples: list[ReceiverLevels] = []
+        self._skip_count = 0
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        table, result = msgspec.msgpack.decode(data, type=_Table), cls()
+        rows = np.frombuffer(table.rows, _ROW_TYPE)
+        result.level_db, result.is_fixed = table.fixed_level_db, table.fixed_level_db is not None
+        result._front_ends[rows["id"]] = rows["front_end"]
+        result._store_codes(rows["id"], rows["level"].astype(np.int32) * _STORED_STEP)
+        result.has_changed = False
+        return result
+
+    def encode(self) -> bytes:
+        self.has_changed, ids = False, self._list_ids()
+        rows = np.empty(len(ids), _ROW_TYPE)
+        rows["id"], rows["front_end"] = ids, self._front_ends[ids]
+        rows["level"] = self._codes[ids] // _STORED_STEP
+        fixed_level_db = self.level_db if self.is_fixed else None
+        return msgspec.msgpack.encode(_Table(fixed_level_db, rows.tobytes()))
+
+    def retain_receivers(self, roster: int) -> None:
+        """Forget the receivers outside the bitmap `roster`."""
+        if ids := [number for number in self._list_ids().tolist() if not roster >> number & 1]:
+            self._front_ends[ids] = _UNKNOWN
+            self._note_change()
+
+    def fix_level(self, level_db: float) -> None:
+        """Shift all levels so that their median is `level_db`, and stop lowering them."""
+        self.level_db, self.is_fixed, self.has_changed = level_db, True, True
+        if len(ids := self._list_ids()):
+            shift = round(level_db * LEVEL_CODES_PER_DB) - _find_median(self._codes[ids])
+            self._store_codes(ids, self._codes[ids] + shift)
+
+    def is_exceeded(self, levels: ReceiverLevels) -> bool:
+        excess = self._measure_excess(levels)
+        return excess is not None and excess >= MAX_EXCESS_DB * LEVEL_CODES_PER_DB
+
+    def learn_frame(self, levels: ReceiverLevels) -> None:
+        """Add the next live frame whose scores show no crowding."""
+        if self._skip_count:
+            self._skip_count -= 1
+            return
+        self._samples.append(levels)
+        if len(self._samples) == SAMPLE_COUNT:
+            self._update_levels(_compute_medians(self._samples))
+            self._samples = []
+        if _represents_fleet(self._find_known(levels)):
+            self._skip_count = SAMPLE_STRIDE - 1
+
+    def _update_levels(self, medians: ReceiverLevels) -> None:
+        ids, is_known = medians.ids, self._find_known(medians)
+        excess = self._measure_excess(medians) or 0
+        if excess <= -_MIN_FALL_DB * LEVEL_CODES_PER_DB and not self.is_fixed:
+            previous = self._codes[ids[is_known]]
+            lowered = medians.codes[is_known].clip(previous + _MAX_FALL_RATIO * excess, previous)
+            self._store_codes(ids[is_known], lowered)
+            excess = 0
+        if not is_known.all():  # A new receiver hears what raises the others.
+            self._front_ends[ids] = medians.front_ends
+            self._store_codes(ids[~is_known], medians.codes[~is_known] - excess)
+
+    def _measure_excess(self, levels: ReceiverLevels) -> int | None:
+        """Return the median contributor's code minus its quiet level's, if that is known."""
+        is_known, codes = self._find_known(levels), levels.codes
+        if _represents_fleet(is_known):
+            codes = codes[is_known]
+            excesses = codes - self._codes.take(levels.ids[is_known])
+        elif self.is_fixed and self.level_db is not None and len(codes):
+            excesses = codes - round(self.level_db * LEVEL_CODES_PER_DB)
+        else:
+            return None
+        # An exact fit leaves nothing unexplained. Its level follows the listed channels' power.
+        return _find_median(np.where(codes & 1, np.minimum(excesses, 0), excesses))
+
+    def _find_known(self, levels: ReceiverLevels) -> NDArray[np.bool_]:
+        return np.asarray(self._front_ends.take(levels.ids) == levels.front_ends)
+
+    def _list_ids(self) -> NDArray[np.intp]:
+        return np.flatnonzero(self._front_ends != _UNKNOWN)
+
+    def _store_codes(self, ids: NDArray[np.integer], codes: NDArray[np.integer]) -> None:
+        self._codes[ids] = (codes // _STORED_STEP).clip(-(2**15), 2**15 - 1) * _STORED_STEP
+        self._note_change()
+
+    def _note_change(self) -> None:
+        self.has_changed = True
+        if not self.is_fixed:
+            codes = self._codes[self._list_ids()]
+            self.level_db = (
+                round(_find_median(codes) / LEVEL_CODES_PER_DB, 1) if len(codes) else None
+            )
+
+
+def _represents_fleet(is_known: NDArray[np.bool_]) -> bool:
+    return int(np.count_nonzero(is_known)) >= max(_MIN_KNOWN_FRACTION * len(is_known), 1)
+
+
+def _find_median(values: NDArray[np.integer]) -> int:
+    """Return the lower median, which more than half of the `values` reach."""
+    return int(np.sort(values)[(len(values) - 1) // 2])
+
+
+def _compute_medians(samples: list[ReceiverLevels]) -> ReceiverLevels:
+    """Return the median level of each front end that is in most of the `samples`."""
+    ids, front_ends, codes = (
+        np.concatenate(field, dtype=np.int64) for field in zip(*samples, strict=True)
+    )
+    offset = 1 << _CODE_BITS - 1
+    keys = np.sort((ids << 16 | front_ends) << _CODE_BITS | codes + offset)
+    groups, starts, counts = np.unique(keys >> _CODE_BITS, return_index=True, return_counts=True)
+    is_frequent = 2 * counts > len(samples)
+    groups, medians = groups[is_frequent], keys[(starts + counts // 2)[is_frequent]]
+    codes = medians % (1 << _CODE_BITS) - offset
+    return ReceiverLevels(
+        (groups >> 16).astype(np.uint16), groups.astype(np.uint16), codes.astype(np.int32)
+    )
