@@ -51,7 +51,7 @@ def test_reports_state_the_worst_limit_of_any_interval(mock):
         for interval in intervals:
             start, stop = (FIRST_FRAME + offset for offset in interval)
             query = {"from_frame": start, "to_frame": stop}
-            report = get_when_available(client, "/v1/occupancy", **query).json()
+            report = get_when_available(client, "/v1/occupancy", **query)
             assert report["observation"]["detection_limit_db"] == find_worst_limit(
                 mock, start, stop
             )

@@ -71,6 +71,7 @@ from spectrum_watch.api.operations import (
     LatencyReport,
     MeasurementFate,
     MeasurementSpan,
+    QuietLevelChange,
     ReceiverHistory,
     ReceiverReport,
     ReceiverState,

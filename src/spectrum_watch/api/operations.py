@@ -9,6 +9,7 @@ from spectrum_watch.api.selection import Interval
 from spectrum_watch.api.sites import SiteChangeSummary
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.protocol.control import LevelDb
 from spectrum_watch.protocol.records import FrameRanges
 
 ReceiverState = Literal["contributing", "unknown", "retired"] | ExclusionReason
@@ -52,6 +53,8 @@ class ClusterStatus(Struct, kw_only=True):
     `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
     `often_late_receivers` missed at least a tenth of the recent maps, and `slow_aggregators` have
     lost their receivers to their backups.
+    `detection_limit_db` is the latest map's. `quiet_level_db` is the active coordinator's, or null
+    until it is learned; `is_quiet_level_fixed` if an operator has set it.
     `versions` has the ids of the connected nodes, by package version and role.
     """
 
@@ -63,6 +66,9 @@ class ClusterStatus(Struct, kw_only=True):
     last_saved_frame: int | None
     last_saved_time: str | None
     last_map_status: MapStatus | None
+    detection_limit_db: float | None = None
+    quiet_level_db: float | None = None
+    is_quiet_level_fixed: bool = False
     last_indexed_frame: int | None
     awaiting_recovery: FrameRanges
     awaiting_recovery_count: int
@@ -163,11 +169,18 @@ class RosterChange(Struct, forbid_unknown_fields=True):
     reason: Annotated[str, Meta(max_length=1000)] = ""
 
 
+class QuietLevelChange(Struct, forbid_unknown_fields=True):
+    """`level_db` has the unit of `detection_limit_db`. Null has the level learned again."""
+
+    level_db: LevelDb | None
+    reason: Annotated[str, Meta(max_length=1000)] = ""
+
+
 class SavedChange(Struct):
     """An administrative change that the log carries at `frame`.
 
-    One of `roster_change`, `licence_count` and `site_change` is set. `author` is the name of the
-    admin token.
+    One of `roster_change`, `licence_count`, `site_change` and `quiet_level_change` is set. `author`
+    is the name of the admin token.
     """
 
     frame: int
@@ -176,6 +189,7 @@ class SavedChange(Struct):
     licence_count: int | None = None
     author: str = ""
     site_change: SiteChangeSummary | None = None
+    quiet_level_change: QuietLevelChange | None = None
 
 
 class RegionAssignment(Struct):

@@ -123,7 +123,7 @@ def show_receiver(
 @roster.command("log")
 @inject_subscriber()
 def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
-    """List the latest roster, licence and site changes."""
+    """List the latest changes of the roster, licences, sites and quiet level."""
     report = subscriber.get_object("/v1/changes", ChangeList, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
         print_json(report)
@@ -150,6 +150,10 @@ def _describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
         description, reason = f"{item.action} {format_ids(item.receiver_ids)}", item.reason
     elif sites := change.site_change:
         description, reason = f"set sites {tables.format_ranges(sites.receiver_ids)}", sites.reason
+    elif quiet := change.quiet_level_change:
+        description, reason = f"set quiet level {tables.format_level(quiet.level_db)}", quiet.reason
+        if quiet.level_db is None:
+            description = "learn quiet level"
     else:
         description, reason = f"load {change.licence_count:,} licences", ""
     return change.time, change.frame, description, change.author, reason

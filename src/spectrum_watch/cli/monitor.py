@@ -10,7 +10,7 @@ from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import follow_stream, inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
-from spectrum_watch.cli.tables import format_ids, format_ranges
+from spectrum_watch.cli.tables import format_ids, format_level, format_ranges
 from spectrum_watch.client.subscriber import Subscriber
 
 
@@ -57,6 +57,12 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
         rows["Latest map"] = (
             f"frame {report.last_saved_frame}, {report.last_saved_time}, {report.last_map_status}, "
             f"{report.contributor_count} contributors"
+        )
+    rows["Detection limit"] = format_level(report.detection_limit_db)
+    rows["Quiet level"] = format_level(report.quiet_level_db)
+    if report.quiet_level_db is not None:
+        rows["Quiet level"] += (
+            ", set by an operator" if report.is_quiet_level_fixed else ", learned"
         )
     rows["Awaiting recovery"] = f"{report.awaiting_recovery_count:,} frames"
     rows["Receivers"] = (

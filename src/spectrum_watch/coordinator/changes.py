@@ -137,11 +137,13 @@ class ChangeSchedule:
         """Return the first frame after `frame` that must start a record, or `FRAME_LIMIT`."""
         return next((item.frame for item in self._unsaved if item.frame > frame), FRAME_LIMIT)
 
+    def list_changes(self, frame: int) -> list[Change]:
+        return [item.change for item in self._unsaved if item.frame == frame]
+
     def annotate_record(self, record: MapRecord) -> MapRecord:
         """Return `record` with the attachments of the changes at its first frame."""
         assert record.end_frame <= self.get_next_change_frame(record.frame)
-        changes = [item.change for item in self._unsaved if item.frame == record.frame]
-        if not changes:
+        if not (changes := self.list_changes(record.frame)):
             return record
         return replace(record, attachments=tuple(change.attachment for change in changes))
 

@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -168,10 +169,11 @@ class Follower(StateMachine):
         ids: tuple[int, ...],
         now: float,
         client: ChangeRequest | None = None,
+        **fields: Any,
     ) -> int:
-        """Without a `client`, the change must commute with all others."""
+        """Without a `client`, the change must commute with all others. `fields` are its own."""
         request_id = next(self._request_ids)
-        change = Change(request_id, attachment, self.saved_end_frame, action, ids)
+        change = Change(request_id, attachment, self.saved_end_frame, action, ids, **fields)
         request = _Request(change, now + self._change_timeout_s)
         if client is not None:
             request.is_abandoned = client.is_abandoned

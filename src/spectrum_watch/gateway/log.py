@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
+from typing import Any
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
@@ -139,6 +140,7 @@ class MapLog:
         client: ChangeRequest | None = None,
         action: RosterAction | None = None,
         ids: tuple[int, ...] = (),
+        **fields: Any,
     ) -> int:
         """Save an administrative change in the log, and return the frame that carries it."""
         if client is not None and client.id:
@@ -146,7 +148,9 @@ class MapLog:
             if is_saved:
                 return frame
             client = client._replace(from_frame=frame)
-        request_id = self.follower.request_change(attachment, action, ids, time.monotonic(), client)
+        request_id = self.follower.request_change(
+            attachment, action, ids, time.monotonic(), client, **fields
+        )
         result = await self._wait_for_result(request_id)
         assert isinstance(result, ChangeResult)
         if result.frame is None:

@@ -126,7 +126,7 @@ def _list_node_problems(
     if record is not None and record.status is Status.SATURATED:
         problems.append(
             f"the band is saturated: more than the {len(record.channels)} listed channels are "
-            "occupied, so no channel is known to be idle"
+            "occupied, or the noise is far above the quiet level, so no channel is known to be idle"
         )
     problems += [
         f"coordinator-{item.id} is unreachable"

@@ -1,7 +1,7 @@
 """Messages between gateways and coordinators: fleet status and administrative changes."""
 
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
@@ -14,6 +14,8 @@ MAX_ATTACHMENT_BYTES = 1 << 20
 MAX_CHANGES_PER_FRAME = 8
 
 ReceiverId = Annotated[int, Meta(ge=0, lt=MAX_RECEIVER_COUNT)]
+LevelDb = Annotated[float, Meta(ge=-2000, le=2000)]
+QuietLevelSetting = LevelDb | Literal["learn"]
 
 
 def count_changes_per_frame(band: Band) -> int:
@@ -45,6 +47,7 @@ class Change(Message, frozen=True, tag=50):
     """Equal in every gateway's copy of a client's request. Empty if no other gateway has one."""
     ticket: tuple[int, ...] | None = None
     """From the latest `ChangeTicket`, or empty to ask for one. None if order is irrelevant."""
+    quiet_level: QuietLevelSetting | None = None
 
 
 class ChangeTicket(Message, frozen=True, tag=53):
@@ -98,6 +101,8 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """Why this coordinator or its aggregators have no link to a node, or other node lists."""
     fleet_counters: dict[str, ProcessCounters] = field(default_factory=dict)
     """Of the connected aggregators and receivers, by node name, unless a receiver never had any."""
+    quiet_level_db: float | None = None
+    is_quiet_level_fixed: bool = False
 
 
 GatewayToCoordinator = Change
