@@ -114,6 +114,16 @@ def test_roster_change_is_logged_without_control_codes(run, mock):
     assert last_line.endswith("quarantine 3-5,9  note   [red]spur [2J")
 
 
+@pytest.mark.parametrize("options", [[], ["--max-frames", 1199]])
+def test_discard_shows_its_frame_count_and_needs_it_confirmed(run, mock, options):
+    change_count = len(mock.coordinator.changes)
+    with pytest.raises(InputError, match=r"up to 1,200 frames .* confirm with --max-frames 1200"):
+        run("roster", "discard", 7, *options)
+    assert len(mock.coordinator.changes) == change_count
+    assert "discard 7" in run("roster", "discard", 7, "--max-frames", 1200)
+    assert "discard 7" in run("roster", "log").splitlines()[-1]
+
+
 def test_licences_and_resumed_alerts(run, mock, tmp_path):
     path = tmp_path / "licences.csv"
     path.write_text("id;holder;low (MHz);high (MHz)\nL1;[b]Müller;105,2;105,4\n", "utf-8")

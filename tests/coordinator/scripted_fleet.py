@@ -203,8 +203,7 @@ class ScriptedCluster:
         return self.observer.saved_times[record.frame] - self.band.get_start_time(record.frame + 1)
 
     def change_roster(self, action, *numbers):
-        self.observer.send(
-            COORDINATOR, Change(len(self.observer.results), b"why", FRAME_LIMIT, action, numbers)
-        )
+        change = Change(len(self.observer.results), b"why", FRAME_LIMIT, action, numbers)
+        self.observer.send(COORDINATOR, replace(change, max_frame_count=FRAME_LIMIT))
         self.run_for(0.5)
         return self.observer.results[-1]

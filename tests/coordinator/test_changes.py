@@ -62,6 +62,19 @@ def test_refused_change_stays_refused(schedule):
         assert result.error == "receiver 7 is not in the roster"
 
 
+@pytest.mark.parametrize(("max_frame_count", "count"), [(None, 30), (29, 30), (30, None)])
+def test_discard_needs_the_count_of_the_frames_that_it_may_close(schedule, max_frame_count, count):
+    counts = [(1 << 7, 10), (1 << 8, 500), (0b11 << 7, 20)]
+    discard = replace(create_change(2, RosterAction.DISCARD), max_frame_count=max_frame_count)
+    schedule.accept(GATEWAY, create_change(1, RosterAction.RETIRE), FRAME)
+    schedule.accept(GATEWAY, discard, FRAME, counts[:1])
+    assert schedule.confirm_changes(FRAME + 2) == [(GATEWAY, ChangeResult(1, FRAME))]
+    schedule.accept(GATEWAY, discard, FRAME + 2, counts)
+    ((_, result),) = schedule.confirm_changes(FRAME + 3)
+    assert result.affected_frame_count == count
+    assert schedule.get_roster(FRAME_LIMIT).discarded == (count is None) << 7
+
+
 def request_ticket(schedule, change):
     schedule.accept(GATEWAY, replace(change, ticket=()), FRAME)
     ((_, reply),) = schedule.confirm_changes(FRAME)

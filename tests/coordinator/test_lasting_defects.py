@@ -195,7 +195,7 @@ def test_standby_judges_the_fleet_by_the_saved_roster(cluster):
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
-@pytest.mark.parametrize("action", RosterAction)
+@pytest.mark.parametrize("action", sorted({*RosterAction} - {RosterAction.DISCARD}))
 def test_frame_is_recovered_under_its_own_roster(cluster, action, has_failover):
     changed, contributors, excluded = range(16, RECEIVER_COUNT), ((8, 19),), {}
     if action is RosterAction.ADD:
@@ -233,15 +233,12 @@ def test_frames_that_need_a_destroyed_receiver_can_be_closed(cluster):
     cluster.change_roster(RosterAction.RETIRE, 19)
     cluster.set_connected(range(19))
     assert cluster.run_for(5)[-1].unrecovered
-    assert "19 is not in the roster" in cluster.change_roster(RosterAction.QUARANTINE, 0, 19).error
-    assert cluster.change_roster(RosterAction.QUARANTINE, 19).error is None
+    assert "0 is in the roster" in cluster.change_roster(RosterAction.DISCARD, 0, 19).error
+    assert cluster.change_roster(RosterAction.DISCARD, 19).error is None
     assert not cluster.run_for(5)[-1].unrecovered
     assert cluster.closed_end_frames[0] > frames[-1]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/scheduling/destroyed-receiver-keeps-frames-open.md"
-)
 def test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk(cluster):
     cluster.get_outcome = lambda number, _: Outcome.SKIPPED if number < 8 else Outcome.STORED
     frames = run_outage(cluster, 1.5)

@@ -23,7 +23,13 @@ from spectrum_watch.configuration import (
     Role,
 )
 from spectrum_watch.gateway.history.changes import decode_attachment
-from spectrum_watch.protocol.control import Change, ChangeResult, CoordinatorStatus, ProcessCounters
+from spectrum_watch.protocol.control import (
+    Change,
+    ChangeResult,
+    CoordinatorStatus,
+    ProcessCounters,
+    RosterAction,
+)
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
     EndQuery,
@@ -43,6 +49,7 @@ from spectrum_watch.protocol.records import (
 )
 from spectrum_watch.transport.server import Server
 
+DISCARDED_FRAME_COUNT = 1200
 FIRST_FRAME = 179_938_080_017
 RECEIVER_COUNT = 40
 BAND = Band(start_hz=100e6, width_hz=64e6, channel_count=64, projection_count=16)
@@ -166,6 +173,10 @@ class MockPeer(StateMachine):
                 not self.saves_sites and decode_attachment(message.attachment).site_seed
             ):
                 self.send(peer, ChangeResult(message.request_id, 0))
+            case Change(action=RosterAction.DISCARD) if (
+                message.max_frame_count or 0
+            ) < DISCARDED_FRAME_COUNT:
+                self.send(peer, ChangeResult(message.request_id, None, "no", DISCARDED_FRAME_COUNT))
             case Change():
                 self.changes.append(message)
                 record = self.log.append(attachments=[message.attachment])

@@ -8,7 +8,7 @@ from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Read, Segment, Subscribe
-from spectrum_watch.protocol.records import MapRecord, Status, decode_record
+from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord, Status, decode_record
 from tests.simulator.world import UNIX_OFFSET_S
 
 
@@ -86,7 +86,14 @@ class LogReader(StateMachine):
     def submit_change(self, coordinators):
         action = self._random.choice(list(RosterAction))
         receiver_ids = (self._random.randrange(self._receiver_count),)
-        change = Change(self._end_frame, b"change", self._end_frame, action, receiver_ids)
+        change = Change(
+            self._end_frame,
+            b"change",
+            self._end_frame,
+            action,
+            receiver_ids,
+            max_frame_count=FRAME_LIMIT,
+        )
         self.outbox += [(coordinator, change) for coordinator in coordinators]
 
     def handle_connect(self, peer, now):

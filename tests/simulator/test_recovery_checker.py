@@ -15,6 +15,7 @@ from tests.simulator.world import ViolationError
 
 OPEN = {"unrecovered": ((0, 1),)}
 QUARANTINE = {"retired_quarantined": ((4, 4),)}
+DISCARD = {"discarded": ((4, 4),)}
 
 
 def check_log(monkeypatch, *later_fields):
@@ -37,6 +38,9 @@ def check_log(monkeypatch, *later_fields):
     [
         pytest.param([OPEN | QUARANTINE, OPEN], id="added_again_while_open"),
         pytest.param([{}, QUARANTINE], id="closed_before_the_quarantine"),
+        pytest.param([OPEN | QUARANTINE, QUARANTINE], id="closed_during_the_quarantine"),
+        pytest.param([OPEN | DISCARD, OPEN], id="added_again_after_a_discard"),
+        pytest.param([{}, DISCARD], id="closed_before_the_discard"),
     ],
 )
 def test_frame_is_due_despite_a_quarantine(monkeypatch, later_fields):
@@ -44,8 +48,8 @@ def test_frame_is_due_despite_a_quarantine(monkeypatch, later_fields):
         check_log(monkeypatch, *later_fields)
 
 
-def test_frame_that_closed_during_the_quarantine_is_not_due(monkeypatch):
-    check_log(monkeypatch, OPEN | QUARANTINE, QUARANTINE, {})
+def test_frame_that_closed_after_a_discard_is_not_due(monkeypatch):
+    check_log(monkeypatch, OPEN | DISCARD, DISCARD, {})
 
 
 def test_receiver_contributes_only_after_its_quarantine_has_ended(monkeypatch):

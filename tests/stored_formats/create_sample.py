@@ -81,8 +81,8 @@ def record_history(cluster, subscriber, radios, target):
     frame = dropout_frames.stop + FRAME_COUNT
     send_frames(radios, range(dropout_frames.stop, frame))
     assert [process.wait() for process in changes] == [0, 0]
-    for action in ("retire", "quarantine"):
-        arguments = "roster", action, ABSENT_RECEIVER_ID, "-C", directory
+    for action, *options in ["retire"], ["discard", "--max-frames", 10_000]:
+        arguments = "roster", action, ABSENT_RECEIVER_ID, *options, "-C", directory
         frame = send_during_command(radios, frame, *arguments)
     frames = range(dropout_frames.stop, frame + RESENT_FRAME_COUNT)
     send_frames(radios, range(frame, frames.stop))

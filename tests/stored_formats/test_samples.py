@@ -94,7 +94,7 @@ def test_records_keep_the_state_of_recovery(cluster, expected):
     assert {item.unrecovered_page for item in records} == {(), dropouts[31:]}
     # The record that closes the last open frame has no `closed`.
     assert {bounds for item in records for bounds in item.closed} >= set(dropouts[:31])
-    assert records[-1].retired_quarantined == ((8, 8),)
+    assert records[-1].discarded == ((8, 8),)
 
 
 def test_backup(cluster, expected):

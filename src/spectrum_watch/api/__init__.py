@@ -66,6 +66,7 @@ from spectrum_watch.api.operations import (
     ChangeList,
     ClusterStatus,
     CoordinatorReport,
+    DiscardRefusal,
     Fleet,
     HolderReport,
     LatencyReport,

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from spectrum_watch.api.maps import ExclusionReason, MapStatus
 from spectrum_watch.api.selection import Interval
@@ -10,11 +10,11 @@ from spectrum_watch.api.sites import SiteChangeSummary
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.control import LevelDb
-from spectrum_watch.protocol.records import FrameRanges
+from spectrum_watch.protocol.records import FRAME_LIMIT, FrameRanges
 
 ReceiverState = Literal["contributing", "unknown", "retired"] | ExclusionReason
 MeasurementFate = Literal["used", "frame_insufficient", "not_on_roster"] | ExclusionReason
-RosterActionName = Literal["add", "retire", "quarantine", "release"]
+RosterActionName = Literal["add", "retire", "quarantine", "release", "discard"]
 
 
 class HolderReport(Struct):
@@ -162,11 +162,25 @@ class ReceiverHistory(Struct):
 
 
 class RosterChange(Struct, forbid_unknown_fields=True):
+    """`max_frame_count` is for `discard`, which is refused without it or if it could close more."""
+
     action: RosterActionName
     receiver_ids: Annotated[
         list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=MAX_RECEIVER_COUNT)
     ]
     reason: Annotated[str, Meta(max_length=1000)] = ""
+    max_frame_count: Annotated[int, Meta(ge=0, le=FRAME_LIMIT)] | UnsetType = UNSET
+
+
+class DiscardRefusal(Struct):
+    """The body of status 409 for a `discard` whose `max_frame_count` is absent or too low.
+
+    `frame_count` frames await recovery and have any of the receivers in their rosters. The change
+    would close those of them that have no quorum of other receivers.
+    """
+
+    detail: str
+    frame_count: int
 
 
 class QuietLevelChange(Struct, forbid_unknown_fields=True):

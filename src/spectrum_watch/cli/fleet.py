@@ -1,10 +1,10 @@
 """Operators' commands: `fleet`, `receiver` and `roster`."""
 
 import re
+import sys
 from collections import defaultdict
-from typing import Annotated, get_args
+from typing import Annotated
 
-import msgspec
 import typer
 
 from spectrum_watch.api import (
@@ -20,22 +20,23 @@ from spectrum_watch.cli import parsing, queries, tables
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, FromOption, ToOption, inject_subscriber
 from spectrum_watch.cli.tables import format_ids, print_table
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.client.subscriber import Subscriber, UnconfirmedDiscardError
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.errors import InputError
 
 LATE_ROW_COUNT = 20
 
-_ACTION_HELP = {
+_ACTION_HELP: dict[RosterActionName, str] = {
     "add": "Put configured receivers on the roster.",
     "retire": "Take receivers off the roster, which lowers the count that a map needs.",
     "quarantine": (
         "Exclude receivers from maps. They stay on the roster. Retired ones are excluded from the "
-        "recovery of earlier frames, and frames that need them can then never get a map."
+        "recovery of earlier frames. Frames that need them stay open."
     ),
     "release": "End receivers' quarantine.",
 }
 
+IdsArgument = Annotated[list[str], typer.Argument(help="Such as 7 10-19.", show_default=False)]
 ReasonOption = Annotated[str, typer.Option(help="Saved in the log with the change.")]
 
 roster = typer.Typer(help="Change the roster while maps are published.", no_args_is_help=True)
@@ -170,16 +171,46 @@ def _create_roster_command(action: RosterActionName) -> queries.Command:
     @inject_subscriber("admin")
     def change_roster(
         subscriber: Subscriber,
-        ids: Annotated[list[str], typer.Argument(help="Such as 7 10-19.", show_default=False)],
+        ids: IdsArgument,
         reason: ReasonOption = "",
         as_json: JsonOption = False,
     ) -> None:
         request = RosterChange(action, parse_receiver_ids(ids), reason)
-        content = queries.send_json(subscriber, "POST", "/v1/roster", request)
-        print_change(msgspec.json.decode(content, type=SavedChange), as_json)
+        print_change(subscriber.change_roster(request), as_json)
 
     return change_roster
 
 
-for _action in get_args(RosterActionName):
-    roster.command(_action, help=_ACTION_HELP[_action])(_create_roster_command(_action))
+for _action, _help in _ACTION_HELP.items():
+    roster.command(_action, help=_help)(_create_roster_command(_action))
+
+
+@roster.command("discard")
+@inject_subscriber("admin")
+def discard_receivers(
+    subscriber: Subscriber,
+    ids: IdsArgument,
+    max_frames: Annotated[
+        int | None,
+        typer.Option(min=0, help="Do not ask, and refuse if more frames could close."),
+    ] = None,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Give up retired receivers' measurements. Frames that need them close for good."""
+    request = RosterChange("discard", parse_receiver_ids(ids), reason)
+    if max_frames is not None:
+        request.max_frame_count = max_frames
+    try:
+        change = subscriber.change_roster(request)
+    except UnconfirmedDiscardError as error:
+        warning = (
+            f"up to {error.frame_count:,} frames that await recovery would close for good "
+            f"without receivers {format_ids(request.receiver_ids)}"
+        )
+        if max_frames is not None or not sys.stdin.isatty():
+            raise InputError(f"{warning}; confirm with --max-frames {error.frame_count}") from None
+        typer.confirm(f"{warning.capitalize()}. Discard?", abort=True, err=True)
+        request.max_frame_count = error.frame_count
+        change = subscriber.change_roster(request)
+    print_change(change, as_json)

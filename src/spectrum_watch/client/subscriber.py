@@ -18,10 +18,12 @@ from spectrum_watch.api import (
     FROM_FRAME_HEADER,
     Alert,
     ClusterStatus,
+    DiscardRefusal,
     ErrorBody,
     Fleet,
     MapPage,
     OccupancyMap,
+    RosterChange,
     SavedChange,
     SiteChange,
     SiteEntry,
@@ -56,6 +58,14 @@ class RequestRefusedError(InputError):
     def __init__(self, message: str, body: bytes = b"") -> None:
         super().__init__(message)
         self.body = body
+
+
+class UnconfirmedDiscardError(InputError):
+    """Nothing was discarded. `frame_count` is the `max_frame_count` that confirms the change."""
+
+    def __init__(self, refusal: DiscardRefusal) -> None:
+        super().__init__(refusal.detail)
+        self.frame_count = refusal.frame_count
 
 
 class ChainChangedError(OSError):
@@ -119,9 +129,22 @@ class Subscriber:
 
     def change_sites(self, entries: Iterable[SiteEntry], reason: str = "") -> SavedChange:
         """Save the fields that `entries` set, once, and return when the log has them."""
-        content = msgspec.json.encode(SiteChange(list(entries), reason))
+        return self._save_change("/v1/sites", SiteChange(list(entries), reason))
+
+    def change_roster(self, change: RosterChange) -> SavedChange:
+        """Save `change` once. A `discard` may raise `UnconfirmedDiscardError`."""
+        try:
+            return self._save_change("/v1/roster", change)
+        except RequestRefusedError as error:
+            with suppress(msgspec.DecodeError):
+                refusal = msgspec.json.decode(error.body, type=DiscardRefusal)
+                raise UnconfirmedDiscardError(refusal) from None
+            raise
+
+    def _save_change(self, path: str, change: RosterChange | SiteChange) -> SavedChange:
+        content = msgspec.json.encode(change)
         response = self.open_response(
-            "POST", "/v1/sites", content=content, timeout_s=CHANGE_TIMEOUT_S, stream=False
+            "POST", path, content=content, timeout_s=CHANGE_TIMEOUT_S, stream=False
         )
         return msgspec.json.decode(response.content, type=SavedChange)
 

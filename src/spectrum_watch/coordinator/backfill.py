@@ -56,7 +56,7 @@ class Backfill:
         self.unrecovered_count = record.count_unrecovered_frames() if record else 0
         self._by_roster: defaultdict[Roster, FrameSet] = defaultdict(FrameSet)
         """Partitions `_unrecovered`, once `_scan` is complete."""
-        self._retired_quarantined = record.retired_quarantined if record else ()
+        self._distrusted = (record.retired_quarantined, record.discarded) if record else ((), ())
         self._scan = LogScan(holders, self._unrecovered.list_ranges())
         self._merged_frame: int | None = None
         """From this frame on, `_unrecovered` may have frames whose maps `_scan` has yet to find."""
@@ -98,13 +98,11 @@ class Backfill:
         """Whether the next record can list the unrecovered frames."""
         return not self._unlisted
 
-    @property
-    def members(self) -> int:
-        """The receivers that are, or may be, in the roster of an unrecovered frame."""
-        members = 0 if self._scan.is_complete else -1
-        for roster in self._by_roster:
-            members |= roster.members
-        return members
+    def list_frame_counts(self) -> list[tuple[int, int]]:
+        """Pair the receivers that are, or may be, enabled in unrecovered frames with a count."""
+        if not self._scan.is_complete:
+            return [(-1, self._unrecovered.count_frames())]
+        return [(roster.enabled, item.count_frames()) for roster, item in self._by_roster.items()]
 
     def create_read(self, connected: Container[NodeId], now: float) -> tuple[NodeId, Read] | None:
         return self._scan.create_read(connected, now)
@@ -131,8 +129,7 @@ class Backfill:
     def get_roster(self, frame: int) -> Roster:
         """Return the roster at an unrecovered `frame`, with retired receivers' quarantines."""
         roster = next(roster for roster, frames in self._by_roster.items() if frame in frames)
-        quarantined = roster.quarantined | convert_to_bitmap(self._retired_quarantined)
-        return Roster(roster.members, quarantined & roster.members)
+        return roster.exclude_retired(*map(convert_to_bitmap, self._distrusted))
 
     def start_pass(self, saved_end_frame: int, now: float) -> None:
         """Queue the unblocked ranges and a few others, if the last pass is over. No job is open."""
@@ -180,8 +177,8 @@ class Backfill:
         self, record: MapRecord, is_recoverable: bool, recovery_jobs: Sequence[Job] = ()
     ) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
-        if record.retired_quarantined != self._retired_quarantined:
-            self._retired_quarantined = record.retired_quarantined
+        if (distrusted := (record.retired_quarantined, record.discarded)) != self._distrusted:
+            self._distrusted = distrusted
             self._maps, self._closing = [], FrameSet()  # The next pass uses the new rosters.
             self._blocked, self._unblocked = BlockedRanges(), self._unrecovered.copy()
         closed = self._closing.list_ranges(MAX_UNRECOVERED_RANGE_COUNT - 1)

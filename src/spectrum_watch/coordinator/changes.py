@@ -11,7 +11,9 @@ While an overtaken change fetches another ticket, new changes get none, so it ca
 
 from bisect import bisect_right
 from collections import deque
-from operator import itemgetter
+from collections.abc import Sequence
+from functools import reduce
+from operator import itemgetter, or_
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -24,6 +26,7 @@ from spectrum_watch.protocol.control import (
     Change,
     ChangeResult,
     ChangeTicket,
+    RosterAction,
     count_changes_per_frame,
 )
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
@@ -72,11 +75,16 @@ class ChangeSchedule:
         self._deferred_requests: dict[tuple[NodeId, int], None] = {}
 
     def accept(
-        self, gateway: NodeId, change: Change, earliest_frame: int, recovery_members: int = 0
+        self,
+        gateway: NodeId,
+        change: Change,
+        earliest_frame: int,
+        unrecovered_counts: Sequence[tuple[int, int]] = (),
     ) -> None:
         """Schedule `change` at `earliest_frame` or later. No such frame may be open yet.
 
         A change that cannot be scheduled now gets no reply, and the gateway repeats it.
+        `unrecovered_counts` pairs the enabled receivers of unrecovered frames with a frame count.
         """
         key = _get_key(gateway, change)
         if result := self._results.get(key):
@@ -86,12 +94,14 @@ class ChangeSchedule:
             change.checked_end_frame < self._known_start_frame
             or len(self._unsaved) >= MAX_UNSAVED_CHANGE_COUNT
             or any(_get_key(item.gateway, item.change) == key for item in self._unsaved)
+            or (change.action is RosterAction.DISCARD and self._has_unsaved_retirement())
             or not self._redeem_ticket(gateway, change, earliest_frame)
         ):
             return
         frame = max(earliest_frame, self._next_free_frame)
         if change.action is not None:
             receivers = convert_to_bitmap((number, number) for number in change.receiver_ids)
+            recovery_members = reduce(or_, (enabled for enabled, _ in unrecovered_counts), 0)
             try:
                 roster = self.get_roster(frame).apply_action(
                     change.action, receivers, self._band, recovery_members
@@ -99,10 +109,23 @@ class ChangeSchedule:
             except InputError as error:
                 self._add_result(gateway, change, None, str(error))
                 return
+            if change.action is RosterAction.DISCARD:
+                count = sum(count for enabled, count in unrecovered_counts if enabled & receivers)
+                if change.max_frame_count is None or count > change.max_frame_count:
+                    cause = (
+                        f"{count:,} frames that await recovery have these receivers in their "
+                        "rosters, and those without a quorum of others would close for good"
+                    )
+                    self._add_result(gateway, change, None, cause, count)
+                    return
             self._rosters.append((frame, roster))
         self._unsaved.append(_UnsavedChange(frame, gateway, change))
         change_count = sum(item.frame == frame for item in self._unsaved)
         self._next_free_frame = frame + (change_count >= count_changes_per_frame(self._band))
+
+    def _has_unsaved_retirement(self) -> bool:
+        """Until it is saved, further frames with those receivers can become unrecovered."""
+        return any(item.change.action is RosterAction.RETIRE for item in self._unsaved)
 
     def _redeem_ticket(self, gateway: NodeId, change: Change, frame: int) -> bool:
         """Return whether `change` may follow the accepted changes. If not, issue a new ticket."""
@@ -156,9 +179,14 @@ class ChangeSchedule:
         return replies
 
     def _add_result(
-        self, gateway: NodeId, change: Change, frame: int | None, error: str | None = None
+        self,
+        gateway: NodeId,
+        change: Change,
+        frame: int | None,
+        error: str | None = None,
+        affected_frame_count: int | None = None,
     ) -> None:
-        result = ChangeResult(change.request_id, frame, error)
+        result = ChangeResult(change.request_id, frame, error, affected_frame_count)
         self._replies.append((gateway, result))
         self._results[_get_key(gateway, change)] = result
         if len(self._results) > MAX_RESULT_COUNT:

@@ -145,7 +145,8 @@ class Job:
             Status.INSUFFICIENT,
             convert_to_ranges(answered),
             self._list_exclusions(answered, connected),
-            retired_quarantined=self.roster.retired_quarantined,
+            discarded=self.roster.discarded_ranges,
+            retired_quarantined=self.roster.retired_quarantined_ranges,
         )
 
     def create_map(self, occupancy: Occupancy, contributors: int, connected: int) -> MapRecord:
@@ -162,7 +163,8 @@ class Job:
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
             detection_limit_tenths_db=None if limit_db is None else round(10 * limit_db),
             iterations=len(self.exchanges),
-            retired_quarantined=self.roster.retired_quarantined,
+            discarded=self.roster.discarded_ranges,
+            retired_quarantined=self.roster.retired_quarantined_ranges,
         )
 
     def _list_exclusions(

@@ -256,7 +256,8 @@ class Coordinator(StateMachine):
         if self._scheduler and cluster_time is not None:  # Otherwise the gateway repeats it.
             next_frame = self._configuration.band.get_frame(cluster_time) + 1
             next_frame = max(self._scheduler.next_frame, next_frame)
-            self._changes.accept(gateway, change, next_frame, self._scheduler.backfill.members)
+            counts = self._scheduler.backfill.list_frame_counts()
+            self._changes.accept(gateway, change, next_frame, counts)
 
     def _report_status(self) -> None:
         routing = self._routing

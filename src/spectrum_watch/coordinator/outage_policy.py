@@ -22,7 +22,7 @@ class Shortfall(Enum):
 
 def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
     replies = job.replies
-    if not job.is_quorum(job.roster.enabled & ~replies.lacking & ~job.proven_duplicates):
+    if not job.is_quorum(job.roster.possible & ~replies.lacking & ~job.proven_duplicates):
         return Shortfall.PROVEN
     if job.is_range and job.is_quorum(replies.holding):
         return Shortfall.SPLIT
@@ -36,13 +36,14 @@ def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
 def find_awaited_receivers(job: Job, connected: int, sending: int) -> AwaitedReceivers | None:
     """Return the absent receivers, unless the others' answers could still decide `job`."""
     replies = job.replies
-    possible = job.roster.enabled & ~replies.lacking & ~job.proven_duplicates
+    possible = job.roster.possible & ~replies.lacking & ~job.proven_duplicates
     undecided = possible & ~replies.holding
     without_radio = undecided & connected & replies.outcomes[Outcome.WAITING] & ~sending
-    absent = undecided & ~connected | without_radio
+    disconnected = undecided & ~connected & job.roster.enabled
+    absent = disconnected | without_radio | job.roster.releasable
     if job.is_quorum(possible & ~absent) or not job.is_quorum(replies.holding | absent):
         return None
-    return AwaitedReceivers(undecided & ~connected, without_radio)
+    return AwaitedReceivers(disconnected, without_radio)
 
 
 def get_confirmed_end_frame(job: Job) -> int:

@@ -20,6 +20,11 @@ class Roster:
     members: int
     quarantined: int = 0
     """Those that are not `members` are excluded from the recovery of earlier frames."""
+    discarded: int = 0
+    """The retired ones of `quarantined` whose measurements an operator has given up."""
+    releasable: int = 0
+    """In an unrecovered frame's roster: the ones of `quarantined` that were enabled in that frame
+    and are not discarded. A release would let them contribute, so the frame awaits them."""
 
     @classmethod
     def from_configuration(cls, configuration: Configuration) -> Self:
@@ -29,16 +34,27 @@ class Roster:
 
     @classmethod
     def from_record(cls, record: MapRecord) -> Self:
-        retired = convert_to_bitmap(record.retired_quarantined)
-        return cls(record.get_roster(), record.get_excluded(Exclusion.QUARANTINED) | retired)
+        discarded = convert_to_bitmap(record.discarded)
+        retired = convert_to_bitmap(record.retired_quarantined) | discarded
+        quarantined = record.get_excluded(Exclusion.QUARANTINED) | retired
+        return cls(record.get_roster(), quarantined, discarded)
 
     @cached_property
-    def retired_quarantined(self) -> Ranges:
-        return convert_to_ranges(self.quarantined & ~self.members)
+    def retired_quarantined_ranges(self) -> Ranges:
+        return convert_to_ranges(self.quarantined & ~self.members & ~self.discarded)
+
+    @cached_property
+    def discarded_ranges(self) -> Ranges:
+        return convert_to_ranges(self.discarded)
 
     @cached_property
     def enabled(self) -> int:
         return self.members & ~self.quarantined
+
+    @cached_property
+    def possible(self) -> int:
+        """The members that can contribute, now or after a release."""
+        return self.enabled | self.releasable
 
     @cached_property
     def quorum(self) -> int:
@@ -47,29 +63,35 @@ class Roster:
     def has_quorum(self, receivers: int) -> bool:
         return (receivers & self.enabled).bit_count() >= self.quorum
 
+    def exclude_retired(self, retired_quarantined: int, discarded: int) -> "Roster":
+        """Return this roster of an unrecovered frame, under the present state of retired ids."""
+        quarantined = (self.quarantined | retired_quarantined | discarded) & self.members
+        return Roster(self.members, quarantined, releasable=retired_quarantined & self.enabled)
+
     def apply_action(
         self, action: RosterAction, receivers: int, band: Band, recovery_members: int = 0
     ) -> "Roster":
         """Return the changed roster, unless it could never produce a trustworthy map.
 
-        `recovery_members` are in the rosters of unrecovered frames. Retired ones among them can be
-        quarantined. That can close frames for good, so `receivers` must then have no member.
+        `recovery_members` are enabled in unrecovered frames. Retired ones among them can be
+        quarantined or discarded.
         """
-        listed, unlisted = receivers & self.members, receivers & ~self.members
-        unknown = unlisted if action in (RosterAction.QUARANTINE, RosterAction.RELEASE) else 0
-        if action is RosterAction.QUARANTINE and not listed:
-            unknown &= ~(recovery_members | self.quarantined)
-        if unknown:
-            raise InputError(f"receiver {convert_to_ranges(unknown)[0][0]} is not in the roster")
+        self._check_receivers(action, receivers, recovery_members)
+        members, quarantined, discarded = self.members, self.quarantined, self.discarded
         match action:
             case RosterAction.ADD:
-                roster = Roster(self.members | receivers, self.quarantined & ~unlisted)
+                quarantined &= members | ~receivers
+                members, discarded = members | receivers, discarded & ~receivers
             case RosterAction.RETIRE:
-                roster = Roster(self.members & ~receivers, self.quarantined & ~listed)
+                quarantined &= ~(members & receivers)
+                members &= ~receivers
             case RosterAction.QUARANTINE:
-                roster = Roster(self.members, self.quarantined | receivers)
+                quarantined |= receivers
             case RosterAction.RELEASE:
-                roster = Roster(self.members, self.quarantined & ~receivers)
+                quarantined &= ~receivers
+            case RosterAction.DISCARD:
+                quarantined, discarded = quarantined | receivers, discarded | receivers
+        roster = Roster(members, quarantined, discarded)
         roster.check_size(band)
         if (enabled_count := roster.enabled.bit_count()) < roster.quorum:
             raise InputError(
@@ -84,3 +106,21 @@ class Roster:
                 f"in a roster of {size} receivers, one alone could create a channel; "
                 f"the minimum is {minimum} at projection_count = {band.projection_count}"
             )
+
+    def _check_receivers(self, action: RosterAction, receivers: int, recovery_members: int) -> None:
+        known = self.members | self.quarantined
+        irrelevant = (
+            ~(known | recovery_members),
+            ("is not in the roster, and no frame that awaits recovery can use it"),
+        )
+        refusals = {
+            RosterAction.QUARANTINE: [irrelevant],
+            RosterAction.RELEASE: [
+                (~known, "is not in the roster"),
+                (self.discarded, "was discarded; only adding it to the roster ends that"),
+            ],
+            RosterAction.DISCARD: [(self.members, "is in the roster; retire it first"), irrelevant],
+        }
+        for refused, cause in refusals.get(action, ()):
+            if ranges := convert_to_ranges(receivers & refused):
+                raise InputError(f"receiver {ranges[0][0]} {cause}")

@@ -316,7 +316,7 @@ class Scheduler:
         if is_timed_out:
             budget.stragglers |= replies.pending
         pending = replies.pending & ~(budget.stragglers & self._routing.stalled)
-        possible = job.roster.enabled & ~replies.lacking & ~job.proven_duplicates
+        possible = job.roster.possible & ~replies.lacking & ~job.proven_duplicates
         may_reach_quorum = job.is_quorum(replies.holding | pending)
         may_be_proven = not job.is_quorum(possible & ~pending)
         if is_timed_out or not (may_reach_quorum or may_be_proven):

@@ -1,4 +1,13 @@
-"""The gateway's retryable failures."""
+"""The gateway's retryable failures, and the coordinator's refusal of a change."""
+
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.control import ChangeResult
+
+
+class RefusedChangeError(InputError):
+    def __init__(self, result: ChangeResult) -> None:
+        super().__init__(f"the coordinator refused the change: {result.error}")
+        self.result = result
 
 
 class UnavailableError(Exception):

@@ -10,9 +10,8 @@ from random import Random
 from typing import Any
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import RefusedChangeError, UnavailableError
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
@@ -154,7 +153,7 @@ class MapLog:
         result = await self._wait_for_result(request_id)
         assert isinstance(result, ChangeResult)
         if result.frame is None:
-            raise InputError(f"the coordinator refused the change: {result.error}")
+            raise RefusedChangeError(result)
         with suppress(UnavailableError):
             await self.wait_for_frame(result.frame)  # The client's next read must see its change.
         return result.frame

@@ -28,6 +28,7 @@ class RosterAction(IntEnum):
     RETIRE = 1
     QUARANTINE = 2
     RELEASE = 3
+    DISCARD = 4
 
 
 class Change(Message, frozen=True, tag=50):
@@ -48,6 +49,8 @@ class Change(Message, frozen=True, tag=50):
     ticket: tuple[int, ...] | None = None
     """From the latest `ChangeTicket`, or empty to ask for one. None if order is irrelevant."""
     quiet_level: QuietLevelSetting | None = None
+    max_frame_count: int | None = None
+    """A `DISCARD` is refused without it, or if it could close more frames."""
 
 
 class ChangeTicket(Message, frozen=True, tag=53):
@@ -63,6 +66,8 @@ class ChangeResult(Message, frozen=True, tag=51):
     request_id: int
     frame: int | None
     error: str | None = None
+    affected_frame_count: int | None = None
+    """Set if a `DISCARD` was refused only for its `max_frame_count`."""
 
 
 class ProcessCounters(Struct, array_like=True, frozen=True):

@@ -91,8 +91,9 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """An encoded `Checkpoint` of earlier records."""
     unrecovered_count: Frame = 0
     """How many frames may still get a recovered map, or 0 if `unrecovered` has only those."""
-    retired_quarantined: _Ranges = ()
-    """Receivers that were quarantined after their retirement. No recovered map uses them."""
+    discarded: _Ranges = ()
+    """Retired receivers whose measurements were given up: no frame awaits them, and no recovered
+    map uses them. Before version 3, the quarantine of a retired receiver did this."""
     closed: _FrameRanges = ()
     """`insufficient` frames that can get no map from this record on. It is complete whenever
     `unrecovered` is not empty, except in the records of release 0.3.0 and earlier."""
@@ -110,6 +111,9 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     unproven_contributors: _Ranges = ()
     """The contributors whose time labels were unproven. Only a recovered map has any."""
+    retired_quarantined: _Ranges = ()
+    """Receivers that were quarantined after their retirement, and are not `discarded`. No
+    recovered map uses them, but frames that need them stay open."""
 
     @property
     def end_frame(self) -> int:

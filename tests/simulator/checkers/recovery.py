@@ -26,8 +26,8 @@ class RecoveryChecker:
         """Each `insufficient` frame without a recovered map, and its roster."""
         self._open_frames = set()
         """Those that the log has not closed. A closed frame keeps the roster that it had then."""
-        self._retired_quarantined = 0
-        """The receivers excluded from every open frame, until they are added again."""
+        self._retired_quarantined = self._discarded = 0
+        """Both are excluded from every open frame. Only `_discarded` may make one close."""
         cluster.world.send_observers[Acknowledgement].append(self._observe_acknowledgement)
         saved_maps.record_observers.append(self._check_record)
 
@@ -55,6 +55,7 @@ class RecoveryChecker:
 
     def _check_record(self, record):
         self._retired_quarantined = convert_to_bitmap(record.retired_quarantined)
+        self._discarded = convert_to_bitmap(record.discarded)
         for item in record.recovered:
             if item.frame not in self._unrecovered:
                 raise ViolationError(f"promise 7: frame {item.frame} got a second map")
@@ -71,12 +72,17 @@ class RecoveryChecker:
             self._open_frames.update(frames)
         listed = {frame for bounds in record.closed for frame in range(*bounds)}
         closed = self._open_frames & listed if record.unrecovered else self._open_frames
-        self._unrecovered |= {frame: self._get_current_roster(frame) for frame in closed}
+        self._unrecovered |= {
+            frame: self._exclude_receivers(frame, self._discarded) for frame in closed
+        }
         self._open_frames -= closed
 
     def _get_current_roster(self, frame):
+        excluded = self._retired_quarantined | self._discarded if frame in self._open_frames else 0
+        return self._exclude_receivers(frame, excluded)
+
+    def _exclude_receivers(self, frame, excluded):
         members, quarantined = self._unrecovered[frame]
-        excluded = self._retired_quarantined if frame in self._open_frames else 0
         return members, quarantined | (excluded & members)
 
 

@@ -3,9 +3,10 @@
 import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 
-from spectrum_watch.api import RosterChange, SavedChange
+from spectrum_watch.api import DiscardRefusal, RosterChange, SavedChange
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
+from spectrum_watch.gateway.errors import RefusedChangeError
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
@@ -22,12 +23,14 @@ router = APIRouter(
 
 
 @router.post(
-    "/v1/roster", openapi_extra={"requestBody": {"required": True, **describe_type(RosterChange)}}
+    "/v1/roster",
+    responses={409: {"description": "Confirm the discard.", **describe_type(DiscardRefusal)}},
+    openapi_extra={"requestBody": {"required": True, **describe_type(RosterChange)}},
 )
 async def change_roster(
     gateway: CurrentGateway, request: Request, author: TokenName, client: ChangeClient
 ) -> Response:
-    """Add, retire, quarantine or release receivers."""
+    """Add, retire, quarantine, release or discard receivers."""
     change = await read_json(request, RosterChange, MAX_ROSTER_BODY_BYTES)
     configuration = gateway.load_configuration()
     if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
@@ -36,11 +39,22 @@ async def change_roster(
             "provision the receiver, and copy the file to the gateway's machine"
         )
     action, ids = RosterAction[change.action.upper()], tuple(change.receiver_ids)
+    max_frame_count = None if change.max_frame_count is msgspec.UNSET else change.max_frame_count
+    if max_frame_count is not None and action is not RosterAction.DISCARD:
+        raise InputError(f"max_frame_count is for the action discard, not {change.action}")
     identity = await client.identify_change(msgspec.json.encode(change))
     attachment = encode_attachment(identity.id, roster_change=change, author=author)
     if action is RosterAction.ADD:
         await gateway.sites.seed_sites()  # Its region counts from its first frame.
-    frame = await gateway.log.save_change(attachment, identity, action, ids)
+    try:
+        frame = await gateway.log.save_change(
+            attachment, identity, action, ids, max_frame_count=max_frame_count
+        )
+    except RefusedChangeError as error:
+        if (frame_count := error.result.affected_frame_count) is None:
+            raise
+        detail = f'{error.result.error}; to confirm, send "max_frame_count": {frame_count}'
+        return JsonResponse(DiscardRefusal(detail, frame_count), 409)
     return JsonResponse(
         SavedChange(frame, configuration.band.format_time(frame), change, author=author)
     )
