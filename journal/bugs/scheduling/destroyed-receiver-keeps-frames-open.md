@@ -17,7 +17,7 @@ measurements (`full-log-eviction.md`).
 
 **Cost.** One more record field, and a second command for the operator.
 
-**Open.** If the operator was wrong, and the receiver returns with its disk, the frames that needed it stay closed. No fix exists
+**Open until 0.7.0**, which added a separate command (`roster-discard.md`). If the operator was wrong, and the receiver returns with its disk, the frames that needed it stay closed. No fix exists
 that also frees the logs: until it returns, the cluster sees the same as if it were destroyed, and freeing the logs deletes the
 other measurements of those frames. With a stolen key, its answers cannot be told from the thief's either.
 The two tests below have the same events until the return, and a saved record's `closed` is final, so both cannot pass.
@@ -28,4 +28,4 @@ closes them at once, with the same risk. An operator who expects the receiver ba
 
 **Tests.** `test_frames_that_need_a_destroyed_receiver_can_be_closed`,
 `test_retired_receiver_contributes_to_no_map_saved_after_its_quarantine`.
-Expected to fail: `test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk`.
+It failed until then: `test_frames_get_maps_if_a_retired_and_quarantined_receiver_returns_with_its_disk`.

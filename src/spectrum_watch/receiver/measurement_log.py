@@ -19,6 +19,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 import numpy as np
 
 from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver.data_files import Files, Write
 from spectrum_watch.receiver.slot_allocator import Allocation, SlotAllocator
 from spectrum_watch.receiver.slot_index import INVALID_FLAG, Extent, SlotIndex
@@ -87,6 +88,8 @@ class MeasurementLog:
         """That of the commit which is in progress, or has failed."""
         self._slot_fields: dict[int, tuple[int, int]] = {}
         """By frame: the slot index and the frame field that `_allocation` writes."""
+        self._superseded_writes: list[int] = []
+        """The slots of `_allocation` whose frames were replaced during the commit."""
         self._newest_slot = -1
         """That of the last write. It stays on disk when it is discarded, so that a repetition of
         its values is recognized after a restart."""
@@ -118,7 +121,8 @@ class MeasurementLog:
 
     def supersede_frame(self, frame: int) -> None:
         """Remove `frame` from the index and from the commit in progress, but keep its slot."""
-        self._slot_fields.pop(frame, None)
+        if written := self._slot_fields.pop(frame, None):
+            self._superseded_writes.append(written[0])
         for extent in self.index.remove_frames(frame, frame + 1):
             self.superseded[frame] = extent.slot
 
@@ -155,7 +159,8 @@ class MeasurementLog:
         if self._allocation:
             self._allocator.cancel_allocation(self._allocation, self._count_file_slots())
         self._allocation = allocation = self._allocator.prepare_allocation(len(batch), capacity)
-        self._slot_fields, name, size = {}, self._file_name, self._slot_bytes
+        self._slot_fields, self._superseded_writes = {}, []
+        name, size = self._file_name, self._slot_bytes
         writes = []
         if allocation.slot_count < self._allocator.slot_count:
             writes.append(Write(name, allocation.slot_count * size, b""))
@@ -177,45 +182,46 @@ class MeasurementLog:
         if (allocation := self._allocation) is None:
             return
         self._allocator.confirm_allocation(allocation)
-        unindexed = FrameSet(tuple(allocation.written))  # Superseded during the commit.
-        for extent in _group_extents(self._slot_fields.values()):
+        for slot in self._superseded_writes:
+            self._allocator.release_stale(slot, slot + 1)
+        for extent in (extents := list(_group_extents(self._slot_fields.values()))):
             self.index.add_extent(extent)
-            unindexed.remove_range(extent.slot, extent.end_slot)
+        if extents:
             if self._is_newest_discarded:
                 self._allocator.release_leftovers(self._newest_slot, self._newest_slot + 1)
-            self._newest_slot, self._is_newest_discarded = extent.end_slot - 1, False
-        for start, end in unindexed.list_ranges():
-            self._allocator.release_stale(start, end)
+            self._newest_slot, self._is_newest_discarded = extents[-1].end_slot - 1, False
         self._allocation, self._slot_fields = None, {}
 
     def _count_file_slots(self) -> int:
         return len(self._files.get(self._file_name, b"")) // self._slot_bytes
 
     def _index_file(self) -> None:
-        fields, end_slot = array("q"), 0
+        values, end_slot = array("q"), 0
         for extent in _group_extents(self._scan_file()):
-            self._allocator.release_empty(end_slot, extent.slot)
-            fields.extend(extent)
+            if end_slot < extent.slot:
+                self._allocator.release_empty(end_slot, extent.slot)
+            values.extend(extent)
             end_slot = extent.end_slot
         self._allocator.release_empty(end_slot, self._allocator.slot_count)
-        rows = np.array(fields).reshape(-1, len(Extent._fields))
-        end_frame = 0
-        for index in np.argsort(rows[:, 0]):
-            extent = Extent(*rows[index].tolist())
-            for frame in range(extent.frame, min(end_frame, extent.end_frame)):
-                self._index_duplicate(extent.clip_frames(frame, frame + 1))
-            if end_frame < extent.end_frame:
-                self.index.add_extent(extent.clip_frames(end_frame, extent.end_frame))
-                end_frame = extent.end_frame
-        if newest := self.index.find_extent(end_frame - 1):
+        rows = np.asarray(values).reshape(-1, len(Extent._fields))
+        rows = rows[np.argsort(rows[:, 0])]
+        frames, _, counts, _ = rows.T
+        is_overlapping = np.zeros(len(rows), bool)
+        is_overlapping[1:] = frames[1:] < np.maximum.accumulate(frames + counts)[:-1]
+        self.index = SlotIndex([column[~is_overlapping].data for column in rows.T])
+        for extent in itertools.starmap(Extent, rows[is_overlapping].tolist()):
+            for frame in range(extent.frame, extent.end_frame):
+                self._index_candidate(extent.clip_frames(frame, frame + 1))
+        if newest := self.index.find_extent(self.index.find_span(0, FRAME_LIMIT).stop - 1):
             self._newest_slot = newest.slot
 
-    def _index_duplicate(self, extent: Extent) -> None:
+    def _index_candidate(self, extent: Extent) -> None:
         """Keep the higher revision of one frame. At a tie, every start selects the same slot."""
-        (indexed,) = self.index.remove_frames(extent.frame, extent.end_frame)
-        stale, kept = sorted((extent, indexed), key=lambda item: (item.revision, item.slot))
-        self.index.add_extent(kept)
-        self._allocator.release_stale(stale.slot, stale.end_slot)
+        candidates = [extent, *self.index.remove_frames(extent.frame, extent.end_frame)]
+        candidates.sort(key=lambda item: (item.revision, item.slot))
+        self.index.add_extent(candidates.pop())
+        for stale in candidates:
+            self._allocator.release_stale(stale.slot, stale.end_slot)
 
     def _scan_file(self) -> Iterator[tuple[int, int]]:
         """Yield the index and the frame field of each intact slot."""

@@ -2,7 +2,7 @@
 
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -40,17 +40,15 @@ class Extent(NamedTuple):
         start, end = max(start, self.frame), min(end, self.end_frame)
         return Extent(start, self.slot + start - self.frame, end - start, self.flags)
 
-    def is_continued_by(self, other: "Extent") -> bool:
-        return (self.end_frame, self.end_slot, self.flags) == (other.frame, other.slot, other.flags)
-
 
 class SlotIndex:
     """Disjoint extents in ascending frame order. As one array per field, each takes 18 bytes."""
 
-    def __init__(self) -> None:
-        self.frame_count = 0
-        self._columns = array("q"), array("I"), array("I"), array("H")
+    def __init__(self, columns: Sequence[Sequence[int]] = ((),) * 4) -> None:
+        """`columns` has the values of each field of `Extent`."""
+        self._columns = [array(code, values) for code, values in zip("qIIH", columns, strict=True)]
         self._frames, self._slots, self._counts, self._flags = self._columns
+        self.frame_count = sum(self._counts)
 
     def find_extent(self, frame: int) -> Extent | None:
         """Return the extent that consists of `frame`, if it is indexed."""
@@ -85,7 +83,7 @@ class SlotIndex:
         """None of its frames may be indexed."""
         index = bisect_left(self._frames, extent.frame)
         self.frame_count += extent.frame_count
-        if index and self._get_extent(index - 1).is_continued_by(extent):
+        if index and self._is_continued(index - 1, extent):
             self._counts[index - 1] += extent.frame_count
         else:
             self._insert_extent(index, extent)
@@ -113,6 +111,14 @@ class SlotIndex:
         if index and start < self._frames[index - 1] + self._counts[index - 1]:
             index -= 1
         return range(index, bisect_left(self._frames, end, index))
+
+    def _is_continued(self, index: int, extent: Extent) -> bool:
+        count = self._counts[index]
+        return (
+            self._frames[index] + count == extent.frame
+            and self._slots[index] + count == extent.slot
+            and self._flags[index] == extent.flags
+        )
 
     def _get_extent(self, index: int) -> Extent:
         return Extent(
