@@ -48,15 +48,17 @@ def create_reader(log, directory):
     )
 
 
-def build_index(log, directory, seed=0):
+def build_index(log, directory, seed=0, migration=None):
     """Index in batches of random length, reopening the file each time as a restart does."""
     reader, generator = create_reader(log, directory), random.Random(seed)
     end_frame = 0
     while end_frame < log.end_frame:
         with open_writer(directory) as database:
             position = indexer.load_position(reader, database)
+            if position.end_frame == log.end_frame:
+                break
             target = min(position.end_frame + generator.choice([1, 70, 5000]), log.end_frame)
-            end_frame = indexer.index_batch(reader, database, position, target).end_frame
+            end_frame = indexer.index_batch(reader, database, position, target, migration).end_frame
     return reader
 
 

@@ -1,18 +1,15 @@
-"""Suppressions, hold times, pages, outages, and the ids of logs from release 0.2.0."""
+"""Suppressions, hold times, pages and outages."""
 
 import json
 
-import msgspec
 import pytest
 
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
-from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
-from spectrum_watch.gateway.history.database import compress
-from spectrum_watch.gateway.history.incident_cursor import decode_cursor
+from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents import IncidentQuery, list_undelivered, read_incidents
+from spectrum_watch.gateway.history.incidents.cursor import decode_cursor
 from spectrum_watch.protocol.records import Status
-from tests.gateway import mock_cluster
 from tests.gateway.test_history import build_index
 from tests.gateway.test_recovery_order import (
     FIRST_FRAME,
@@ -310,30 +307,6 @@ def test_channel_does_not_alert_again_when_its_neighbour_loses_a_licence(log, tm
         log.add_frame([10, 11], attachments=[encode_attachment(licences=table)])
     alerts = list_alerts(build_index(log, tmp_path))
     assert [item["unlicensed_channels"] for item in alerts] == [[10], [11]]
-
-
-def test_ids_and_actions_of_release_0_2_0_are_kept(tmp_path):
-    """That release alerted twice for channel 10, and numbered alerts by their recovered map."""
-    log = mock_cluster.MemoryLog(mock_cluster.create_configuration(first_frame=1000))
-
-    def append_legacy(**fields):
-        attachment = Attachment(1, str(log.end_frame).encode(), **fields)
-        log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
-
-    append_legacy(licences=[])
-    log.append(status=Status.INSUFFICIENT, frame_count=3)
-    log.append([10], recovered=(mock_cluster.create_record(1003, [10, 20]),))
-    append_legacy(incident_action=("1004-100020", api.IncidentAction("acknowledge")))
-    log.append(attachments=[encode_attachment(licences=[])])
-    log.append(recovered=(mock_cluster.create_record(1002, [10, 20, 30]),))
-    reader = build_index(log, tmp_path)
-    alerts = [item["id"] for item in list_alerts(reader)]
-    assert alerts == ["1004-10", "1004-100010", "1004-100020", "1007-3000000"]
-    assert {item["id"]: item["state"] for item in list_incidents(reader)} == {
-        "1004-10": "new",
-        "1004-100020": "acknowledged",
-        "1007-3000000": "new",
-    }
 
 
 @pytest.mark.parametrize(("listed_count", "expected"), [(3, "suppressed"), (25, "new")])

@@ -121,15 +121,11 @@ def test_a_hopper_is_one_incident_and_hides_no_carrier_or_call(tmp_path, seed, d
     """It visits channels 10 to 49, and is suppressed. Channel 30 then gets a carrier, 3 a call."""
     log, group_start = create_log(), 1 + 8 * dwell_frames
     action = f"{FIRST_FRAME + group_start}-18", api.IncidentAction("suppress", duration_s=60)
-    hop_action = f"{FIRST_FRAME + group_start + dwell_frames}-19", api.IncidentAction("reopen")
-    actions = {400: action, 401: hop_action}
     for offset in range(1, 1000):
         channels = {10 + (offset - 1) // dwell_frames % 40} if offset <= 800 else set()
         channels |= {30} if offset in range(515, 600) else set()
         channels |= {3} if offset in range(600, 700, 6) else set()
-        attachments = (
-            [encode_attachment(incident_action=actions[offset])] if offset in actions else []
-        )
+        attachments = [encode_attachment(incident_action=action)] * (offset == 400)
         log.append(channels, attachments=attachments)
     rows, found = summarize_incidents(build_index(log, tmp_path, seed), log)
     assert rows == [
@@ -138,7 +134,7 @@ def test_a_hopper_is_one_incident_and_hides_no_carrier_or_call(tmp_path, seed, d
         (515, 30, 0, "new"),
         (600, 3, 0, "new"),
     ]
-    assert [item.action for item in found[8].actions] == ["suppress", "reopen"]
+    assert [item.action for item in found[8].actions] == ["suppress"]
     assert (found[-1].alert_count, found[-1].active_frame_count) == (17, 17)
     query = range(FIRST_FRAME, log.end_frame), None, 10_000
     alerts = json.loads(read_alerts(create_reader(log, tmp_path), *query))["alerts"]
@@ -156,7 +152,7 @@ def test_a_hop_beside_an_incident_does_not_widen_it(tmp_path):
     assert [item for item in extents if item[0] < 10] == [(3, 3, 0), (2, 49, 33), (4, 4, 0)]
 
 
-def test_webhook_waits_for_a_transmission_that_may_be_a_hop(tmp_path):
+def test_webhook_gets_an_incident_that_opens_after_a_later_one(tmp_path):
     """The carrier on 50 gets its incident after the later alert on 60 has got one."""
     log = create_log()
     outage = log.append(status=Status.INSUFFICIENT)
@@ -169,7 +165,7 @@ def test_webhook_waits_for_a_transmission_that_may_be_a_hop(tmp_path):
         for position, item in list_undelivered(build_index(log, tmp_path), key, 100):
             key = position
             delivered.append(item.first_channel)
-    assert delivered == [*range(2, 20, 2), 50, 60]
+    assert delivered == [*range(2, 18, 2), 60, 50]
 
 
 def test_hops_in_recovered_maps_are_grouped(tmp_path):

@@ -5,7 +5,6 @@ import sys
 from datetime import UTC, datetime
 from itertools import islice
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,13 +14,11 @@ from spectrum_watch.formats.sites import describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.history.alerts import read_alerts
 from spectrum_watch.gateway.history.changes import (
-    Attachment,
     SiteList,
     encode_attachment,
 )
-from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.emissions import read_emissions
-from spectrum_watch.gateway.history.incidents import IncidentQuery, find_incident, read_incidents
+from spectrum_watch.gateway.history.incidents import IncidentQuery, read_incidents
 from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.location.geodesy import LocalPlane
 from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
@@ -92,29 +89,23 @@ def test_incident_of_a_slotted_transmission_lasts_as_long_as_it(tmp_path):
 
 
 @pytest.mark.parametrize("slot_count", [0, 1, 130])
-def test_incident_of_a_slotted_transmission_has_its_slots_after_the_last_report(
-    tmp_path, slot_count
-):
+def test_slots_after_the_last_report_make_the_end_uncertain(tmp_path, slot_count):
     log = create_log(LOCAL)
     report = LevelReport(log.end_frame, b"\xff" * 5, [create_segment(5, 0, 98, OTHER_SITE)])
-    slot_frames = [
-        log.end_frame + offset for offset in range(102 + 6 * slot_count) if offset % 6 < 2
-    ]
     for offset in range(1000):
-        is_listed = log.end_frame in slot_frames or 0 < log.end_frame - slot_frames[-1] - 5 < 50
+        is_listed = offset < 102 + 6 * slot_count and offset % 6 < 2
         log.append([5] * is_listed, levels=encode_report(report) * (offset == 200))
     (incident,) = list_incidents(build_index(log, tmp_path))
-    assert incident["end_frame"] == slot_frames[-1] + 1
-    assert incident["active_frame_count"] == len(slot_frames)
+    assert (incident["end_frame"], incident["active_frame_count"]) == (report.first_frame + 98, 34)
+    assert incident["end_uncertain"] == bool(slot_count)
 
 
 def test_covering_licence_ends_the_incident_of_a_slotted_transmission(tmp_path):
     log = create_log(LOCAL)
+    frame = log.end_frame + 99
     add_window(log, range(0, 100, 2), [(0, 99)])
-    frame = log.append([5]).end_frame
     log.append(attachments=[encode_attachment(licences=[NATIONAL])])
-    for offset in range(50):
-        log.append([5] * (offset % 2))
+    add_window(log, range(0, 100, 2), [(-102, 99)])
     assert [item["end_frame"] for item in list_incidents(build_index(log, tmp_path))] == [frame]
 
 
@@ -170,12 +161,7 @@ def test_violation_on_a_licensees_transmission_ends_when_the_licensee_is_located
     ("licensee", "violator"),
     [
         pytest.param(LICENSED_SITE, (0.9, 0.9), id="discs_overlap"),
-        pytest.param(
-            (0, 0),
-            (0.3, 0.3),
-            id="violator_in_licensees_disc",
-            marks=pytest.mark.xfail(strict=True, reason="both positions can be the violator's"),
-        ),
+        pytest.param((0, 0), (0.3, 0.3), id="violator_in_licensees_disc"),
     ],
 )
 def test_violation_near_the_licensee_ends_when_the_licensee_is_located(
@@ -203,18 +189,13 @@ def compute_codes(site, seed):
     return 200 - 70 * np.log10(np.hypot(*points_km.T)) + shadowing
 
 
-@pytest.mark.parametrize(("version", "is_ongoing"), [(3, True), (4, False), (5, False)])
 @pytest.mark.parametrize("site", [(0, 0), (-1, -1)], ids=["near", "without_position"])
-def test_violation_ends_when_its_levels_are_gone(tmp_path, site, version, is_ongoing):
-    """Logs of release 0.4.0, whose attachments have version 3, keep their incidents."""
-    log = MemoryLog(locate_receivers(create_configuration()))
-    licences = [replace(LOCAL, latitude=site[0], longitude=site[1])]
-    attachment = Attachment(version, b"1", licences=licences)
-    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
+def test_violation_ends_when_its_levels_are_gone(tmp_path, site):
+    log = create_log(replace(LOCAL, latitude=site[0], longitude=site[1]))
     licensee, violator = compute_codes(site, 0), compute_codes((0.4, 0.4), 1)
     for codes in [licensee, violator, *[licensee] * 12]:
         add_levels_window(log, codes)
-    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [is_ongoing]
+    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
 
 
 @pytest.mark.parametrize("change", ["lower_power", "second_emitter", "deaf_receivers"])
@@ -230,10 +211,7 @@ def test_violation_continues_through_reports_without_a_position(tmp_path, change
     assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
-@pytest.mark.parametrize(
-    "power_drop",
-    [0, 20, 40, pytest.param(70, marks=pytest.mark.xfail(strict=True, reason="it is inaudible"))],
-)
+@pytest.mark.parametrize("power_drop", [0, 20, 40, 70])
 def test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once(tmp_path, power_drop):
     log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
     mixed = np.maximum(codes - power_drop, compute_codes(LICENSED_SITE, 2) - 20)
@@ -242,70 +220,26 @@ def test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once(tmp_
     assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
-def test_masked_violation_ends_when_the_violator_stops(tmp_path):
-    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
-    licensee = compute_codes(LICENSED_SITE, 2) - 20
-    for item in [codes, *[np.maximum(codes - 20, licensee)] * 12]:
-        add_levels_window(log, item)
-    stop_frame = log.end_frame
-    for _ in range(12):
-        add_levels_window(log, licensee)
-    (incident,) = list_incidents(build_index(log, tmp_path))
-    assert not incident["ongoing"] and 0 <= incident["end_frame"] - stop_frame <= 101
-
-
-def test_slotted_violation_continues_under_a_licensees_carrier(tmp_path):
+@pytest.mark.parametrize("period", [1, 2], ids=["carrier", "slots"])
+@pytest.mark.parametrize("outage_count", [0, 50])
+def test_incident_of_a_masked_violator_has_an_uncertain_end(tmp_path, period, outage_count):
     log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
     mixed = np.maximum(codes - 20, compute_codes(LICENSED_SITE, 2) - 20)
-    add_levels_window(log, codes, period=2)
-    for _ in range(12):
-        add_levels_window(log, mixed)
-    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [True]
-
-
-@pytest.mark.parametrize(
-    ("version", "idle_count", "is_continued"), [(5, 0, True), (5, 20, False), (4, 0, False)]
-)
-def test_carrier_continues_a_slotted_violation_only_while_it_has_its_levels(
-    tmp_path, version, idle_count, is_continued
-):
-    log, codes = MemoryLog(locate_receivers(create_configuration())), compute_codes(OTHER_SITE, 1)
-    attachment = Attachment(version, b"slots", licences=[LOCAL])
-    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
-    licensee = compute_codes(LICENSED_SITE, 2) - 20
-    add_levels_window(log, codes, period=2)
-    for _ in range(idle_count):
-        log.append()
-    start_frame = log.end_frame
-    for item in [np.maximum(codes - 20, licensee)] * 3 + [licensee] * 12:
-        add_levels_window(log, item, start_frame=start_frame)
-    (incident,) = list_incidents(build_index(log, tmp_path))
-    assert (incident["alert_count"], incident["ongoing"]) == (1, False)
-    assert (incident["end_frame"] - start_frame + 50) // 101 == 3 * is_continued
-
-
-@pytest.mark.parametrize(
-    "outage_count",
-    [0, pytest.param(50, marks=pytest.mark.xfail(strict=True, reason="the carrier starts anew"))],
-)
-def test_slotted_violation_under_a_carrier_continues_after_an_outage(tmp_path, outage_count):
-    log, codes = create_log(LOCAL), compute_codes(OTHER_SITE, 1)
-    mixed = np.maximum(codes - 20, compute_codes(LICENSED_SITE, 2) - 20)
-    add_levels_window(log, codes, period=2)
-    add_levels_window(log, mixed, start_frame=log.end_frame)
+    add_levels_window(log, codes, period=period)
+    masked_frame = log.end_frame
+    add_levels_window(log, mixed, start_frame=FIRST_FRAME + 1 if period == 1 else masked_frame)
     for _ in range(outage_count):
         log.append_record(create_record(log.end_frame, status=Status.INSUFFICIENT))
     start_frame = log.end_frame
     for _ in range(12):
         add_levels_window(log, mixed, start_frame=start_frame)
-    assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [True]
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["end_uncertain"] and incident["end_frame"] <= masked_frame
+    assert incident["alert_count"] == 1
 
 
 @pytest.mark.parametrize("period", [1, 2], ids=["carrier", "slots"])
-@pytest.mark.parametrize(
-    "shadowing_seed",
-    [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="three drops are equal"))],
-)
+@pytest.mark.parametrize("shadowing_seed", [3, 4])
 def test_near_licensee_that_starts_as_the_violator_stops_does_not_inherit_its_incident(
     tmp_path, shadowing_seed, period
 ):
@@ -316,16 +250,6 @@ def test_near_licensee_that_starts_as_the_violator_stops_does_not_inherit_its_in
         codes = compute_codes(LICENSED_SITE, shadowing_seed)
         add_levels_window(log, codes, start_frame=start_frame)
     assert [item["ongoing"] for item in list_incidents(build_index(log, tmp_path))] == [False]
-
-
-def test_log_of_release_0_5_0_keeps_the_second_alert_of_a_masked_violator(tmp_path):
-    log, codes = MemoryLog(locate_receivers(create_configuration())), compute_codes(OTHER_SITE, 1)
-    log.append(
-        attachments=[compress(msgspec.msgpack.encode(Attachment(4, b"masked", licences=[LOCAL])))]
-    )
-    for item in [codes, np.maximum(codes - 40, compute_codes(LICENSED_SITE, 2) - 20), codes]:
-        add_levels_window(log, item)
-    assert len(list_alerts(build_index(log, tmp_path))) == 2
 
 
 def test_covered_position_of_the_violator_itself_raises_no_second_alert(tmp_path):
@@ -342,9 +266,11 @@ def test_hops_outside_their_areas_form_one_incident_without_a_call(tmp_path):
     ]
     segments.append(create_segment(60, 90, 99, OTHER_SITE))
     report = encode_report(LevelReport(log.end_frame, b"\xff" * 5, segments))
-    for offset in range(300):
+    later = LevelReport(log.end_frame + 100, b"\xff" * 5, [create_segment(60, -10, 79, OTHER_SITE)])
+    reports = {200: report, 299: encode_report(later)}
+    for offset in range(400):
         channels = [offset // 4 * 2] * (offset < 100) + [60] * (offset in range(90, 180, 2))
-        log.append(channels, levels=report * (offset == 200))
+        log.append(channels, levels=reports.get(offset, b""))
     incidents = list_incidents(build_index(log, tmp_path))
     assert [item["hop_channel_count"] for item in incidents] == [0] * 8 + [17, 0]
     assert (incidents[-1]["first_channel"], incidents[-1]["active_frame_count"]) == (60, 45)
@@ -363,7 +289,11 @@ def test_covering_licence_ends_the_violation_until_it_is_removed(tmp_path, cover
         bool(final_table),
     ]
     (incident,) = list_incidents(reader)
-    assert incident["active_frame_count"] == frames[3] - FIRST_FRAME - (frames[2] - frames[1])
+    # A report precedes each load, and does not measure the frame that carries it.
+    covered_count = frames[2] - frames[1] + 1
+    unlocated_count = 3 if final_table else 0
+    expected = frames[3] - FIRST_FRAME - covered_count - unlocated_count
+    assert incident["active_frame_count"] == expected
 
 
 @pytest.mark.parametrize(("idle_count", "incident_count"), [(1, 1), (1100, 2)])
@@ -381,6 +311,7 @@ def test_recovery_splits_an_incident_only_if_its_channel_was_idle(
     while batch := tuple(islice(maps, 64)):
         unrecovered = [(batch[-1].end_frame, outage.end_frame)] * (len(batch) == 64)
         log.append([5], recovered=batch, unrecovered=tuple(unrecovered))
+    add_window(log, range(101), [(outage.end_frame - log.end_frame, 100)])
     assert len(list_incidents(build_index(log, tmp_path))) == incident_count
 
 
@@ -428,27 +359,6 @@ def test_outdated_first_list_of_another_gateway_reverts_nothing(tmp_path):
     add_sites(log, 1, create_configuration().receivers)
     add_window(log, range(100), [(0, 100)])
     assert len(list_alerts(build_index(log, tmp_path))) == 1
-
-
-def add_legacy_attachment(log, **fields):
-    attachment = Attachment(1, str(log.end_frame).encode(), **fields)
-    log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
-
-
-@pytest.mark.parametrize("site", [LICENSED_SITE, OTHER_SITE], ids=["no_alert", "earlier_alert"])
-def test_action_of_release_0_2_0_survives_other_sites(tmp_path, site):
-    """That release's sites gave the first alert in the second report. The log's sites do not."""
-    log = MemoryLog(locate_receivers(create_configuration()))
-    add_legacy_attachment(log, licences=[LOCAL])
-    for _ in range(2):
-        add_window(log, range(100), [(0, 100)], site)
-    incident_id = f"{log.end_frame - 1}-5"
-    add_legacy_attachment(log, incident_action=(incident_id, api.IncidentAction("acknowledge")))
-    add_sites(log, 1, log.configuration.receivers)
-    reader = build_index(log, tmp_path)
-    assert [item["state"] for item in list_incidents(reader)] == ["acknowledged"]
-    assert find_incident(reader, incident_id, log.end_frame).state == "acknowledged"
-    assert list_alerts(reader)[-1]["id"] == incident_id
 
 
 def test_index_is_rebuilt_if_another_gateway_saves_other_sites_first(tmp_path):
@@ -508,6 +418,7 @@ def test_area_incident_continues_across_a_recovered_outage(tmp_path, active_coun
     maps = (create_record(outage.frame + offset, [5] * (offset % 4 < 3)) for offset in range(1200))
     while batch := tuple(islice(maps, 64)):
         unrecovered = [(batch[-1].end_frame, outage.end_frame)] * (len(batch) == 64)
-        log.append(recovered=batch, unrecovered=tuple(unrecovered))
+        channels = [5] * ((log.end_frame - outage.frame) % 4 < 3)
+        log.append(channels, recovered=batch, unrecovered=tuple(unrecovered))
     add_window(log, range(100), [(0, 100)])
     assert len(list_incidents(build_index(log, tmp_path))) == 1

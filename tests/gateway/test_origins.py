@@ -130,7 +130,7 @@ def test_a_licensed_neighbour_and_carrier_do_not_move_a_hoppers_position(tmp_pat
         assert (position["latitude"], position["longitude"]) == pytest.approx(OTHER_SITE, abs=0.05)
 
 
-def test_a_new_area_raises_an_incident_from_the_load_of_its_table(tmp_path):
+def test_a_new_area_raises_an_incident_for_the_located_frames(tmp_path):
     """The carrier is first unlicensed, then licensed everywhere, then only at another site."""
     log, start_frame = MemoryLog(locate_receivers(create_configuration())), FIRST_FRAME
     licence = api.Licence("1", "", 105e6, 106e6)
@@ -144,16 +144,17 @@ def test_a_new_area_raises_an_incident_from_the_load_of_its_table(tmp_path):
     query = IncidentQuery(range(start_frame, log.end_frame), range(64))
     incidents = json.loads(read_incidents(build_index(log, tmp_path), query))["incidents"]
     extents = [(item["start_frame"] - start_frame, item["duration_s"]) for item in incidents]
-    assert extents == [(2000, 4), (0, 1)]
-    assert [item["active_frame_count"] for item in incidents] == [400, 100]
+    assert extents == [(2100, 1), (0, 1)]
+    assert [item["active_frame_count"] for item in incidents] == [100, 100]
+    assert incidents[0]["end_uncertain"]
 
 
 def test_a_burst_that_ends_before_its_area_alert_is_described_in_full(tmp_path):
-    """The burst lasts 100 frames with a gap of two. Its first 40 are measured."""
+    """The burst lasts 100 frames with a gap of two."""
     log = MemoryLog(locate_receivers(create_configuration()))
     licence = api.Licence("1", "", 105e6, 106e6, latitude=0.7, longitude=0.7, radius_km=5)
     log.append(attachments=[encode_attachment(licences=[licence])])
-    start_frame, segment = log.end_frame, create_segment(5, 0, 40, OTHER_SITE)
+    start_frame, segment = log.end_frame, create_segment(5, 0, 100, OTHER_SITE)
     report = encode_report(LevelReport(start_frame, b"\xff" * 5, [segment]))
     for offset in range(200):
         is_active = (offset < 100 and offset not in (10, 11)) or offset == 150

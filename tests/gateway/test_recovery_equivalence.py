@@ -166,7 +166,6 @@ def test_last_slot_after_an_outage_is_not_counted_as_a_hop(tmp_path):
     assert [item["hop_channel_count"] for item in incidents] == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="a slot between close outages counts as a hop")
 def test_slots_between_two_close_outages_are_not_counted_as_hops(tmp_path):
     log = RecoveringLog()
     for index in range(95):
@@ -178,10 +177,7 @@ def test_slots_between_two_close_outages_are_not_counted_as_hops(tmp_path):
     assert [item["hop_channel_count"] for item in incidents] == [0]
 
 
-@pytest.mark.parametrize(
-    "has_outage",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it is not withheld"))],
-)
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_last_slot_after_an_outage_opens_no_hopping_incident(tmp_path, has_outage):
     """The hopper stops after eight channels, so the band is hopping without a hopping incident."""
     log = RecoveringLog()
@@ -195,10 +191,7 @@ def test_last_slot_after_an_outage_opens_no_hopping_incident(tmp_path, has_outag
     assert [(item["hop_channel_count"], item["alert_count"]) for item in incidents] == [(0, 16)]
 
 
-@pytest.mark.parametrize(
-    "gap_delay",
-    [0, pytest.param(120, marks=pytest.mark.xfail(strict=True, reason="its maps count as a hop"))],
-)
+@pytest.mark.parametrize("gap_delay", [0, 120])
 def test_short_call_whose_gap_is_recovered_last_has_its_active_frames(tmp_path, gap_delay):
     """The reorder timeout is 100 frames. `gap_delay` applies to the idle frame between slots."""
     log = RecoveringLog()
@@ -212,10 +205,7 @@ def test_short_call_whose_gap_is_recovered_last_has_its_active_frames(tmp_path, 
     assert [(item["alert_count"], item["active_frame_count"]) for item in incidents] == [(2, 3)]
 
 
-@pytest.mark.parametrize(
-    "delay",
-    [0, pytest.param(120, marks=pytest.mark.xfail(strict=True, reason="a replay repeats the hop"))],
-)
+@pytest.mark.parametrize("delay", [0, 120])
 def test_hop_on_a_calls_channel_after_a_late_recovery_leaves_no_empty_incident(tmp_path, delay):
     log = RecoveringLog()
     for index in range(100):
@@ -229,10 +219,7 @@ def test_hop_on_a_calls_channel_after_a_late_recovery_leaves_no_empty_incident(t
     assert [item["active_frame_count"] for item in incidents] == [85, 5]
 
 
-@pytest.mark.parametrize(
-    "has_outage",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a map counts once"))],
-)
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_hopping_incident_counts_each_of_two_simultaneous_hops(tmp_path, has_outage):
     log = RecoveringLog()
     for index in range(60):

@@ -23,6 +23,7 @@ class Alert(Struct, gc=False):
 
     `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the alert
     follows from `recovered` maps. `emission_id`, the channels and `score` are as of `frame`.
+    `unproven_time` means that its recovered map has `unproven_contributors`.
     """
 
     id: str
@@ -38,6 +39,7 @@ class Alert(Struct, gc=False):
     recovered: bool
     log_frame: int
     outside_licence_area: bool = False
+    unproven_time: bool = False
     origin: Origin | None = None
 
 
@@ -86,7 +88,8 @@ class Incident(Extent):
     `id` has the form of an alert's. It was listed in `active_frame_count` maps, and is `ongoing`
     until the hold time has passed. `recovered` means that one of those maps is a recovered one.
     If `hop_channel_count` is not 0, it groups the brief transmissions on that many channels, as
-    from frequency hoppers, and `active_frame_count` is the sum over those.
+    from frequency hoppers, and `active_frame_count` is the sum over those. `end_uncertain` means
+    that `end_frame` does not show it idle: it is unobserved, or lacks an outside position.
     """
 
     peak_score: float
@@ -99,11 +102,15 @@ class Incident(Extent):
     suppressed_by: str | None
     actions: list[SavedIncidentAction]
     hop_channel_count: int = 0
+    end_uncertain: bool = False
     origin: Origin | None = None
 
 
 class IncidentPage(Struct):
-    """`total_count` incidents match the query. There are none until `licences_loaded`."""
+    """`total_count` incidents match the query. There are none until `licences_loaded`.
+
+    While `regrouping`, some recovered maps or positions are saved but not yet in the incidents.
+    """
 
     interval: Interval
     observation: Observation
@@ -112,3 +119,4 @@ class IncidentPage(Struct):
     next_cursor: str | None
     hold_s: float
     licences_loaded: bool
+    regrouping: bool = False

@@ -6,6 +6,7 @@ import os
 import resource
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 
@@ -20,6 +21,7 @@ NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GA
 SIMULATED_RADIO_NICENESS = -15
 """One process replaces many front ends, which keep real time however busy their receivers are."""
 RECEIVER_MIGRATION_MODULE = "spectrum_watch.migrations.receiver_data"
+GATEWAY_MIGRATION_MODULE = "spectrum_watch.migrations.issued_ids.migration"
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
@@ -35,9 +37,11 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module(RECEIVER_MIGRATION_MODULE)
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()
         import_module("spectrum_watch.receiver.server").compile_express_loop()
-    run: Callable[[Cluster, NodeId], None] = getattr(
+    run: Callable[..., None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )
+    if role is Role.GATEWAY:
+        return partial(run, migration=import_module(GATEWAY_MIGRATION_MODULE).read_facts)
     return run
 
 

@@ -9,6 +9,7 @@ from spectrum_watch.configuration import Cluster, Configuration, NodeId
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway import exports
 from spectrum_watch.gateway.history import alerts, recovered
+from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
@@ -23,13 +24,13 @@ logger = logging.getLogger(__name__)
 
 
 class Gateway:
-    def __init__(self, cluster: Cluster, node: NodeId) -> None:
+    def __init__(self, cluster: Cluster, node: NodeId, migration: Migration | None = None) -> None:
         self.cluster = cluster
         self.node = node
         self.log = MapLog(cluster, node)
         self.subscriber_count = 0
         context = WorkerContext(self.log, cluster.get_data_directory(node), self.load_configuration)
-        self.index = Index(context)
+        self.index = Index(context, migration)
         # Separate pools, so that an export cannot block a report, nor a report a stream.
         self.stream_pool = WorkerPool(context, size=3)
         self.report_pool = WorkerPool(context, size=4)

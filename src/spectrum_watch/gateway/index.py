@@ -9,6 +9,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
 from spectrum_watch.gateway.history.database import verify_index
+from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.history.indexer import follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
@@ -27,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 
 class Index:
-    def __init__(self, context: WorkerContext) -> None:
+    def __init__(self, context: WorkerContext, migration: Migration | None = None) -> None:
         self.end_frame = 0
         """Zero until the indexer has checked the stored index against the log."""
         self.problem: str | None = None
@@ -35,7 +36,7 @@ class Index:
         """The stored `SiteHistory`, from when the index last reached the log's end."""
         self.changed = Signal()
         self._unrecovered: FrameRanges = ()
-        self._log = context.log
+        self._log, self._migration = context.log, migration
         self._indexer_pool = WorkerPool(context, size=2)
         self._task: asyncio.Future[tuple[None, None]] | None = None
 
@@ -113,7 +114,7 @@ class Index:
         logged_problem = None
         while True:
             try:
-                arguments = must_rebuild, not self.end_frame
+                arguments = must_rebuild, not self.end_frame, self._migration
                 has_written = must_rebuild
                 async for progress in self._indexer_pool.iterate(follow_log, *arguments):
                     self.end_frame, self._unrecovered, site_data = progress

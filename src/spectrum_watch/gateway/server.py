@@ -14,6 +14,7 @@ from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway.application import create_application
 from spectrum_watch.gateway.connection import HttpConnection
 from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.listener import Listener
 
 logger = logging.getLogger(__name__)
@@ -40,15 +41,17 @@ class _HttpServer(uvicorn.Server):
         await super().shutdown(sockets)
 
 
-def run_gateway(cluster: Cluster, node: NodeId) -> None:
-    """Serve until SIGTERM or SIGINT."""
+def run_gateway(cluster: Cluster, node: NodeId, migration: Migration | None = None) -> None:
+    """Serve until SIGTERM or SIGINT. Without `migration`, old records get this release's ids."""
     listener = Listener(cluster, node)
     with listener:
-        uvloop.run(_serve(cluster, node, listener))
+        uvloop.run(_serve(cluster, node, listener, migration))
 
 
-async def _serve(cluster: Cluster, node: NodeId, listener: Listener) -> None:
-    gateway = Gateway(cluster, node)
+async def _serve(
+    cluster: Cluster, node: NodeId, listener: Listener, migration: Migration | None
+) -> None:
+    gateway = Gateway(cluster, node, migration)
     for problem in cluster.list_token_problems():
         logger.warning("%s", problem)
     if not cluster.read_tokens("read") and not cluster.read_tokens("admin"):

@@ -8,11 +8,9 @@
 - `timeline`: checkpoints of the emission tracker in frame order, which `emissions` replays.
 - `detector`: alerts in log order. `alert_indexer` runs it, `alerts` replays it.
 - `outage_replay`: the alerts that recovered maps add. `replay_scheduler` orders those maps.
-- `incident_tracker`: groups alerts. `incident_states` applies officers' actions, and
-  `incident_regrouping` splits and merges incidents around outages. `incidents` queries them.
-- `hopping`: tells hops from other transmissions, for `incident_tracker`.
+- `imported`: the alerts and incident ids that earlier releases issued, from a migration.
+- `incidents`: groups the unlicensed listings of the best maps, and applies officers' actions.
 - `level_indexer`: indexes level reports, from which `levels` derives positions.
-- `slot_follower`: continues a slotted transmission's area incident between its level reports.
 - `sites`: the receivers' locations and regions at each frame.
 - `checksums`: detects damage to the file.
 - `blocks`: the unit of replay.

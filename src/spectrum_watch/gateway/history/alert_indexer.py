@@ -1,10 +1,7 @@
-"""Derives alerts and incidents in log order, so that an alert never changes or moves.
+"""Derives alerts in log order, so that an alert never changes or moves, and feeds the incidents.
 
-One detector follows the live maps. Its alerts are replayed from a checkpoint per block. Replays of
-outages add the alerts that recovered maps imply, and those are stored.
-
-Clients hold ids and the log holds actions that name them, so each record keeps the rules of the
-release that saved it (see `read_rule_version`). Legacy records take recovered maps in log order.
+One detector follows the live maps. Its alerts are replayed from a checkpoint per block. The others
+are stored: those of level reports, those that replays of outages add, and imported ones.
 """
 
 import sqlite3
@@ -12,14 +9,14 @@ import sqlite3
 import msgspec
 
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.history.alerts import get_live_key, get_recovered_key, store_alert
-from spectrum_watch.gateway.history.blocks import Key, KeyAllocator
-from spectrum_watch.gateway.history.changes import index_attachments, read_rule_version
-from spectrum_watch.gateway.history.database import compress, decompress
+from spectrum_watch.gateway.history.alerts import KEY_STEP, get_live_key, store_alert
+from spectrum_watch.gateway.history.blocks import KeyAllocator
+from spectrum_watch.gateway.history.changes import index_attachments
+from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.detector import Detector, Violation, create_checkpoint
-from spectrum_watch.gateway.history.hopping import load_hop_filter, save_hop_filter
-from spectrum_watch.gateway.history.incident_tracker import IncidentTracker
-from spectrum_watch.gateway.history.level_indexer import forget_area_violations, index_levels
+from spectrum_watch.gateway.history.imported import ImportedAlert, RecordFacts
+from spectrum_watch.gateway.history.incidents.tracker import IncidentTracker
+from spectrum_watch.gateway.history.level_indexer import index_levels
 from spectrum_watch.gateway.history.outage_replay import (
     ReplayContext,
     ReplayState,
@@ -27,206 +24,136 @@ from spectrum_watch.gateway.history.outage_replay import (
 )
 from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
-from spectrum_watch.gateway.history.slot_follower import SlotFollower, SlotTrack
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
+from spectrum_watch.protocol.records import MapRecord, Status
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     live: bytes
-    recovered: bytes
-    previous_record: MapRecord | None
+    is_outage: bool = False
+    """Whether the previous record was `insufficient`."""
     listed_end_frames: dict[int, int] = {}
     """For each channel, one past its last live listing since `Detector.covered_end_frame`."""
-    slot_tracks: dict[int, SlotTrack] = {}
 
 
 def create_initial_checkpoint(first_frame: int) -> bytes:
-    detectors = create_checkpoint(first_frame), create_checkpoint(0)
-    return msgspec.msgpack.encode(_Checkpoint(*detectors, None))
+    return msgspec.msgpack.encode(_Checkpoint(create_checkpoint(first_frame)))
 
 
 class AlertIndexer:
     def __init__(
         self, reader: LogReader, database: sqlite3.Connection, regions: Regions, checkpoint: bytes
     ) -> None:
-        state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
-        self._reader, band = reader, reader.configuration.band
-        self._database, self._band, self._regions = database, band, regions
-        self._live = Detector(database, band, regions, state.live)
-        self._live_hops = load_hop_filter(database, band, is_recovered=False)
-        self._recovered = Detector(database, band, regions, state.recovered)
-        self._recovered_hops = load_hop_filter(database, band, is_recovered=True)
-        self._previous_record = state.previous_record
-        self._listed_end_frames = state.listed_end_frames
-        self._slots = SlotFollower(reader, database, state.slot_tracks)
-        self._keys = KeyAllocator(read_rule_version(database, self._live.end_frame))
-        self._incidents = IncidentTracker(reader, database, self._keys)
-        context = ReplayContext(database, band, regions, self._incidents, self._keys)
-        self._replays = ReplayScheduler(reader, context)
+        self._state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        self._reader, self._database, band = reader, database, reader.configuration.band
+        self._live = Detector(database, band, regions, self._state.live)
+        self._keys = KeyAllocator()
+        self._incidents = IncidentTracker(reader, database, regions)
+        self._replays = ReplayScheduler(reader, ReplayContext(database, band, regions, self._keys))
 
     def finish_batch(self) -> bytes:
         """Write the incidents, and return the checkpoint."""
         self._incidents.save()
-        save_hop_filter(self._database, self._live_hops)
-        save_hop_filter(self._database, self._recovered_hops)
-        detectors = self._live.encode_checkpoint(), self._recovered.encode_checkpoint()
-        previous_record = self._previous_record and _remove_payloads(self._previous_record)
-        state = _Checkpoint(
-            *detectors, previous_record, self._listed_end_frames, self._slots.tracks
-        )
-        return msgspec.msgpack.encode(state)
+        self._state.live = self._live.encode_checkpoint()
+        return msgspec.msgpack.encode(self._state)
 
     def add_block(
-        self, block_frame: int, records: list[MapRecord], hashes: dict[int, bytes]
+        self,
+        block_frame: int,
+        records: list[MapRecord],
+        hashes: dict[int, bytes],
+        imported: dict[int, RecordFacts],
     ) -> None:
-        """Add records that start in one block. `hashes` has each record's hash, by frame."""
+        """Add records that start in one block. `hashes` and `imported` are by their frames."""
         database, has_alerts = self._database, False
         row = block_frame, compress(self._live.encode_checkpoint())
         database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
         for record in records:
-            self._incidents.start_record(record.frame)
-            if record.attachments:
-                attachments = index_attachments(database, record)
-                self._keys.rule_version = read_rule_version(database, record.frame)
-                for attachment in attachments:
-                    self._incidents.add_attachment(record.frame, attachment, self._live_hops)
-            self._index_outage(record)
-            has_alerts |= self._add_live(record)
-            for number, recovered_map in enumerate(record.recovered):
-                if self._keys.is_legacy:
-                    self._add_recovered((record.frame, number), recovered_map)
-                store_map(database, (record.frame, number), recovered_map, hashes[record.frame])
-            if not self._keys.is_legacy:
-                self._replays.add_record(record)
-                self._release_withheld(record)
+            has_alerts |= self._add_record(record, hashes[record.frame], imported.get(record.frame))
         if has_alerts:
             database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
 
-    def _release_withheld(self, head: MapRecord) -> None:
-        withheld = self._live_hops.state.withheld
-        for frame in [item for item in withheld if self._replays.is_outage_replayed(item, head)]:
-            for item in withheld.pop(frame):
-                self._incidents.add_withheld(item, self._recovered_hops)
-
-    def _index_outage(self, record: MapRecord) -> None:
-        previous, self._previous_record = self._previous_record, record
-        if previous and previous.status is Status.INSUFFICIENT:
-            if record.status is not Status.INSUFFICIENT:
-                self._replays.end_outage(record.frame)
-        elif record.status is Status.INSUFFICIENT:
-            hops = self._incidents.copy_hop_state(self._live_hops)
-            state = ReplayState(self._live.encode_checkpoint(), hops)
-            self._replays.start_outage(record.frame, state)
-            if self._keys.rule_version >= 5 and self._live_hops.move_undecided(record.frame, hops):
-                self._replays.add_waiting_replay(record.frame, state)
-            if previous and self._keys.is_legacy:
-                row = previous.frame, compress(encode_record(_remove_payloads(previous)))
-                self._database.execute("INSERT INTO maps_before_outages VALUES (?, ?)", row)
-
-    def _add_live(self, record: MapRecord) -> bool:
-        """Return whether `record` has alerts."""
-        live, hops, incidents = self._live, self._live_hops, self._incidents
-        continuations = []
-        if record.levels:
-            continuations = index_levels(
-                self._reader, self._database, record, live.alerted_channels
-            )
+    def _add_record(self, record: MapRecord, record_hash: bytes, facts: RecordFacts | None) -> bool:
+        """Return whether the live detector has alerts for `record`."""
+        database, live, incidents = self._database, self._live, self._incidents
+        self._keys.start_record(record.frame)
+        incidents.start_record(record, is_imported=facts is not None)
+        for attachment in index_attachments(database, record) if record.attachments else ():
+            incidents.add_attachment(record.frame, attachment)
+        self._index_outage(record)
+        area_violations, claims = (
+            index_levels(self._reader, database, record) if record.levels else ([], [])
+        )
         earliest_frame, ok_end_frame = live.covered_end_frame, live.ok_end_frame
         violations = live.add_record(record)
-        forget_area_violations(self._database, live.relicensed_channels)
-        incidents.advance_hops(record, hops)
-        if self._recovered_hops.state.held:
-            overdue = self._recovered_hops.release_overdue(record.frame)
-            incidents.add_transmissions(overdue, self._recovered_hops)
-        if violations and earliest_frame != record.frame:
-            from_frame = min(ok_end_frame, record.frame - 1)
-            channels = self._replays.find_alerted_channels(from_frame, record.frame)
-            if self._keys.rule_version >= 3:
-                channels |= self._find_suspended(violations, earliest_frame, record.frame)
-            violations = self._omit_repeated(violations, channels, record.frame)
-        if live.covered_end_frame == record.end_frame:
-            self._listed_end_frames.clear()
+        if facts:
+            self._import_alerts(violations, facts.alerts)
         else:
-            self._listed_end_frames |= dict.fromkeys(record.channels, record.end_frame)
-        for violation in violations:
-            if earliest_frame != record.frame and not violation.outside_area:
-                store_uncertain_alert(self._database, violation, earliest_frame)
-            incidents.add_alert(get_live_key(violation), violation, hops)
-        if record.levels and self._keys.rule_version >= 3:
-            reported = (item for item in violations + continuations if item.outside_area)
-            channels = {channel for item in reported for channel in item.unlicensed_channels}
-            continuations += self._slots.start_tracks(
-                channels - live.alerted_channels, record.frame
-            )
-        for violation in continuations:
-            end_frame = incidents.get_listed_end_frame(violation.first_channel)
-            if violation.outside_area and violation.outside_area.end_frame > end_frame:
-                incidents.add_without_alert(violation, hops)
-        if earliest_frame != record.frame and not self._keys.is_legacy:
-            incidents.resume_runs(record, live.alerted_channels, hops)
-        if channels := live.alerted_channels | self._slots.add_record(record):
-            incidents.add_record(record, channels, hops)
+            if violations and earliest_frame != record.frame:
+                self._add_uncertain(violations, earliest_frame, ok_end_frame)
+            if area_violations:
+                self._store_area_alerts(area_violations, violations)
+        if live.covered_end_frame == record.end_frame:
+            self._state.listed_end_frames.clear()
+        else:
+            self._state.listed_end_frames |= dict.fromkeys(record.channels, record.end_frame)
+        for number, recovered_map in enumerate(record.recovered):
+            store_map(database, (record.frame, number), recovered_map, record_hash)
+            self._replays.queue_map(recovered_map.frame, record.frame)
+        incidents.add_record(record, facts.claims if facts else claims)
+        if not facts:  # So the first record after the imported ones adds the alerts they lack.
+            self._replays.run_due(record)
+        elif facts.ids:
+            incidents.import_ids(facts.ids)
         return bool(violations)
 
-    def _find_suspended(
-        self, violations: list[Violation], covered_end_frame: int, frame: int
-    ) -> set[int]:
-        """Return the channels whose alerted run in a replay no live map has certainly ended."""
+    def _index_outage(self, record: MapRecord) -> None:
+        was_outage = self._state.is_outage
+        self._state.is_outage = record.status is Status.INSUFFICIENT
+        if was_outage and not self._state.is_outage:
+            self._replays.end_outage(record.frame)
+        elif self._state.is_outage and not was_outage:
+            self._replays.start_outage(record.frame, ReplayState(self._live.encode_checkpoint()))
+
+    def _add_uncertain(
+        self, violations: list[Violation], covered_end_frame: int, ok_end_frame: int
+    ) -> None:
+        """Note runs that follow unobserved frames. Omit those that a replay has alerted for."""
+        frame = violations[0].frame
+        repeated = self._replays.find_alerted_channels(min(ok_end_frame, frame - 1), frame)
         from_frames = {
-            channel: self._listed_end_frames.get(channel, covered_end_frame)
+            channel: self._state.listed_end_frames.get(channel, covered_end_frame)
             for item in violations
-            if not item.outside_area
             for channel in item.unlicensed_channels
         }
-        return self._replays.find_open_runs(from_frames, frame)
-
-    def _omit_repeated(
-        self, violations: list[Violation], channels: set[int], frame: int
-    ) -> list[Violation]:
-        """Remove the runs on `channels`, which a replay has alerted for and still has open."""
-        remaining = []
+        repeated |= self._replays.find_open_runs(from_frames, frame)
+        self._omit_channels(frame, sorted(repeated.intersection(from_frames)))
         for violation in violations:
-            item = violation.remove_channels(() if violation.outside_area else channels)
-            if item.unlicensed_channels:
-                remaining.append(item)
-            repeated = violation.remove_channels(item.unlicensed_channels)
-            if rows := [(frame, channel) for channel in repeated.unlicensed_channels]:
-                self._database.executemany("INSERT INTO omitted_alerts VALUES (?, ?)", rows)
-                self._incidents.add_without_alert(repeated, self._live_hops)
-        return remaining
+            remaining = violation.remove_channels(repeated)
+            store_uncertain_alert(self._database, remaining, covered_end_frame)
 
-    def _add_recovered(self, key: Key, record: MapRecord) -> None:
-        """Add a recovered map of a legacy record."""
-        incidents, hops = self._incidents, self._recovered_hops
-        self._seek_recovered(record.frame)
-        earliest_frame = self._recovered.covered_end_frame
-        incidents.advance_hops(record, hops)
-        for violation in self._recovered.add_record(record):
-            store_alert(self._database, get_recovered_key(key, violation), violation)
-            store_uncertain_alert(self._database, violation, earliest_frame)
-            incidents.add_alert(get_recovered_key(key, violation), violation, hops)
-        incidents.add_record(record, self._recovered.alerted_channels, hops)
+    def _omit_channels(self, frame: int, channels: list[int]) -> None:
+        rows = [(frame, channel) for channel in channels]
+        self._database.executemany("INSERT INTO omitted_alerts VALUES (?, ?)", rows)
 
-    def _seek_recovered(self, frame: int) -> None:
-        """Continue from the nearest earlier map, whose unlicensed channels have alerted."""
-        database = self._database
-        if frame != self._recovered.end_frame:
-            row = database.execute(
-                "SELECT frame, data FROM recovered_maps WHERE frame < :frame UNION ALL "
-                "SELECT frame, data FROM maps_before_outages WHERE frame < :frame "
-                "ORDER BY frame DESC LIMIT 1",
-                {"frame": frame},
-            ).fetchone()
-            if row is None or row[0] + 1 != self._recovered.end_frame:
-                checkpoint = create_checkpoint(row[0] if row else frame)
-                self._recovered = Detector(database, self._band, self._regions, checkpoint)
-                if row:
-                    self._recovered.add_record(decode_record(decompress(row[1])))
-        query = "SELECT 1 FROM changes WHERE licence_count IS NOT NULL AND frame BETWEEN ? AND ?"
-        if database.execute(query, (self._recovered.end_frame, frame)).fetchone():
-            self._recovered.load_licences(frame)
+    def _store_area_alerts(self, violations: list[Violation], others: list[Violation]) -> None:
+        keys = set(map(get_live_key, others))
+        for violation in violations:
+            key = get_live_key(violation)
+            while key in keys:
+                key = key[0], key[1] + KEY_STEP
+            keys.add(key)
+            store_alert(self._database, key, violation)
 
-
-def _remove_payloads(record: MapRecord) -> MapRecord:
-    return msgspec.structs.replace(record, attachments=(), recovered=(), levels=b"")
+    def _import_alerts(self, violations: list[Violation], alerts: list[ImportedAlert]) -> None:
+        """Store how `alerts` differ from the live detector's `violations`."""
+        remaining = {get_live_key(item): item for item in violations}
+        for key, violation, earliest_frame in alerts:
+            if remaining.get(key) == violation:
+                del remaining[key]
+            else:
+                store_alert(self._database, key, violation)
+            if earliest_frame is not None:
+                store_uncertain_alert(self._database, violation, earliest_frame)
+        for item in remaining.values():
+            self._omit_channels(item.frame, item.unlicensed_channels)

@@ -1,8 +1,8 @@
 """Alert queries, answered by replaying the blocks that have alerts.
 
 An alert's key is its log position: the frame of the record that raised it, then a number. That of
-a live alert is its first channel, plus `RECOVERED_KEY_STEP` times its `ordinal`. In a legacy
-record, a recovered map's 1-based index replaces the ordinal. A `KeyAllocator` numbers the others.
+a live or area alert is its first channel, plus a multiple of `KEY_STEP` if that is taken. A
+`KeyAllocator` numbers the alerts of recovered maps.
 """
 
 import sqlite3
@@ -31,7 +31,7 @@ from spectrum_watch.gateway.maps import encode_event, encode_json
 from spectrum_watch.gateway.worker import LogReader
 
 STREAM_BATCH_SIZE = 5000
-RECOVERED_KEY_STEP = 100_000
+KEY_STEP = 100_000
 
 KeyedViolation = tuple[Key, Violation]
 
@@ -76,15 +76,17 @@ def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[b
 
 def store_alert(database: sqlite3.Connection, key: Key, violation: Violation) -> None:
     row = *key, violation.frame, encode_blob(violation)
-    database.execute("INSERT INTO recovered_alerts VALUES (?, ?, ?, ?)", row)
+    database.execute("INSERT INTO stored_alerts VALUES (?, ?, ?, ?)", row)
 
 
 def get_live_key(violation: Violation) -> Key:
-    return violation.frame, violation.ordinal * RECOVERED_KEY_STEP + violation.first_channel
+    return violation.frame, violation.first_channel
 
 
-def get_recovered_key(map_key: Key, violation: Violation) -> Key:
-    return map_key[0], (map_key[1] + 1) * RECOVERED_KEY_STEP + violation.first_channel
+def find_violation(reader: LogReader, database: sqlite3.Connection, key: Key) -> Violation | None:
+    """Return the alert with `key`, which must precede the index's end."""
+    found, _ = _find_violations(reader, database, key, key[0] + 1, range(0), 1)
+    return found[0][1] if found and found[0][0] == key else None
 
 
 def _get_extent(item: Violation) -> LevelExtent:
@@ -112,12 +114,12 @@ def _find_violations(
     if unsearched_frame is not None:
         end_frame, map_frames = unsearched_frame, range(0)
     rows = database.execute(
-        "SELECT log_frame, number, violation FROM recovered_alerts WHERE log_frame >= ? "
+        "SELECT log_frame, number, violation FROM stored_alerts WHERE log_frame >= ? "
         "AND (log_frame < ? OR frame >= ? AND frame < ?) ORDER BY log_frame, number",
         (cursor[0], end_frame, map_frames.start, map_frames.stop),
     )
-    recovered = ((row[:2], decode_blob(row[2], Violation)) for row in rows)
-    merged = merge(_replay_live(reader, database, runs, end_frame), recovered)
+    stored = ((row[:2], decode_blob(row[2], Violation)) for row in rows)
+    merged = merge(_replay_live(reader, database, runs, end_frame), stored)
     found = list(islice(dropwhile(lambda item: item[0] < cursor, merged), limit + 1))
     if len(found) > limit:
         return found[:limit], found[limit][0]
@@ -138,7 +140,7 @@ def _replay_live(
             omitted[frame].add(channel)
         for record in reader.iterate_records(detector.end_frame, min(run.stop, end_frame)):
             for violation in detector.add_record(record):
-                if record.frame in omitted and not violation.outside_area:
+                if record.frame in omitted:
                     violation = violation.remove_channels(omitted[record.frame])
                 if violation.unlicensed_channels:
                     yield get_live_key(violation), violation
@@ -161,6 +163,7 @@ def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.A
             recovered=key[0] != item.frame,
             log_frame=key[0],
             outside_licence_area=item.outside_area is not None,
+            unproven_time=item.has_unproven_time,
         )
         for key, item in violations
     ]

@@ -22,23 +22,15 @@ Key = tuple[int, int]
 class KeyAllocator:
     """Issues keys at the indexer's log position, above those of the record's live alerts."""
 
-    def __init__(self, rule_version: int) -> None:
-        self.rule_version = rule_version
-        """That of the record: see `read_rule_version`."""
+    def __init__(self) -> None:
         self.start_record(0)
-
-    @property
-    def is_legacy(self) -> bool:
-        """Whether the record keeps the rules of release 0.2.0, under which no key is allocated."""
-        return self.rule_version == 1
 
     def start_record(self, frame: int) -> None:
         self._frame, self._number = frame, FIRST_ALLOCATED_NUMBER
 
-    def allocate_key(self, count: int = 1) -> Key:
-        """Return the first of `count` consecutive keys."""
-        self._number += count
-        return self._frame, self._number - count
+    def allocate_key(self) -> Key:
+        self._number += 1
+        return self._frame, self._number - 1
 
 
 def format_key(key: Key) -> str:

@@ -1,9 +1,6 @@
 """Administrative changes as attachments of log records (version 6).
 
-Version 2 adds `site_list`, and version 3 the time of its edit. The highest version so far is a
-record's rule version. It selects the rules for alerts and incidents, so issued ids stay valid.
-Version 4 changes only those rules. Version 5 also adds the times of single entries' edits.
-Version 6 replaces `site_list` by `site_seed` and `site_change`.
+Version 2 adds `site_list`, and version 6 replaces it by `site_seed` and `site_change`.
 A change that is saved twice has the same id, which makes the second copy a no-op.
 """
 
@@ -87,23 +84,10 @@ def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]
             logger.warning("ignored an unknown attachment at frame %d: %s", record.frame, error)
 
 
-def read_rule_version(database: sqlite3.Connection, frame: int) -> int:
-    """Return 1 for a record of releases up to 0.2.0, 2 to 4 for 0.3.0 to 0.5.0, and otherwise 5."""
-    query = "SELECT coalesce(max(version), 1) FROM attachment_versions WHERE first_frame <= ?"
-    return int(database.execute(query, (frame,)).fetchone()[0])
-
-
-def is_legacy_frame(database: sqlite3.Connection, frame: int) -> bool:
-    """Return whether a gateway of release 0.2.0 can have issued ids for the record at `frame`."""
-    return read_rule_version(database, frame) == 1
-
-
 def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[Attachment]:
     """Return the attachments that were not saved before, except site lists and seeds."""
     added = []
     for data, attachment in iterate_attachments(record):
-        statement = "INSERT OR IGNORE INTO attachment_versions VALUES (?, ?)"
-        database.execute(statement, (attachment.version, record.frame))
         if attachment.site_list or attachment.site_seed:
             continue
         licences = attachment.licences

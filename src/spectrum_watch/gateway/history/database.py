@@ -31,10 +31,6 @@ CREATE TABLE cells (key INTEGER PRIMARY KEY, counts BLOB NOT NULL);
 CREATE TABLE strips (number INTEGER, hour INTEGER, counts BLOB, PRIMARY KEY (number, hour));
 CREATE TABLE sites (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE site_lists (gateway_number INTEGER PRIMARY KEY, change_count INTEGER, data BLOB);
-CREATE TABLE issued_ids (
-    log_frame INTEGER, number INTEGER, PRIMARY KEY (log_frame, number)
-) WITHOUT ROWID;
-CREATE TABLE attachment_versions (version INTEGER PRIMARY KEY, first_frame INTEGER);
 CREATE TABLE checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL, summary BLOB NOT NULL);
 CREATE TABLE blocks (frame INTEGER PRIMARY KEY, starts BLOB NOT NULL);
 CREATE TABLE long_emissions (
@@ -46,11 +42,10 @@ CREATE TABLE recovered_maps (
     frame INTEGER PRIMARY KEY, log_frame INTEGER, number INTEGER, hash BLOB, data BLOB
 );
 CREATE INDEX recovered_maps_by_position ON recovered_maps (log_frame, number);
-CREATE TABLE maps_before_outages (frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE alert_checkpoints (frame INTEGER PRIMARY KEY, state BLOB NOT NULL);
 CREATE TABLE alert_blocks (frame INTEGER PRIMARY KEY);
-CREATE TABLE recovered_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violation BLOB);
-CREATE INDEX recovered_alerts_by_position ON recovered_alerts (log_frame, number, frame);
+CREATE TABLE stored_alerts (log_frame INTEGER, number INTEGER, frame INTEGER, violation BLOB);
+CREATE INDEX stored_alerts_by_position ON stored_alerts (log_frame, number, frame);
 CREATE TABLE uncertain_alerts (
     channel INTEGER, frame INTEGER, earliest_frame INTEGER, PRIMARY KEY (channel, frame)
 ) WITHOUT ROWID;
@@ -67,37 +62,57 @@ CREATE TABLE level_segments (
     sample_count INTEGER, strongest_id INTEGER, site_frame INTEGER, is_licensed INTEGER,
     PRIMARY KEY (channel, end_frame)
 ) WITHOUT ROWID;
-CREATE TABLE area_violations (log_frame INTEGER PRIMARY KEY, data BLOB NOT NULL);
-CREATE TABLE area_transmissions (
-    channel INTEGER PRIMARY KEY, start_frame INTEGER, end_frame INTEGER, is_violation INTEGER,
-    area BLOB
+CREATE TABLE area_states (channel INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE area_claims (
+    block_frame INTEGER, channel INTEGER, start_frame INTEGER, end_frame INTEGER,
+    alert_count INTEGER
 );
-CREATE TABLE ended_violations (
-    log_frame INTEGER, channel INTEGER, PRIMARY KEY (log_frame, channel)
-) WITHOUT ROWID;
+CREATE INDEX area_claims_by_block ON area_claims (block_frame, channel, end_frame);
 CREATE TABLE incident_settings (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-CREATE TABLE hops (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-CREATE TABLE incidents (
-    log_frame INTEGER, number INTEGER, start_frame INTEGER, end_frame INTEGER,
-    hold_end_frame INTEGER, first_channel INTEGER, last_channel INTEGER, peak_score_tenths INTEGER,
-    alert_count INTEGER, state TEXT, suppressed_until_frame INTEGER, delivery_frame INTEGER,
-    delivery_number INTEGER, data BLOB, PRIMARY KEY (log_frame, number)
+CREATE TABLE incident_head (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE incident_blocks (frame INTEGER PRIMARY KEY, start_frame INTEGER, state BLOB);
+CREATE TABLE staged_blocks (frame INTEGER PRIMARY KEY, start_frame INTEGER, state BLOB, parts BLOB);
+CREATE TABLE dirty_frames (
+    start_frame INTEGER, end_frame INTEGER, PRIMARY KEY (start_frame, end_frame)
 ) WITHOUT ROWID;
+CREATE TABLE incident_parts (
+    block_frame INTEGER, slot INTEGER, label INTEGER, idle_frame INTEGER, data BLOB,
+    PRIMARY KEY (block_frame, slot)
+) WITHOUT ROWID;
+CREATE INDEX incident_parts_by_label ON incident_parts (label, block_frame);
+CREATE TABLE incident_channels (
+    channel INTEGER, frame INTEGER, block_frame INTEGER, slot INTEGER,
+    PRIMARY KEY (channel, frame, block_frame, slot)
+) WITHOUT ROWID;
+CREATE TABLE incident_ids (
+    id_frame INTEGER, id_number INTEGER, rank INTEGER, delivery_frame INTEGER,
+    delivery_number INTEGER, channel INTEGER, anchor_frame INTEGER, is_hopping INTEGER,
+    label INTEGER, PRIMARY KEY (id_frame, id_number)
+) WITHOUT ROWID;
+CREATE INDEX incident_ids_by_label ON incident_ids (label, rank);
+CREATE INDEX incident_ids_by_anchor ON incident_ids (anchor_frame);
+CREATE TABLE incident_actions (
+    id_frame INTEGER, id_number INTEGER, frame INTEGER, state TEXT, end_frame INTEGER,
+    was_hopping INTEGER, first_channel INTEGER, last_channel INTEGER, open_channel INTEGER,
+    data BLOB
+);
+CREATE INDEX incident_actions_by_id ON incident_actions (id_frame, id_number);
+CREATE INDEX incident_actions_by_frame ON incident_actions (frame);
+CREATE INDEX suppressions ON incident_actions (end_frame) WHERE end_frame IS NOT NULL;
+CREATE TABLE incidents (
+    label INTEGER PRIMARY KEY, log_frame INTEGER, number INTEGER, creation_frame INTEGER,
+    start_frame INTEGER, end_frame INTEGER, hold_end_frame INTEGER, first_channel INTEGER,
+    peak_score_tenths INTEGER, alert_count INTEGER, last_channel INTEGER, state TEXT,
+    suppressed_until_frame INTEGER, delivery_frame INTEGER, delivery_number INTEGER, data BLOB
+);
 CREATE INDEX incidents_by_end ON incidents (hold_end_frame);
-CREATE INDEX suppressions ON incidents (suppressed_until_frame)
+CREATE INDEX incidents_by_expiry ON incidents (suppressed_until_frame)
     WHERE suppressed_until_frame IS NOT NULL;
 CREATE INDEX incidents_by_delivery ON incidents (delivery_frame, delivery_number);
 CREATE TABLE incident_revisions (
     change_frame INTEGER, log_frame INTEGER, number INTEGER, start_frame INTEGER,
     end_frame INTEGER, hold_end_frame INTEGER, first_channel INTEGER, peak_score_tenths INTEGER,
     alert_count INTEGER, PRIMARY KEY (change_frame, log_frame, number)
-) WITHOUT ROWID;
-CREATE TABLE incident_aliases (
-    frame INTEGER, number INTEGER, target_frame INTEGER, target_number INTEGER,
-    PRIMARY KEY (frame, number)
-) WITHOUT ROWID;
-CREATE TABLE incident_channels (
-    channel INTEGER, frame INTEGER, log_frame INTEGER, number INTEGER, PRIMARY KEY (channel, frame)
 ) WITHOUT ROWID;
 CREATE TABLE changes (id BLOB UNIQUE, frame INTEGER, licence_count INTEGER, attachment BLOB);
 CREATE INDEX licence_changes ON changes (frame) WHERE licence_count IS NOT NULL;
@@ -125,7 +140,8 @@ class Position(msgspec.Struct, array_like=True):
     unrecovered: FrameRanges = ()
     unrecovered_count: int = 0
     genesis_hash: bytes = b""
-    """Empty in an index of release 0.4.0."""
+    is_importing: bool = True
+    """Whether an earlier release can have served every record so far."""
 
 
 def encode_blob(value: object) -> bytes:

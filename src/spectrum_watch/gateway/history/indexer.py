@@ -19,6 +19,7 @@ from spectrum_watch.gateway.history.database import (
     verify_index,
     write_position,
 )
+from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.history.observation import index_unrecoverable
 from spectrum_watch.gateway.history.sites import (
     index_sites,
@@ -44,7 +45,7 @@ MAX_BATCH_DURATION_MS = 600_000
 
 
 def follow_log(
-    reader: LogReader, must_rebuild: bool, must_verify: bool
+    reader: LogReader, must_rebuild: bool, must_verify: bool, migration: Migration | None = None
 ) -> Iterator[tuple[int, FrameRanges, bytes]]:
     """Index the log forever. After each commit, yield the end frame and the unrecovered frames.
 
@@ -59,7 +60,7 @@ def follow_log(
         yield _describe_progress(database, position, reader.get_end_frame())
         while True:
             if position.end_frame < (end_frame := reader.get_end_frame()):
-                position = index_batch(reader, database, position, end_frame)
+                position = index_batch(reader, database, position, end_frame, migration)
                 yield _describe_progress(database, position, end_frame)
             if position.end_frame >= end_frame:
                 time.sleep(POLL_INTERVAL_S)
@@ -78,7 +79,7 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     genesis = compute_genesis_hash(reader.configuration)
     position = read_position(database)
     if position is not None and (
-        position.genesis_hash not in (b"", genesis)
+        position.genesis_hash != genesis
         or (position.end_frame <= first_frame and position.hash != genesis)
     ):
         _wait_for_log(reader, first_frame + 1)  # Until then, the configuration can be the error.
@@ -93,7 +94,6 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     (segment,) = reader.iterate_segments(position.end_frame - 1, position.end_frame)
     if extend_hash(segment.previous_hash, segment.records[0]) != position.hash:
         raise CorruptIndexError(f"the index differs from the log at frame {position.end_frame - 1}")
-    position.genesis_hash = genesis
     return position
 
 
@@ -103,7 +103,11 @@ def _wait_for_log(reader: LogReader, end_frame: int) -> None:
 
 
 def index_batch(
-    reader: LogReader, database: sqlite3.Connection, position: Position, end_frame: int
+    reader: LogReader,
+    database: sqlite3.Connection,
+    position: Position,
+    end_frame: int,
+    migration: Migration | None = None,
 ) -> Position:
     """Commit the next records before `end_frame`, and return the new position."""
     band = reader.configuration.band
@@ -127,9 +131,11 @@ def index_batch(
             initialize_sites(reader, database, reader.get_end_frame())
         index_sites(database, records)
         regions = read_regions(database)
+        facts = migration(reader, database, records) if migration and position.is_importing else []
+        imported = {record.frame: item for record, item in zip(records, facts, strict=False)}
         alert_indexer = AlertIndexer(reader, database, regions, position.checkpoint)
         for block_frame, block in groupby(records, get_record_block):
-            alert_indexer.add_block(block_frame, list(block), hashes)
+            alert_indexer.add_block(block_frame, list(block), hashes, imported)
         timeline.append_maps(database, regions, live)
         timeline.insert_maps(reader, database, regions, recovered, end_frame)
         _index_channels(database, band, regions, live, are_recovered=False)
@@ -140,7 +146,8 @@ def index_batch(
         index_unrecoverable(database, records)
         checkpoint = alert_indexer.finish_batch()
         unrecovered = records[-1].unrecovered, records[-1].unrecovered_count
-        position = Position(end_frame, record_hash, checkpoint, *unrecovered, position.genesis_hash)
+        origin = position.genesis_hash, len(facts) == len(records)
+        position = Position(end_frame, record_hash, checkpoint, *unrecovered, *origin)
         write_position(database, position)
     return position
 

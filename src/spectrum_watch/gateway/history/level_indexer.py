@@ -1,210 +1,189 @@
-"""Indexes level reports, and notes the transmissions that are outside their licences' areas."""
+"""Indexes level reports, and finds the frames in which they locate an emitter outside its licences.
+
+Each report is judged alone. An outside position claims the frames that it measured, and those since
+the channel's previous report if that was outside too and the transmission has continued. Any other
+report claims nothing: it shows neither that the violator has stopped, nor that it has not.
+"""
 
 import sqlite3
-from itertools import count, takewhile
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from spectrum_watch.configuration import Band
-from spectrum_watch.formats.origins import (
-    Measured,
-    has_common_drop,
-    has_emitter_left,
-    is_heard_near_areas,
-    locate_segment,
-)
-from spectrum_watch.formats.sites import Site
-from spectrum_watch.gateway.history.changes import read_rule_version
+from spectrum_watch.formats.origins import Measured, locate_segment
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
-from spectrum_watch.gateway.history.sites import read_site_history
+from spectrum_watch.gateway.history.sites import read_regions, read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area, compute_gaps_km
-from spectrum_watch.protocol.levels import MAX_GAP_FRAME_COUNT, LevelReport, Segment, decode_report
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.levels import (
+    MAX_GAP_FRAME_COUNT,
+    REFRESH_WINDOW_COUNT,
+    decode_report,
+    get_window_size,
+)
+from spectrum_watch.protocol.records import MapRecord, Status
 
-MAX_LOOKBACK_FRAMES = 6000
-"""How far before the end of its measurement a violation can start."""
-_MIN_SPREAD_RATIO = 8
-"""To overrule a position. A near licensee changes levels little, so three can agree by chance."""
+REPEAT_WINDOW_COUNT = 3 * REFRESH_WINDOW_COUNT
+"""A transmission alerts again after this many windows of other reports than its position."""
 
 
-class _Transmission(NamedTuple):
-    """A channel's latest transmission that was located, or that replaced a violator."""
+class AreaClaim(NamedTuple):
+    """The channel's listings in `[start_frame, end_frame)` are outside its licences' areas."""
 
+    channel: int
     start_frame: int
     end_frame: int
-    is_violation: bool
+    alert_count: int
+
+
+class _Sighting(NamedTuple):
+    """An outside position, measured before `end_frame`."""
+
+    end_frame: int
+    area: Area
+
+
+class _ChannelState(msgspec.Struct, array_like=True):
+    sightings: list[_Sighting]
+    """The recent ones of the channel's latest violating transmission, oldest first."""
+    is_latest: bool = True
+    """Whether the channel's latest report is the last of `sightings`."""
+
+
+class _Finding(NamedTuple):
+    channel: int
+    transmission_start_frame: int
+    frames: range
+    """Those that the report measured."""
     area: Area | None
+    """The position, if no licence covers it."""
 
 
 def index_levels(
-    reader: LogReader, database: sqlite3.Connection, record: MapRecord, alerted_channels: set[int]
-) -> list[Violation]:
-    """Store the new violations for the `Detector`. Return the further listings of known ones."""
+    reader: LogReader, database: sqlite3.Connection, record: MapRecord
+) -> tuple[list[Violation], list[AreaClaim]]:
+    """Return the area alerts that the record's report raises, and the frames that it claims."""
+    findings = _index_segments(reader, database, record)
+    findings.sort(key=lambda item: (item.transmission_start_frame, item.channel))
+    judged = [(item, *_judge_finding(reader, database, item)) for item in findings]
+    alerted = [item.frames for item, _, has_alert in judged if has_alert]
+    from_frame = min((frames.start for frames in alerted), default=0)
+    maps = list(reader.iterate_records(from_frame, max((item.stop for item in alerted), default=0)))
+    violations: list[Violation] = []
+    claims = []
+    for finding, frames, has_alert in judged:
+        violation_count = len(violations)
+        if has_alert:
+            violation = _create_violation(record.frame, finding, frames, maps)
+            if violations and _are_adjacent(violations[-1], violation):
+                violation = _merge_violations(violations.pop(), violation)
+            violations.append(violation)
+        if frames:
+            alert_count = len(violations) - violation_count
+            claims.append(AreaClaim(finding.channel, frames.start, frames.stop, alert_count))
+    return violations, claims
+
+
+def _index_segments(
+    reader: LogReader, database: sqlite3.Connection, record: MapRecord
+) -> list[_Finding]:
+    """Store a row for each segment with levels, and return a finding for each segment."""
     band, report = reader.configuration.band, decode_report(record.levels)
     history = read_site_history(database)
     site_frame = history.find_change_frame(report.first_frame)
-    sites = history.list_sites(site_frame)
-    rule_version = read_rule_version(database, record.frame)
-    is_legacy = rule_version == 1
-    found: list[tuple[int, int, range, Area | None]] = []
-    covered: list[tuple[int, _Transmission, Measured]] = []
-    proven = _list_proven_segments(database, band, sites, record, report) if is_legacy else []
+    sites, findings = history.list_sites(site_frame), []
     for number, segment in enumerate(report.segments):
-        if not segment.strongest:
-            continue
         channel, start_frame = segment.channel, report.first_frame + segment.start_offset
-        end_frame = report.first_frame + segment.end_offset
-        licensing = load_licensing(database, band, end_frame - 1)
-        position, area = _locate_emitter(database, band, sites, report, segment, is_legacy)
-        is_outside_area = bool(area) or segment in proven
-        is_licensed = licensing is not None and licensing.covers_channel(channel, end_frame - 1)
-        details = record.frame, number, segment.sample_count, segment.strongest[0][1], site_frame
-        database.execute(
-            "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            (channel, end_frame, start_frame, *details, is_licensed and not is_outside_area),
+        frames = range(
+            max(start_frame, report.first_frame), report.first_frame + segment.end_offset
         )
-        if licensing and is_outside_area:
-            first_frame = max(start_frame, licensing.frame, end_frame - MAX_LOOKBACK_FRAMES)
-            found.append((channel, start_frame, range(first_frame, end_frame), area))
-        elif (position and rule_version >= 3) or (is_licensed and rule_version >= 4):
-            licensee = _Transmission(start_frame, end_frame, False, position)
-            covered.append((channel, licensee, Measured(segment, report.responders)))
-    from_frame = min((item[2].start for item in found), default=record.frame)
-    maps = list(reader.iterate_records(from_frame, record.frame))
-    added, continuations = [], []
-    for channel, start_frame, frames, area in sorted(found, key=lambda item: item[:2]):
-        known = _read_transmission(database, channel)
-        known = known if known and known.start_frame == start_frame else None
-        if known and not known.is_violation:
-            frames, known = range(max(frames.start, known.end_frame), frames.stop), None
-        if area and rule_version >= 3:  # A licence that covered it meanwhile ended the violation.
-            unchecked = range(known.end_frame if known else frames.start, frames.stop)
-            if frame := find_covered_end_frame(database, band, channel, area, unchecked):
-                known, frames = None, range(max(frames.start, frame), frames.stop)
-        if known:
-            frames = range(max(frames.start, known.end_frame), max(frames.stop, known.end_frame))
-        score, *fields = _summarize_listings(maps, channel, frames)
-        listings = Listings(*fields)
-        _write_transmission(
-            database, channel, _Transmission(start_frame, listings.end_frame, True, area)
+        last_frame, area = frames.stop - 1, None
+        licensing = load_licensing(database, band, last_frame)
+        if licensing and segment.strongest and licensing.has_only_areas(channel, last_frame):
+            area = locate_segment(sites, Measured(segment, report.responders))
+            if area and licensing.covers_area(channel, last_frame, area):
+                area = None
+            if not load_licensing(database, band, frames.start):  # Nothing alerts before a table.
+                frames = range(licensing.frame, frames.stop)
+        findings.append(_Finding(channel, start_frame, frames, area))
+        if segment.strongest:
+            is_licensed = bool(licensing and licensing.covers_channel(channel, last_frame))
+            details = record.frame, number, segment.sample_count, segment.strongest[0][1]
+            database.execute(
+                "INSERT OR IGNORE INTO level_segments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (channel, frames.stop, start_frame, *details, site_frame, is_licensed and not area),
+            )
+    return findings
+
+
+def _judge_finding(
+    reader: LogReader, database: sqlite3.Connection, finding: _Finding
+) -> tuple[range, bool]:
+    """Update the channel's state. Return the claimed frames, and whether `finding` alerts."""
+    channel, _, frames, area = finding
+    row = database.execute("SELECT data FROM area_states WHERE channel = ?", (channel,)).fetchone()
+    state = decode_blob(row[0], _ChannelState) if row else None
+    if state and frames.stop <= state.sightings[-1].end_frame:
+        return range(0), False
+    if area is None:
+        if state and state.is_latest:
+            _write_state(database, channel, _ChannelState(state.sightings, is_latest=False))
+        return range(0), False
+    sightings = _list_continued_sightings(reader, database, finding, state) if state else []
+    if state:
+        end_frame = state.sightings[-1].end_frame
+        is_bridged = sightings and state.is_latest
+        frames = range(end_frame if is_bridged else max(frames.start, end_frame), frames.stop)
+    band = reader.configuration.band
+    if frame := find_covered_end_frame(database, band, channel, area, frames):
+        frames = range(frame, frames.stop)
+    _write_state(database, channel, _ChannelState([*sightings, _Sighting(frames.stop, area)]))
+    return frames, all(_are_distinct(item.area, area) for item in sightings)
+
+
+def _list_continued_sightings(
+    reader: LogReader, database: sqlite3.Connection, finding: _Finding, state: _ChannelState
+) -> list[_Sighting]:
+    """Return the recent sightings of this transmission, unless a licence has since covered it.
+
+    A sighting that no report has followed stays recent, as across an outage.
+    """
+    band, channel, end_frame = reader.configuration.band, finding.channel, finding.frames.stop
+    last = state.sightings[-1]
+    first_frame = end_frame - REPEAT_WINDOW_COUNT * get_window_size(band)
+    recent = [item for item in state.sightings if item.end_frame >= first_frame]
+    recent = recent or [last] * state.is_latest
+    gap = range(last.end_frame, finding.transmission_start_frame)
+    if not recent or not _is_continuous(reader, database, channel, gap):
+        return []
+    if find_covered_end_frame(database, band, channel, last.area, range(last.end_frame, end_frame)):
+        return []
+    return recent
+
+
+def _is_continuous(
+    reader: LogReader, database: sqlite3.Connection, channel: int, frames: range
+) -> bool:
+    """Return whether the live maps of `frames` show the channel idle for no longer than a slot gap.
+
+    The coordinator starts a new transmission after an outage or a failover, too.
+    """
+    regions, idle_count = read_regions(database), 0
+    for record in reader.iterate_records(frames.start, frames.stop):
+        is_observed = (
+            record.status is Status.OK and not regions.get_coverage(record).missing_receivers
         )
-        item = Violation(record.frame, channel, channel, start_frame, score, [channel], listings)
-        if not known:
-            added.append((item, area))
-        elif listings.listing_count and not is_legacy:
-            continuations.append(item)
-    for channel, licensee, measured in sorted(covered, key=lambda item: (item[0], *item[1][:2])):
-        has_left = is_present = False
-        if rule_version >= 4 and (
-            violator := _read_violator_levels(reader, database, channel, licensee.end_frame)
-        ):
-            has_left = has_emitter_left(violator, measured)
-            if rule_version >= 5 and has_common_drop(violator, measured):
-                has_left, is_present = False, has_common_drop(violator, measured, _MIN_SPREAD_RATIO)
-        is_masked = is_present and channel not in alerted_channels
-        if is_masked and (part := _continue_masked(reader, database, record, channel, licensee)):
-            continuations.append(part)
-        elif licensee.area or has_left:
-            _note_licensee(database, record.frame, channel, licensee, has_left, is_present)
-    if added:
-        statement = "INSERT INTO area_violations VALUES (?, ?)"
-        database.execute(statement, (record.frame, encode_blob(added)))
-    return continuations
+        idle_count = idle_count + 1 if is_observed and channel not in record.channels else 0
+        if idle_count > MAX_GAP_FRAME_COUNT:
+            return False
+    return True
 
 
-def get_area_end_frame(database: sqlite3.Connection, channel: int) -> int:
-    """Return the frame before which an incident has the channel's latest violation, or 0."""
-    known = _read_transmission(database, channel)
-    return known.end_frame if known and known.is_violation else 0
-
-
-def set_area_end_frame(database: sqlite3.Connection, channel: int, end_frame: int) -> bool:
-    """Return False if the channel's violation has ended."""
-    statement = "UPDATE area_transmissions SET end_frame = ? WHERE channel = ? AND is_violation"
-    return bool(database.execute(statement, (end_frame, channel)).rowcount)
-
-
-def _read_transmission(database: sqlite3.Connection, channel: int) -> _Transmission | None:
-    query = "SELECT * FROM area_transmissions WHERE channel = ?"
-    if not (row := database.execute(query, (channel,)).fetchone()):
-        return None
-    return _Transmission(row[1], row[2], row[3], row[4] and decode_blob(row[4], Area))
-
-
-def _write_transmission(database: sqlite3.Connection, channel: int, item: _Transmission) -> None:
-    row = channel, *item[:3], item.area and encode_blob(item.area)
-    database.execute("REPLACE INTO area_transmissions VALUES (?, ?, ?, ?, ?)", row)
-
-
-def _read_violator_levels(
-    reader: LogReader, database: sqlite3.Connection, channel: int, end_frame: int
-) -> Measured | None:
-    """Return the latest levels of the channel's violation that end before `end_frame`."""
-    if not ((known := _read_transmission(database, channel)) and known.is_violation):
-        return None
-    row = database.execute(
-        "SELECT log_frame, number FROM level_segments WHERE channel = ? AND end_frame >= ? "
-        "AND end_frame < ? AND start_frame = ? AND NOT is_licensed ORDER BY end_frame DESC LIMIT 1",
-        (channel, end_frame - MAX_LOOKBACK_FRAMES, end_frame, known.start_frame),
-    ).fetchone()
-    if not row:
-        return None
-    (record,) = reader.iterate_records(row[0], row[0] + 1)
-    report = decode_report(record.levels)
-    return Measured(report.segments[row[1]], report.responders)
-
-
-def _continue_masked(
-    reader: LogReader,
-    database: sqlite3.Connection,
-    record: MapRecord,
-    channel: int,
-    carrier: _Transmission,
-) -> Violation | None:
-    """Extend the violation whose gaps `carrier` has filled, and return its further listings.
-
-    The maps no longer show its slots, so each report must have its levels.
-    """
-    known = _read_transmission(database, channel)
-    if not (known and known.area) or carrier.start_frame > known.end_frame + MAX_GAP_FRAME_COUNT:
-        return None
-    band, frames = reader.configuration.band, range(known.end_frame, carrier.end_frame)
-    if not frames or find_covered_end_frame(database, band, channel, known.area, frames):
-        return None
-    maps = list(reader.iterate_records(frames.start, record.frame))
-    score, *fields = _summarize_listings(maps, channel, frames)
-    listings = Listings(*fields)
-    set_area_end_frame(database, channel, listings.end_frame)
-    return Violation(record.frame, channel, channel, known.start_frame, score, [channel], listings)
-
-
-def _note_licensee(
-    database: sqlite3.Connection,
-    log_frame: int,
-    channel: int,
-    licensee: _Transmission,
-    has_violator_left: bool,
-    is_violator_present: bool,
-) -> None:
-    """Note a transmission that is not outside the areas. It can end the channel's violation.
-
-    The flags are what the levels show. The positions decide only if neither is set.
-    """
-    known = _read_transmission(database, channel)
-    if known and known.start_frame > licensee.start_frame:
-        return
-    if known and known.is_violation and known.area:
-        is_elsewhere = licensee.area and _are_distinct(known.area, licensee.area)
-        if has_violator_left or (is_elsewhere and not is_violator_present):
-            statement = "INSERT OR IGNORE INTO ended_violations VALUES (?, ?)"
-            database.execute(statement, (log_frame, channel))
-        elif known.start_frame == licensee.start_frame:
-            return
-    _write_transmission(database, channel, licensee)
+def _write_state(database: sqlite3.Connection, channel: int, state: _ChannelState) -> None:
+    database.execute("REPLACE INTO area_states VALUES (?, ?)", (channel, encode_blob(state)))
 
 
 def _are_distinct(first: Area, second: Area) -> bool:
@@ -216,75 +195,30 @@ def _are_distinct(first: Area, second: Area) -> bool:
     return bool(gap_km > max(second.radius_km - first.radius_km, 0))
 
 
-def forget_area_violations(database: sqlite3.Connection, channels: list[int]) -> None:
-    """Let the transmissions on `channels`, which a licence now covers, alert again."""
-    for channel in channels:
-        database.execute(
-            "DELETE FROM area_transmissions WHERE channel = ? AND is_violation", (channel,)
-        )
+def _create_violation(
+    log_frame: int, finding: _Finding, frames: range, maps: list[MapRecord]
+) -> Violation:
+    """Return the alert for the listings that `finding` measured within the claimed `frames`."""
+    channel, frames = finding.channel, range(max(frames.start, finding.frames.start), frames.stop)
+    scores = {
+        item.frame: item.score_tenths[item.channels.index(channel)]
+        for item in maps
+        if item.frame in frames and channel in item.channels
+    }
+    listings = Listings(min(scores, default=frames.start), frames.stop, len(scores))
+    start_frame, score = finding.transmission_start_frame, max(scores.values(), default=0)
+    return Violation(log_frame, channel, channel, start_frame, score, [channel], listings)
 
 
-def _list_proven_segments(
-    database: sqlite3.Connection,
-    band: Band,
-    sites: list[Site],
-    record: MapRecord,
-    report: LevelReport,
-) -> list[Segment]:
-    """Return the segments of the alerts that `issued_ids` proves, and `sites` would not raise."""
-    proven: list[Segment] = []
-    query = "SELECT number FROM issued_ids WHERE log_frame = ?"
-    for (channel,) in database.execute(query, (record.frame,)).fetchall():
-        segments = [item for item in report.segments if item.channel == channel and item.strongest]
-        licensing = load_licensing(database, band, record.frame)
-        if not (segments and licensing):
-            continue
-        listed = takewhile(record.channels.__contains__, count(channel))
-        if licensing.list_unlicensed(listed, record.frame, licensing.get_period(record.frame)):
-            continue  # The id can be that of an alert that needs no position.
-        if any(_locate_emitter(database, band, sites, report, item, True)[1] for item in segments):
-            continue
-        start_offset = max(item.start_offset for item in segments)
-        simultaneous = {
-            item.channel: item
-            for item in report.segments
-            if item.start_offset == start_offset
-            and (item.channel == channel or licensing.has_only_areas(item.channel, record.frame))
-        }
-        proven += [simultaneous[item] for item in takewhile(simultaneous.get, count(channel))]
-    return proven
+def _are_adjacent(lower: Violation, upper: Violation) -> bool:
+    return (lower.last_channel + 1, lower.start_frame) == (upper.first_channel, upper.start_frame)
 
 
-def _summarize_listings(
-    maps: list[MapRecord], channel: int, measured_frames: range
-) -> tuple[int, int, int, int]:
-    """Return the peak score, first frame, end frame and listing count of a transmission.
-
-    It continues after `measured_frames` for as long as `maps` list its channel.
-    """
-    end_frame, scores = measured_frames.stop, []
-    for item in maps:
-        if measured_frames.start <= item.frame <= end_frame and channel in item.channels:
-            scores.append(item.score_tenths[item.channels.index(channel)])
-            end_frame = max(end_frame, item.end_frame)
-    return max(scores, default=0), measured_frames.start, end_frame, len(scores)
-
-
-def _locate_emitter(
-    database: sqlite3.Connection,
-    band: Band,
-    sites: list[Site],
-    report: LevelReport,
-    segment: Segment,
-    is_legacy: bool,
-) -> tuple[Area | None, Area | None]:
-    """Return the position on a channel with only area licences, and again if none covers it."""
-    channel, frame = segment.channel, report.first_frame + segment.end_offset - 1
-    licensing = load_licensing(database, band, frame)
-    if not (licensing and licensing.has_only_areas(channel, frame)):
-        return None, None
-    table, measured = licensing.table, Measured(segment, report.responders)
-    if is_legacy and is_heard_near_areas(sites, measured, table.list_areas(channel, frame)):
-        return None, None
-    area = locate_segment(sites, measured)
-    return area, area if area and not table.covers_area(channel, frame, area) else None
+def _merge_violations(lower: Violation, upper: Violation) -> Violation:
+    assert lower.outside_area and upper.outside_area
+    return lower._replace(
+        last_channel=upper.last_channel,
+        score_tenths=max(lower.score_tenths, upper.score_tenths),
+        unlicensed_channels=lower.unlicensed_channels + upper.unlicensed_channels,
+        outside_area=Listings(*map(max, lower.outside_area, upper.outside_area)),
+    )

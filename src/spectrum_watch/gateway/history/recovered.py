@@ -50,19 +50,39 @@ def iterate_saved(
     """Yield records that cover `frames`: recovered maps if `database` is given, else the log's."""
     segments = reader.iterate_segments(frames.start, frames.stop)
     for entry in iterate_entries(segments, frames.start, frames.stop):
-        record = entry.record
-        if record.status is not Status.INSUFFICIENT:
-            yield SavedMap(record, entry.hash)
-            continue
-        span = _clip_record(record, frames)
-        frame = span.start
-        for item in read_maps(database, span) if database else ():
-            if count := item.record.frame - frame:
-                yield SavedMap(replace(record, frame=frame, frame_count=count), entry.hash)
-            yield item
-            frame = item.record.end_frame
-        if count := span.stop - frame:
-            yield SavedMap(replace(record, frame=frame, frame_count=count), entry.hash)
+        if entry.record.status is Status.INSUFFICIENT:
+            yield from _fill_outage(database, entry.record, entry.hash, frames)
+        else:
+            yield SavedMap(entry.record, entry.hash)
+
+
+def iterate_best_records(
+    reader: LogReader, database: sqlite3.Connection, from_frame: int, to_frame: int
+) -> Iterator[tuple[MapRecord, bool]]:
+    """Yield records that cover the frames, and whether each is a recovered map."""
+    for record in reader.iterate_records(from_frame, to_frame):
+        if record.status is Status.INSUFFICIENT:
+            yield from (
+                (item.record, item.log_frame is not None)
+                for item in _fill_outage(database, record, b"", range(from_frame, to_frame))
+            )
+        else:
+            yield record, False
+
+
+def _fill_outage(
+    database: sqlite3.Connection | None, record: MapRecord, log_hash: bytes, frames: range
+) -> Iterator[SavedMap]:
+    """Yield the recovered maps of an `insufficient` record within `frames`, and its other parts."""
+    span = _clip_record(record, frames)
+    frame = span.start
+    for item in read_maps(database, span) if database else ():
+        if count := item.record.frame - frame:
+            yield SavedMap(replace(record, frame=frame, frame_count=count), log_hash)
+        yield item
+        frame = item.record.end_frame
+    if count := span.stop - frame:
+        yield SavedMap(replace(record, frame=frame, frame_count=count), log_hash)
 
 
 def read_maps(database: sqlite3.Connection, frames: range, limit: int = -1) -> Iterator[SavedMap]:

@@ -15,7 +15,6 @@ import msgspec
 from msgspec.structs import replace
 
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
-from spectrum_watch.gateway.history.hopping import count_hop_frames
 from spectrum_watch.gateway.history.outage_replay import OutageReplay, ReplayContext, ReplayState
 from spectrum_watch.gateway.history.recovered import read_maps
 from spectrum_watch.gateway.worker import LogReader
@@ -46,33 +45,11 @@ class ReplayScheduler:
         row = frame, FRAME_LIMIT, encode_blob(_Task(state))
         self._database.execute("INSERT INTO outages VALUES (?, ?, ?)", row)
 
-    def add_waiting_replay(self, frame: int, state: ReplayState) -> None:
-        """Replay from `frame` even if it gets no map, since no other pass has `state`'s hops."""
-        if task := self._remove_task(frame):  # It has caught up with the live pass.
-            replay = OutageReplay(self._context, task.state)
-            replay.absorb_state(state)
-            task.state = replay.get_state()
-            self._store_task(frame, task, frame)
-        else:
-            self._store_task(frame, _Task(state), None, is_blocked=True)
-
     def end_outage(self, end_frame: int) -> None:
         statement = (
             "UPDATE outages SET end_frame = ? WHERE frame = (SELECT max(frame) FROM outages)"
         )
         self._database.execute(statement, (end_frame,))
-
-    def is_outage_replayed(self, frame: int, head: MapRecord) -> bool:
-        """Return whether the outage from `frame` and the hops across its end are decided."""
-        if _is_listed(head, frame):
-            return False
-        query = "SELECT end_frame FROM outages WHERE frame = ?"
-        (end_frame,) = self._database.execute(query, (frame,)).fetchone()
-        if any(frame < first < end_frame for first, _ in head.unrecovered):
-            return False
-        bounds = frame, end_frame + count_hop_frames(self._context.band)
-        query = "SELECT 1 FROM replays WHERE frame BETWEEN ? AND ?"
-        return not self._database.execute(query, bounds).fetchone()
 
     def find_alerted_channels(self, from_frame: int, log_frame: int) -> set[int]:
         """Return the channels with an open, alerted run in the last replay past `from_frame`.
@@ -104,10 +81,8 @@ class ReplayScheduler:
                 found |= channels
         return found
 
-    def add_record(self, record: MapRecord) -> None:
-        """Queue the recovered maps of `record`, which the index has, and run the due replays."""
-        for item in record.recovered:
-            self._queue_map(item.frame, record.frame)
+    def run_due(self, record: MapRecord) -> None:
+        """Run the replays that are due at the log's latest record."""
         if not self._has_tasks:
             return
         first, end = record.unrecovered[-1] if record.unrecovered else (0, 0)
@@ -121,7 +96,8 @@ class ReplayScheduler:
             if task := self._remove_task(frame):
                 self._run_task(task, record)
 
-    def _queue_map(self, frame: int, log_frame: int) -> None:
+    def queue_map(self, frame: int, log_frame: int) -> None:
+        """Schedule a replay through the recovered map of `frame`, which the index must have."""
         database = self._database
         database.execute("INSERT INTO queued_maps VALUES (?, ?)", (frame, log_frame))
         query = "SELECT frame, task FROM outages WHERE frame <= ? ORDER BY frame DESC LIMIT 1"
@@ -148,8 +124,6 @@ class ReplayScheduler:
                 task.state = replay.get_state()
                 self._store_task(frame, task, head.end_frame + pause_count)
                 return
-            if task.follows_live_map and self._context.keys.rule_version >= 3:
-                self._enter_outage(replay, frame)
             saved = next(read_maps(self._database, range(frame, FRAME_LIMIT), 1), None)
             next_map_frame = saved.record.frame if saved else FRAME_LIMIT
             is_awaited = next_map_frame != frame and self._is_awaited(head, frame)
@@ -158,7 +132,7 @@ class ReplayScheduler:
                     task.state = replay.get_state()
                     self._store_task(frame, task, task.timeout_frame, is_blocked=True)
                     return
-                self._store_task(frame, _Task(replay.copy_state()), None, is_blocked=True)
+                self._store_task(frame, _Task(replay.get_state()), None, is_blocked=True)
                 task.is_skipping = True
             if saved and next_map_frame == frame:
                 record = saved.record
@@ -172,27 +146,14 @@ class ReplayScheduler:
             )
             is_live = is_map and next_map_frame != frame
             is_certain = task.follows_live_map and replay.detector.covered_end_frame == frame
-            replay.add_record(
-                record,
-                is_new=is_new,
-                is_live=is_live,
-                is_final=not is_awaited,
-                is_decided=is_live and is_certain,
-            )
+            replay.add_record(record, is_decided=is_live and is_certain)
             task.follows_live_map, task.is_skipping = is_live, task.is_skipping and not is_map
             repeated_count += not is_new
             if other := self._remove_task(record.end_frame):
-                replay.absorb_state(other.state)
                 task.min_end_frame = max(task.min_end_frame, other.min_end_frame)
                 task.timeout_frame = other.timeout_frame or task.timeout_frame
             elif not is_new and replay.is_settled and record.end_frame >= task.min_end_frame:
-                replay.finish_pass()
                 return
-
-    def _enter_outage(self, replay: OutageReplay, frame: int) -> None:
-        """If an outage starts at `frame`, give `replay` the live pass's hops there."""
-        for (data,) in self._database.execute("SELECT task FROM outages WHERE frame = ?", (frame,)):
-            replay.adopt_live_hops(decode_blob(data, _Task).state.hops)
 
     def _dequeue_map(self, task: _Task, frame: int) -> bool:
         """Return whether `frame` has a new map, and if so restart the timeout from its arrival."""

@@ -2,9 +2,6 @@
 
 The log's first seed also describes all earlier frames. A later one only adds receivers, so an
 outdated `cluster.toml` reverts nothing. Changes apply in log order, each from its own frame.
-
-The first seed can differ from the sites with which earlier releases raised alerts. The incident ids
-in the attachments before it (`issued_ids`) prove those alerts, whatever the sites.
 """
 
 import sqlite3
@@ -16,7 +13,6 @@ from spectrum_watch import api
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.sites import Site, apply_entries, describe_entries, describe_sites
 from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
-from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import Attachment, iterate_attachments
 from spectrum_watch.gateway.history.database import (
     decode_blob,
@@ -79,14 +75,12 @@ def _decode_history(data: bytes) -> tuple[SiteHistory, Regions]:
 
 def initialize_sites(reader: LogReader, database: sqlite3.Connection, end_frame: int) -> None:
     """Search the log for its first seed. `cluster.toml` substitutes until it has one."""
-    sites = _find_first_sites(reader, database, end_frame)
+    sites = _find_first_sites(reader, end_frame)
     _write_history(database, SiteHistory(sites or describe_sites(reader.list_receivers())))
 
 
-def _find_first_sites(
-    reader: LogReader, database: sqlite3.Connection, end_frame: int
-) -> list[Site] | None:
-    """Also fills `issued_ids`. The search is long after an upgrade, so a failed read resumes it."""
+def _find_first_sites(reader: LogReader, end_frame: int) -> list[Site] | None:
+    """The search is long after an upgrade, so a failed read resumes it."""
     frame = reader.configuration.first_frame
     while frame < end_frame:
         with suppress(UnavailableError):
@@ -94,10 +88,6 @@ def _find_first_sites(
                 for _, attachment in iterate_attachments(record):
                     if sites := _get_seed(attachment):
                         return sites
-                    action = attachment.incident_action
-                    if incident_id := action[0] if action else attachment.delivered_incident_id:
-                        statement = "INSERT OR IGNORE INTO issued_ids VALUES (?, ?)"
-                        database.execute(statement, parse_key(incident_id))
                 frame = record.end_frame
     return None
 

@@ -12,7 +12,7 @@ from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.history.incident_cursor import CURSOR_PATTERN
+from spectrum_watch.gateway.history.incidents.cursor import CURSOR_PATTERN
 from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.history import OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
@@ -74,7 +74,7 @@ async def get_incidents(
     dependencies=[Depends(refuse_parameters)],
 )
 async def get_incident(gateway: CurrentGateway, incident_id: IncidentId) -> Response:
-    """Return one incident."""
+    """Return one incident, by any id that it has had, or by the id of one of its alerts."""
     return JsonResponse(await load_incident(gateway, incident_id))
 
 
@@ -93,7 +93,8 @@ async def change_incident(
 ) -> Response:
     """Acknowledge, annotate, suppress or reopen an incident, and return it."""
     action = await read_json(request, api.IncidentAction, MAX_BODY_BYTES)
-    await load_incident(gateway, incident_id)
+    # The log must name an incident, not an alert.
+    incident_id = (await load_incident(gateway, incident_id)).id
     identity = await client.identify_change(msgspec.json.encode(action))
     attachment = encode_attachment(
         identity.id, incident_action=(incident_id, action), author=author

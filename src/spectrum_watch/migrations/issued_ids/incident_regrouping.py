@@ -7,13 +7,18 @@ open another. Recovered maps can refute either, so incidents are split and merge
 from collections.abc import Iterable
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import KeyAllocator
-from spectrum_watch.gateway.history.hold_times import HoldTimes
-from spectrum_watch.gateway.history.hopping import Transmission
-from spectrum_watch.gateway.history.incident_states import IncidentStates
-from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Span
-from spectrum_watch.gateway.history.span_insertion import add_distinct_span
+from spectrum_watch.gateway.history.recovered import iterate_maps
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.migrations.issued_ids.hold_times import HoldTimes
+from spectrum_watch.migrations.issued_ids.hopping import Transmission
+from spectrum_watch.migrations.issued_ids.incident_states import IncidentStates
+from spectrum_watch.migrations.issued_ids.incident_table import (
+    Incident,
+    IncidentTable,
+    Span,
+    insert_span,
+)
+from spectrum_watch.migrations.issued_ids.rules import KeyAllocator
 
 
 class IncidentRegrouper:
@@ -41,7 +46,7 @@ class IncidentRegrouper:
                 return earlier
         kept, removed = sorted((earlier, later), key=lambda item: item.key)
         for span in removed.spans:
-            add_distinct_span(self._reader, kept, span, hold)
+            insert_span(kept.spans, span, hold)
         (kept if source is removed else removed).end_suppressions(_get_state_priority(source)[0])
         kept.suppressions += removed.suppressions
         if source is removed:
@@ -87,6 +92,7 @@ class IncidentRegrouper:
     def replace_incident(self, removed: Incident, kept: Incident) -> None:
         """Give `kept` the id and the actions of `removed`."""
         kept.actions = tuple(sorted(kept.actions + removed.actions, key=lambda item: item.frame))
+        self._states.facts.add_id(removed, kept)
         self._table.replace_with_alias(removed.key, kept.key)
 
     def remove_first_span(self, incident: Incident) -> Span:
@@ -118,6 +124,12 @@ class IncidentRegrouper:
                 incident = self._split_incident(incident, span.start_frame, frames)
             hold_end_frame = max(hold_end_frame, span.hold_end_frame)
 
+    def _find_anchor(self, span: Span) -> tuple[int, int]:
+        frame = span.start_frame
+        maps = iterate_maps(self._reader, self._table.database, range(frame, frame + 1))
+        listed = span.channels.intersection(channel for item in maps for channel in item.channels)
+        return min(listed or span.channels), frame
+
     def _split_incident(self, incident: Incident, split_frame: int, frames: range) -> Incident:
         """Return the part from `split_frame` on. `frames` spans the channels' assignments."""
         index = incident.find_span_index(split_frame)
@@ -126,7 +138,8 @@ class IncidentRegrouper:
         keeps_head = incident.opening_frame < split_frame
         incident.spans, spans = (head, tail) if keeps_head else (tail, head)
         key = self._keys.allocate_key()
-        added = Incident(key, spans, spans[0].start_frame, key)
+        added = Incident(key, spans, spans[0].start_frame, key, self._find_anchor(spans[0]))
+        self._states.facts.add_id(added)
         self._table.write_incident(added)
         self._states.apply_suppression(added, added.start_frame)
         self._states.expire_suppression(added)

@@ -1,7 +1,7 @@
 """Tells a frequency hopper's hops from the transmissions that need an incident of their own.
 
 While alerts keep appearing on new channels, each new transmission is held for `MAX_HOP_S`. One that
-is over by then is a hop. See journal/decisions/enforcement/hopping-incidents.md.
+is over by then is a hop. See journal/hopping-incidents.md.
 """
 
 import sqlite3
@@ -16,8 +16,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
-from spectrum_watch.gateway.history.incident_table import Span
-from spectrum_watch.protocol.records import FRAME_LIMIT
+from spectrum_watch.migrations.issued_ids.incident_table import Span
 
 MIN_CHANNEL_COUNT = 8
 WINDOW_S = 10.0
@@ -64,12 +63,6 @@ class HopState(msgspec.Struct, array_like=True):
 def count_hop_frames(band: Band) -> int:
     """Return the length from which a transmission is not a hop."""
     return max(2, ceil(1000 * MAX_HOP_S / band.frame_period_ms))
-
-
-def read_first_held_key(database: sqlite3.Connection) -> Key:
-    """Return a key before which no incident can be added any more."""
-    states = (decode_blob(data, HopState) for (data,) in database.execute("SELECT data FROM hops"))
-    return min((item.held[0].key for item in states if item.held), default=(FRAME_LIMIT, 0))
 
 
 class HopFilter:

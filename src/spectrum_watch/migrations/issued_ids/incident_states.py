@@ -3,18 +3,20 @@
 from msgspec.structs import replace
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import KeyAllocator
-from spectrum_watch.gateway.history.incident_table import Incident, IncidentTable, Suppression
+from spectrum_watch.migrations.issued_ids.facts import FactCollector
+from spectrum_watch.migrations.issued_ids.incident_table import Incident, IncidentTable, Suppression
+from spectrum_watch.migrations.issued_ids.rules import KeyAllocator
 
 
 class IncidentStates:
-    def __init__(self, table: IncidentTable, keys: KeyAllocator) -> None:
-        self._table, self._keys = table, keys
+    def __init__(self, table: IncidentTable, keys: KeyAllocator, facts: FactCollector) -> None:
+        self._table, self._keys, self.facts = table, keys, facts
 
     def set_state(self, incident: Incident, state: api.IncidentState) -> None:
         """The webhook skips a suppressed incident, so one that leaves that state is requeued."""
         if incident.state == "suppressed" != state and not self._keys.is_legacy:
             incident.delivery_key = self._keys.allocate_key()
+            self.facts.add_id(incident)
         incident.state, incident.suppressed_by, incident.suppressed_until_frame = state, None, None
 
     def apply_action(

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from operator import itemgetter
 
-from spectrum_watch.gateway.history.blocks import KeyAllocator
+from spectrum_watch.migrations.issued_ids.rules import KeyAllocator
 
 _get_frame = itemgetter(0)
 

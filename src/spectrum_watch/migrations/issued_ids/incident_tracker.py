@@ -11,19 +11,21 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import Key, KeyAllocator, parse_key
+from spectrum_watch.gateway.history.blocks import Key, parse_key
 from spectrum_watch.gateway.history.changes import Attachment
-from spectrum_watch.gateway.history.detector import Violation
-from spectrum_watch.gateway.history.hold_times import HoldTimes
-from spectrum_watch.gateway.history.hopping import (
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.migrations.issued_ids.detector import Violation
+from spectrum_watch.migrations.issued_ids.facts import FactCollector
+from spectrum_watch.migrations.issued_ids.hold_times import HoldTimes
+from spectrum_watch.migrations.issued_ids.hopping import (
     HopFilter,
     HopState,
     Transmission,
     count_hop_frames,
 )
-from spectrum_watch.gateway.history.incident_regrouping import IncidentRegrouper
-from spectrum_watch.gateway.history.incident_states import IncidentStates
-from spectrum_watch.gateway.history.incident_table import (
+from spectrum_watch.migrations.issued_ids.incident_regrouping import IncidentRegrouper
+from spectrum_watch.migrations.issued_ids.incident_states import IncidentStates
+from spectrum_watch.migrations.issued_ids.incident_table import (
     Incident,
     IncidentTable,
     Span,
@@ -31,8 +33,7 @@ from spectrum_watch.gateway.history.incident_table import (
     read_settings,
     write_settings,
 )
-from spectrum_watch.gateway.history.span_insertion import add_distinct_span, count_shared_maps
-from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.migrations.issued_ids.rules import KeyAllocator
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.records import MapRecord, Status
 
@@ -45,23 +46,24 @@ class IncidentTracker:
     Each pass over maps in frame order has its own `HopFilter`, which it gives to every call.
     """
 
-    def __init__(self, reader: LogReader, database: sqlite3.Connection, keys: KeyAllocator) -> None:
-        self._reader, self._band = reader, reader.configuration.band
+    def __init__(
+        self,
+        reader: LogReader,
+        database: sqlite3.Connection,
+        keys: KeyAllocator,
+        facts: FactCollector,
+    ) -> None:
+        self._band, self.facts = reader.configuration.band, facts
         self._database, self._keys = database, keys
         self._settings = read_settings(database)
         if not self._settings.hold_changes:
             self._settings.hold_changes.append((0, self._count_frames(self._settings.hold_s)))
         self.hold = HoldTimes(self._settings.hold_changes, keys)
         self._table = IncidentTable(database)
-        self._states = IncidentStates(self._table, keys)
+        self._states = IncidentStates(self._table, keys, facts)
         self.regrouper = IncidentRegrouper(reader, self._table, self._states, keys)
 
-    def start_record(self, log_frame: int) -> None:
-        self._keys.start_record(log_frame)
-        self._table.start_record(log_frame)
-
     def save(self) -> None:
-        self._table.write_revisions()
         self._table.write_loaded()
 
     def add_attachment(self, frame: int, attachment: Attachment, hops: HopFilter) -> None:
@@ -71,21 +73,16 @@ class IncidentTracker:
         if attachment.incident_settings:
             settings.hold_s = attachment.incident_settings.hold_s
             self._change_hold(frame, self._count_frames(settings.hold_s), hops)
-        if attachment.delivered_incident_id:
-            key = parse_key(attachment.delivered_incident_id)
-            settings.delivered_key = max(settings.delivered_key, key)
         write_settings(self._database, settings)
 
     def create_span(self, violation: Violation, alert_count: int = 1) -> Span:
         frame, channels = violation.frame, set(violation.unlicensed_channels)
-        start_frame, end_frame, listing_count = violation.outside_area or (frame, frame + 1, 0)
+        start_frame, end_frame, _ = violation.outside_area or (frame, frame + 1, 0)
         extent = start_frame, end_frame, self.hold.compute_end_frame(frame + 1), channels
-        span = Span(*extent, violation.score_tenths, alert_count, listing_count)
-        if violation.outside_area:
-            span.is_outside_area, span.live_end_frame = True, end_frame
-        return span
+        return Span(*extent, alert_count, is_outside_area=violation.outside_area is not None)
 
     def add_alert(self, key: Key, violation: Violation, hops: HopFilter) -> None:
+        self.facts.add_area_listings(violation, 1)
         part = self.create_span(violation)
         is_brief = part.end_frame - part.start_frame < count_hop_frames(self._band)
         may_be_hop = is_brief and (self._keys.rule_version >= 3 or not violation.outside_area)
@@ -98,7 +95,6 @@ class IncidentTracker:
         channels = sorted(part.channels)
         for channel in channels:
             if held := hops.find_held(channel, frame):
-                part.live_frame_count -= count_shared_maps(self._reader, held.span, part)
                 held.span.add_part(part)
                 hops.add_channels(held, channels, frame)
                 held.alerted_end_frame = max(held.alerted_end_frame, part.end_frame)
@@ -237,19 +233,13 @@ class IncidentTracker:
                 insert_span(incident.spans, part, self.hold)
                 span = incident.spans[incident.find_span_index(frame)]
             span.channels.add(channel)
-            if score > span.peak_score_tenths:
-                span.peak_score_tenths = score
             if key not in counted_keys:
                 counted_keys.add(key)
                 if end_frame > span.end_frame:
                     span.end_frame = end_frame
                 if hold_end_frame > span.hold_end_frame:
                     span.hold_end_frame = hold_end_frame
-                if not hops.is_recovered:
-                    span.live_frame_count += listing_count
-                    span.live_end_frame = end_frame
-                elif listing_count:
-                    span.add_recovered_frame(frame)
+                span.recovered |= hops.is_recovered and listing_count > 0
                 if incident and incident.suppressed_until_frame:
                     self._states.expire_suppression(incident)
         for key in sorted(keys) if is_final and self._must_regroup(hops) else ():
@@ -275,6 +265,7 @@ class IncidentTracker:
             self.add_without_alert(Violation(frame, first, last, frame, 0, channels), hops)
 
     def add_without_alert(self, violation: Violation, hops: HopFilter) -> None:
+        self.facts.add_area_listings(violation, 0)
         part = self.create_span(violation, alert_count=0)
         key = self._keys.allocate_key(violation.last_channel - violation.first_channel + 1)
         self.add_span(key, part, part.start_frame, hops, may_be_hop=not violation.outside_area)
@@ -301,7 +292,9 @@ class IncidentTracker:
         if incident is None:
             # The webhook waits only for the transmissions that the live pass holds.
             delivery_key = self._keys.allocate_key() if self._must_regroup(hops) else key
-            incident = Incident(key, [part], frame, delivery_key, channels == [_HOP_CHANNEL])
+            anchor, is_hopping = (min(part.channels), part.start_frame), channels == [_HOP_CHANNEL]
+            incident = Incident(key, [part], frame, delivery_key, anchor, is_hopping)
+            self.facts.add_id(incident)
             incident.hop_end_frame = frame + count_hop_frames(self._band) if may_be_hop else 0
             self._states.apply_suppression(incident, frame)
             self._table.write_incident(incident)
@@ -319,7 +312,7 @@ class IncidentTracker:
                 return
             is_earlier = part.start_frame < incident.start_frame
             must_assign = bool(added) or is_earlier or not all(owners.values())
-            add_distinct_span(self._reader, incident, part, self.hold)
+            insert_span(incident.spans, part, self.hold)
         for channel in channels if must_assign else ():
             self._table.assign_channel(channel, frame, incident.key)
         self._states.expire_suppression(incident)

@@ -7,10 +7,14 @@ import sqlite3
 
 import msgspec
 
-from spectrum_watch.gateway.history.detector import Listings, Violation
-from spectrum_watch.gateway.history.level_indexer import get_area_end_frame, set_area_end_frame
+from spectrum_watch.gateway.history.detector import Listings
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.migrations.issued_ids.detector import Violation
+from spectrum_watch.migrations.issued_ids.level_indexer import (
+    get_area_end_frame,
+    set_area_end_frame,
+)
 from spectrum_watch.protocol.levels import MAX_GAP_FRAME_COUNT, count_slot_frames
 from spectrum_watch.protocol.records import MapRecord
 

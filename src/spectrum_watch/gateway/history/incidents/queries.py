@@ -7,21 +7,27 @@ from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.alerts import find_violation
 from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
-from spectrum_watch.gateway.history.hopping import count_hop_frames, read_first_held_key
-from spectrum_watch.gateway.history.incident_cursor import (
+from spectrum_watch.gateway.history.detector import Violation
+from spectrum_watch.gateway.history.incidents import ids
+from spectrum_watch.gateway.history.incidents.actions import list_actions
+from spectrum_watch.gateway.history.incidents.blocks import is_regrouping
+from spectrum_watch.gateway.history.incidents.cursor import (
     IncidentCursor,
     decode_cursor,
     encode_cursor,
 )
-from spectrum_watch.gateway.history.incident_table import (
+from spectrum_watch.gateway.history.incidents.hopping import count_hop_frames
+from spectrum_watch.gateway.history.incidents.settings import read_settings
+from spectrum_watch.gateway.history.incidents.table import (
     Incident,
     decode_incident,
-    read_settings,
-    resolve_alias,
+    read_incident,
     select_incidents,
 )
+from spectrum_watch.gateway.history.incidents.tracker import read_head
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
 from spectrum_watch.gateway.history.observation import read_observation
 from spectrum_watch.gateway.maps import encode_json
@@ -64,9 +70,7 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
             return origins.matches_region(query.origin, select_levels(band, decode_incident(data)))
 
         def uses_channels(data: bytes) -> bool:
-            return any(
-                item in query.channels for item in decode_incident(data).sum_spans().channels
-            )
+            return any(item in query.channels for item in decode_incident(data).totals.channels)
 
         database.create_function("uses_channels", 1, uses_channels)
         database.create_function("matches_region", 1, matches_region)
@@ -84,8 +88,9 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
             incidents=found,
             total_count=total_count,
             next_cursor=next_cursor,
-            hold_s=read_settings(database).hold_s,
+            hold_s=read_settings(database, band).hold_s,
             licences_loaded=bool(has_licences.fetchone()),
+            regrouping=is_regrouping(database),
         )
         page.observation.includes_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
@@ -115,7 +120,7 @@ def _select_page(
         f"SELECT min(change_frame), log_frame, number, {value} AS previous_value, "
         "hold_end_frame AS previous_hold_end_frame FROM incident_revisions "
         f"WHERE change_frame >= {cursor.end_frame} GROUP BY log_frame, number"
-        f") USING (log_frame, number) WHERE {clause} AND log_frame < {cursor.end_frame} "
+        f") USING (log_frame, number) WHERE {clause} AND creation_frame < {cursor.end_frame} "
         f"AND ({is_ahead} OR NOT {had_ended}) AND NOT is_listed(log_frame, number) "
         f"ORDER BY 3 {direction}, 4 {direction}, 5 {direction} LIMIT ?",
         (*values, query.limit + 1),
@@ -131,11 +136,32 @@ def _select_page(
 
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
+    """`incident_id` can also be the id of one of the incident's alerts."""
+    band, key = reader.configuration.band, parse_key(incident_id)
     with open_snapshot(reader, end_frame) as database:
-        band, row = reader.configuration.band, load_incident(database, incident_id)
+        is_alert_id = key[0] < _get_end_frame(database) and not ids.read_anchor(database, key)
+        violation = find_violation(reader, database, key) if is_alert_id else None
+        row = (
+            _locate_alert(database, band, violation)
+            if violation
+            else load_incident(database, incident_id)
+        )
         (incident,) = _describe_incidents(database, band, [row])
         incident.origin = OriginSearch(reader, database).find_origin(select_levels(band, row))
         return incident
+
+
+def _locate_alert(database: sqlite3.Connection, band: Band, violation: Violation) -> Incident:
+    frame = violation.outside_area.first_frame if violation.outside_area else violation.frame
+    channel, head = violation.unlicensed_channels[0], read_head(database)
+    is_held = head and any(item.holds_anchor(channel, frame) for item in head.block.state.hops.held)
+    if not (is_held or is_regrouping(database, frame)):
+        label = ids.locate_anchor(
+            database, read_settings(database, band), ids.Anchor(channel, frame)
+        )
+        if incident := read_incident(database, label):
+            return incident
+    raise UnavailableError("the alert is not grouped into an incident yet; retry in a second")
 
 
 def list_undelivered(
@@ -143,13 +169,12 @@ def list_undelivered(
 ) -> list[tuple[Key, api.Incident]]:
     """Return the next incidents for the webhook, each with its `delivery_key`."""
     with open_snapshot(reader, 0) as database:
-        key = max(after_key, read_settings(database).delivered_key)
+        key = max(after_key, read_settings(database, reader.configuration.band).delivered_key)
         clause = (
-            "(delivery_frame, delivery_number) > (?, ?) AND state != 'suppressed' AND "
-            "(delivery_frame, delivery_number) < (?, ?) "
+            "(delivery_frame, delivery_number) > (?, ?) AND state != 'suppressed' "
             "ORDER BY delivery_frame, delivery_number LIMIT ?"
         )
-        rows = select_incidents(database, clause, *key, *read_first_held_key(database), limit)
+        rows = select_incidents(database, clause, *key, limit)
         found = _describe_incidents(database, reader.configuration.band, rows)
         return [(row.delivery_key, item) for row, item in zip(rows, found, strict=True)]
 
@@ -175,8 +200,8 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
 
 def select_levels(band: Band, incident: Incident) -> LevelExtent:
     """Select a hopper's latest hops, and omit a licensee that shares the channels."""
-    frames = range(incident.start_frame, incident.end_frame)
-    channels = sorted((total := incident.sum_spans()).channels)
+    total = incident.totals
+    frames, channels = range(total.start_frame, total.end_frame), sorted(total.channels)
     if not incident.is_hopping:
         return LevelExtent(channels, frames, omits_licensed=total.is_outside_area)
     return LevelExtent(
@@ -191,11 +216,9 @@ def _get_end_frame(database: sqlite3.Connection) -> int:
 
 
 def load_incident(database: sqlite3.Connection, incident_id: str) -> Incident:
-    key = resolve_alias(database, parse_key(incident_id))
-    found = select_incidents(database, "log_frame = ? AND number = ?", *key)
-    if not found:
+    if not (incident := read_incident(database, ids.read_label(database, parse_key(incident_id)))):
         raise InputError(f"no incident has the id {incident_id}")
-    return found[0]
+    return incident
 
 
 def _describe_incidents(
@@ -207,22 +230,23 @@ def _describe_incidents(
             *api.describe_extent(
                 band,
                 format_key(item.key),
-                range(item.start_frame, item.end_frame),
-                item.get_channel_range(),
+                range(total.start_frame, total.end_frame),
+                total.get_channel_range(),
             ),
             peak_score=total.peak_score_tenths / 10,
             alert_count=total.alert_count,
             active_frame_count=total.active_frame_count,
             ongoing=item.hold_end_frame > end_frame,
-            recovered=total.recovered,
-            state=item.state,
+            recovered=total.recovered_frame_count > 0,
+            state=item.state.name,
             suppressed_until=(
-                band.format_time(frame) if (frame := item.suppressed_until_frame) else None
+                band.format_time(frame) if (frame := item.state.suppressed_until_frame) else None
             ),
-            suppressed_by=format_key(item.suppressed_by) if item.suppressed_by else None,
-            actions=list(item.actions),
+            suppressed_by=format_key(key) if (key := item.state.suppressed_by) else None,
+            actions=list_actions(database, item.label),
             hop_channel_count=len(total.channels) if item.is_hopping else 0,
+            end_uncertain=total.is_end_uncertain,
         )
         for item in rows
-        for total in [item.sum_spans()]
+        for total in [item.totals]
     ]

@@ -4,28 +4,23 @@ import sqlite3
 from bisect import bisect_right
 from itertools import pairwise
 from operator import attrgetter
-from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, Key
+from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
-from spectrum_watch.gateway.history.hold_times import HoldTimes
+from spectrum_watch.migrations.issued_ids.hold_times import HoldTimes
 from spectrum_watch.protocol.records import FRAME_LIMIT
 
 DEFAULT_HOLD_S = 10.0
-
-_BITMAP_BYTES = (BLOCK_FRAMES + 7) // 8
 
 _get_start_frame = attrgetter("start_frame")
 
 
 class Settings(msgspec.Struct, array_like=True):
     hold_s: float = DEFAULT_HOLD_S
-    delivered_key: Key = (0, 0)
-    """The webhook has accepted every incident up to this `delivery_key`."""
     hold_changes: list[tuple[int, int]] = []
     """`HoldTimes.changes`."""
 
@@ -38,54 +33,23 @@ class Span(msgspec.Struct, array_like=True, gc=False):
     hold_end_frame: int
     """The first frame in which an alert no longer joins it. The next span continues its hold."""
     channels: set[int]
-    peak_score_tenths: int = 0
     alert_count: int = 0
-    live_frame_count: int = 0
-    recovered_bitmaps: dict[int, bytes] = {}
-    """By block, the recovered frames that list it. Parts that are merged can have the same ones.
-
-    Copies of a span share the dictionary, so it is never mutated.
-    """
+    recovered: bool = False
+    """Whether a recovered map lists it."""
     is_outside_area: bool = False
-    live_end_frame: int = 0
-    """One past the last frame in `live_frame_count`."""
-
-    @property
-    def recovered(self) -> bool:
-        return bool(self.recovered_bitmaps)
-
-    @property
-    def active_frame_count(self) -> int:
-        bitmap = int.from_bytes(b"".join(self.recovered_bitmaps.values()))
-        return self.live_frame_count + bitmap.bit_count()
 
     def copy_extent(self) -> "Span":
         """Return a span of the same frames and channels, without alerts or counted listings."""
         return Span(self.start_frame, self.end_frame, self.hold_end_frame, set(self.channels))
-
-    def add_recovered_frame(self, frame: int) -> None:
-        block, offset = divmod(frame, BLOCK_FRAMES)
-        self._add_bitmaps({block: (1 << offset).to_bytes(_BITMAP_BYTES)})
-
-    def _add_bitmaps(self, added: dict[int, bytes]) -> None:
-        previous = self.recovered_bitmaps
-        self.recovered_bitmaps = previous | added
-        for block in previous.keys() & added.keys():
-            union = int.from_bytes(previous[block]) | int.from_bytes(added[block])
-            self.recovered_bitmaps[block] = union.to_bytes(_BITMAP_BYTES)
 
     def add_part(self, part: "Span") -> None:
         self.start_frame = min(self.start_frame, part.start_frame)
         self.end_frame = max(self.end_frame, part.end_frame)
         self.hold_end_frame = max(self.hold_end_frame, part.hold_end_frame)
         self.channels |= part.channels
-        self.peak_score_tenths = max(self.peak_score_tenths, part.peak_score_tenths)
         self.alert_count += part.alert_count
-        self.live_frame_count += part.live_frame_count
-        self.live_end_frame = max(self.live_end_frame, part.live_end_frame)
+        self.recovered |= part.recovered
         self.is_outside_area |= part.is_outside_area
-        if part.recovered_bitmaps:
-            self._add_bitmaps(part.recovered_bitmaps)
 
 
 class Suppression(msgspec.Struct, array_like=True, gc=False):
@@ -97,17 +61,6 @@ class Suppression(msgspec.Struct, array_like=True, gc=False):
     last_channel: int
 
 
-class Revision(NamedTuple):
-    """The values of an incident that decide its position in a list."""
-
-    start_frame: int
-    end_frame: int
-    hold_end_frame: int
-    first_channel: int
-    peak_score_tenths: int
-    alert_count: int
-
-
 class Incident(msgspec.Struct, array_like=True, gc=False):
     key: Key
     spans: list[Span]
@@ -116,6 +69,8 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
     """If the incident is split, the part with this frame keeps the key and the actions."""
     delivery_key: Key
     """Its position in the webhook's queue."""
+    anchor: tuple[int, int]
+    """The channel and frame of its first listing when it got its key."""
     is_hopping: bool = False
     state: api.IncidentState = "new"
     actions: tuple[api.SavedIncidentAction, ...] = ()
@@ -149,14 +104,6 @@ class Incident(msgspec.Struct, array_like=True, gc=False):
         for span in self.spans[1:]:
             total.add_part(span)
         return total
-
-    def compute_revision(self) -> Revision:
-        return Revision(
-            *(self.start_frame, self.end_frame, self.hold_end_frame),
-            min(min(span.channels) for span in self.spans),
-            max(span.peak_score_tenths for span in self.spans),
-            sum(span.alert_count for span in self.spans),
-        )
 
     def get_channel_range(self) -> range:
         channels = self.sum_spans().channels
@@ -213,31 +160,9 @@ class IncidentTable:
     """The indexer's write-back cache of incidents, and the incident of each channel over time."""
 
     def __init__(self, database: sqlite3.Connection) -> None:
-        self._database = database
+        self.database = database
         self._loaded: dict[Key, Incident] = {}
         self._latest: dict[int, Incident | None] = {}
-        self._log_frame = 0
-        self._revisions: dict[Key, Revision] = {}
-        """The incidents that the record at `_log_frame` can change, as they were before."""
-
-    def start_record(self, log_frame: int) -> None:
-        self.write_revisions()
-        self._log_frame = log_frame
-
-    def write_revisions(self) -> None:
-        """Keep the previous values of each changed incident that had ended, or now has."""
-        for key, previous in self._revisions.items():
-            current = self._loaded[key].compute_revision() if key in self._loaded else previous
-            has_ended = min(previous.hold_end_frame, current.hold_end_frame) < self._log_frame
-            if has_ended and current != previous:
-                statement = "INSERT INTO incident_revisions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
-                self._database.execute(statement, (self._log_frame, *key, *previous))
-        self._revisions.clear()
-
-    def _track_incident(self, incident: Incident) -> Incident:
-        if incident.key not in self._revisions:
-            self._revisions[incident.key] = incident.compute_revision()
-        return incident
 
     def write_loaded(self) -> None:
         for incident in self._loaded.values():
@@ -245,52 +170,49 @@ class IncidentTable:
 
     def write_incident(self, incident: Incident) -> None:
         self._loaded[incident.key] = incident
-        total = incident.sum_spans()
         suppression_end_frame = max(
             (item.end_frame for item in incident.suppressions), default=None
         )
         row = (
             *incident.key,
-            *(total.start_frame, total.end_frame, total.hold_end_frame),
-            *(min(total.channels), max(total.channels), total.peak_score_tenths, total.alert_count),
-            *(incident.state, suppression_end_frame, *incident.delivery_key),
+            *(incident.hold_end_frame, incident.state, suppression_end_frame),
             encode_blob(incident),
         )
-        self._database.execute(f"REPLACE INTO incidents VALUES ({', '.join('?' * len(row))})", row)
+        self.database.execute(f"REPLACE INTO incidents VALUES ({', '.join('?' * len(row))})", row)
 
     def load_incident(self, key: Key) -> Incident | None:
         if key in self._loaded:
-            return self._track_incident(self._loaded[key])
-        key = resolve_alias(self._database, key)
+            return self._loaded[key]
+        key = resolve_alias(self.database, key)
         return next(iter(self.load_incidents("log_frame = ? AND number = ?", *key)), None)
 
     def load_incidents(self, clause: str, *values: object) -> list[Incident]:
         """`clause` sees each incident as it was last written."""
-        stored = select_incidents(self._database, clause, *values)
-        return [self._track_incident(self._loaded.setdefault(item.key, item)) for item in stored]
+        stored = select_incidents(self.database, clause, *values)
+        return [self._loaded.setdefault(item.key, item) for item in stored]
 
     def replace_with_alias(self, key: Key, target_key: Key) -> None:
         del self._loaded[key]
         self._latest.clear()
-        self._database.execute("DELETE FROM incidents WHERE log_frame = ? AND number = ?", key)
+        self.database.execute("DELETE FROM incidents WHERE log_frame = ? AND number = ?", key)
         self.add_alias(key, target_key)
 
     def add_alias(self, key: Key, target_key: Key) -> None:
-        self._database.execute("INSERT INTO incident_aliases VALUES (?, ?, ?, ?)", key + target_key)
+        self.database.execute("INSERT INTO incident_aliases VALUES (?, ?, ?, ?)", key + target_key)
 
     def assign_channel(self, channel: int, frame: int, key: Key) -> None:
         row = channel, frame, *key
-        self._database.execute("REPLACE INTO incident_channels VALUES (?, ?, ?, ?)", row)
+        self.database.execute("REPLACE INTO incident_channels VALUES (?, ?, ?, ?)", row)
         self._latest.pop(channel, None)
 
     def unassign_channel(self, channel: int, frames: range) -> None:
         statement = "DELETE FROM incident_channels WHERE channel = ? AND frame >= ? AND frame < ?"
-        self._database.execute(statement, (channel, frames.start, frames.stop))
+        self.database.execute(statement, (channel, frames.start, frames.stop))
         self._latest.pop(channel, None)
 
     def list_assignments(self, channel: int, frames: range) -> list[tuple[int, Incident]]:
         """Return each of `frames` in which `channel` was assigned, with the incident."""
-        rows = self._database.execute(
+        rows = self.database.execute(
             "SELECT frame, log_frame, number FROM incident_channels "
             "WHERE channel = ? AND frame >= ? AND frame < ? ORDER BY frame",
             (channel, frames.start, frames.stop),
@@ -299,7 +221,7 @@ class IncidentTable:
 
     def find_previous(self, channel: int, frame: int) -> Incident | None:
         """Return the last incident that `channel` was assigned to by `frame`."""
-        key = self._database.execute(
+        key = self.database.execute(
             "SELECT log_frame, number FROM incident_channels "
             "WHERE channel = ? AND frame <= ? ORDER BY frame DESC LIMIT 1",
             (channel, frame),
@@ -309,10 +231,7 @@ class IncidentTable:
     def find_latest(self, channel: int) -> Incident | None:
         if channel not in self._latest:
             self._latest[channel] = self.find_previous(channel, FRAME_LIMIT)
-        incident = self._latest[channel]
-        if incident and incident.hold_end_frame < self._log_frame:
-            self._track_incident(incident)
-        return incident
+        return self._latest[channel]
 
 
 def read_settings(database: sqlite3.Connection) -> Settings:

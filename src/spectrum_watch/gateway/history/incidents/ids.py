@@ -1,0 +1,142 @@
+"""Issued ids. Each has an anchor, which is a listing, and names the incident that now holds it.
+
+No recovered map removes a listing, so merges and splits lose no id. An incident shows its oldest.
+"""
+
+import sqlite3
+from typing import NamedTuple
+
+from spectrum_watch.gateway.history.alerts import KEY_STEP
+from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.gateway.history.incidents.settings import Settings
+from spectrum_watch.gateway.history.incidents.totals import HOP_CHANNEL, split_label
+
+UNQUEUED: Key = (0, 0)
+"""The `delivery_key` of an incident that is not in the webhook's queue."""
+
+
+class Anchor(NamedTuple):
+    channel: int
+    frame: int
+    is_hopping: bool = False
+    """Its id was issued for a hopping incident, and follows that if the listing is no hop."""
+
+
+class IssuedId(NamedTuple):
+    key: Key
+    rank: int
+    """The log frame in which it was issued, or 0 if it is imported, and 1 if it was merged then."""
+    delivery_key: Key
+
+
+def store_id(
+    database: sqlite3.Connection, item: IssuedId, anchor: Anchor, label: int | None
+) -> None:
+    row = *item.key, item.rank, *item.delivery_key, *anchor, label
+    database.execute("REPLACE INTO incident_ids VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
+
+
+def create_key(database: sqlite3.Connection, label: int) -> Key:
+    """Return the frame and channel of `label`, as its live alert has, unless that id is taken."""
+    frame, number = split_label(label)
+    while read_anchor(database, (frame, number)):
+        number += KEY_STEP
+    return frame, number
+
+
+def read_anchor(database: sqlite3.Connection, key: Key) -> Anchor | None:
+    query = (
+        "SELECT channel, anchor_frame, is_hopping FROM incident_ids "
+        "WHERE id_frame = ? AND id_number = ?"
+    )
+    row = database.execute(query, key).fetchone()
+    return Anchor(*row) if row else None
+
+
+def read_label(database: sqlite3.Connection, key: Key) -> int | None:
+    query = "SELECT label FROM incident_ids WHERE id_frame = ? AND id_number = ?"
+    label: int | None = (database.execute(query, key).fetchone() or (None,))[0]
+    return label
+
+
+def find_oldest_id(database: sqlite3.Connection, label: int) -> IssuedId | None:
+    row = database.execute(
+        "SELECT id_frame, id_number, rank, delivery_frame, delivery_number FROM incident_ids "
+        "WHERE label = ? ORDER BY rank, id_frame, id_number LIMIT 1",
+        (label,),
+    ).fetchone()
+    return IssuedId(row[:2], row[2], row[3:]) if row else None
+
+
+def write_delivery_key(database: sqlite3.Connection, key: Key, delivery_key: Key) -> None:
+    database.execute(
+        "UPDATE incident_ids SET delivery_frame = ?, delivery_number = ? "
+        "WHERE id_frame = ? AND id_number = ?",
+        delivery_key + key,
+    )
+
+
+def list_anchors(database: sqlite3.Connection, frames: range) -> list[tuple[int, int]]:
+    """Return the channel and frame of each anchor in `frames`."""
+    query = "SELECT channel, anchor_frame FROM incident_ids WHERE anchor_frame BETWEEN ? AND ?"
+    return database.execute(query, (frames.start, frames.stop - 1)).fetchall()
+
+
+def locate_anchor(database: sqlite3.Connection, settings: Settings, anchor: Anchor) -> int | None:
+    """Return the label of the incident that holds `anchor`, or else starts within the hold time.
+
+    The first hop of a hopping incident can turn out to be a call, and an imported anchor can
+    precede its first listing.
+    """
+    channels = [anchor.channel, HOP_CHANNEL][:: -1 if anchor.is_hopping else 1]
+    for channel in channels:
+        label = _find_assignment(database, channel, "frame <= ? ORDER BY frame DESC", anchor.frame)
+        query = (
+            "SELECT idle_frame FROM incident_parts WHERE label = ? "
+            "ORDER BY block_frame DESC LIMIT 1"
+        )
+        row = database.execute(query, (label,)).fetchone()
+        if row and anchor.frame < settings.compute_hold_end(row[0]):
+            return label
+        if (
+            anchor.is_hopping
+            and channel == HOP_CHANNEL
+            and (label := _find_following(database, settings, channel, anchor))
+        ):
+            return label
+    return _find_following(database, settings, anchor.channel, anchor)
+
+
+def resolve_ids(
+    database: sqlite3.Connection, settings: Settings, clause: str, *values: int
+) -> set[int]:
+    """Locate the ids that match `clause`. Return the labels that have gained or lost one."""
+    query = (
+        "SELECT id_frame, id_number, label, channel, anchor_frame, is_hopping FROM incident_ids "
+        f"WHERE {clause}"
+    )
+    changed = set()
+    for id_frame, id_number, previous, *anchor in database.execute(query, values).fetchall():
+        if (label := locate_anchor(database, settings, Anchor(*anchor))) != previous:
+            statement = "UPDATE incident_ids SET label = ? WHERE id_frame = ? AND id_number = ?"
+            database.execute(statement, (label, id_frame, id_number))
+            changed |= {label, previous}
+    return {label for label in changed if label is not None}
+
+
+def _find_following(
+    database: sqlite3.Connection, settings: Settings, channel: int, anchor: Anchor
+) -> int | None:
+    frames = anchor.frame, settings.compute_hold_end(anchor.frame + 1)
+    return _find_assignment(database, channel, "frame > ? AND frame < ? ORDER BY frame", *frames)
+
+
+def _find_assignment(
+    database: sqlite3.Connection, channel: int, clause: str, *frames: int
+) -> int | None:
+    query = (
+        "SELECT label FROM incident_channels CROSS JOIN incident_parts USING (block_frame, slot) "
+        f"WHERE channel = ? AND {clause} LIMIT 1"
+    )
+    label: int | None = (database.execute(query, (channel, *frames)).fetchone() or (None,))[0]
+    return label

@@ -1,0 +1,64 @@
+"""The stored parts, and the incident that had each channel over time."""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterable
+
+from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.incidents.totals import Part, Totals, sum_totals
+
+Parts = dict[tuple[int, int], Part]
+"""By block frame and slot."""
+
+
+def read_parts(database: sqlite3.Connection, clause: str, *values: int) -> Parts:
+    query = f"SELECT block_frame, slot, label, data FROM incident_parts WHERE {clause}"
+    parts = {}
+    for block_frame, slot, label, data in database.execute(query, values):
+        parts[block_frame, slot] = part = decode_blob(data, Part)
+        part.label = label
+    return parts
+
+
+def read_labels(database: sqlite3.Connection, block_frame: int, count: int) -> list[int]:
+    """Return the labels of a block's first `count` slots."""
+    query = "SELECT label FROM incident_parts WHERE block_frame = ? AND slot < ? ORDER BY slot"
+    return [label for (label,) in database.execute(query, (block_frame, count))]
+
+
+def replace_parts(database: sqlite3.Connection, old: Parts, new: Parts) -> None:
+    old_rows, new_rows = _list_assignments(old), _list_assignments(new)
+    statement = (
+        "DELETE FROM incident_channels WHERE (channel, frame, block_frame, slot) = (?,?,?,?)"
+    )
+    database.executemany(statement, old_rows - new_rows)
+    database.executemany("INSERT INTO incident_channels VALUES (?, ?, ?, ?)", new_rows - old_rows)
+    statement = "DELETE FROM incident_parts WHERE block_frame = ? AND slot = ?"
+    database.executemany(statement, old.keys() - new.keys())
+    rows = [
+        (*key, item.label, item.totals.idle_frame, encode_blob(item)) for key, item in new.items()
+    ]
+    database.executemany("REPLACE INTO incident_parts VALUES (?, ?, ?, ?, ?)", rows)
+
+
+def relabel_parts(database: sqlite3.Connection, from_frame: int, labels: dict[int, int]) -> None:
+    """Map the labels of all blocks from `from_frame` on at once, since two can be swapped."""
+    query = "SELECT ?, block_frame, slot FROM incident_parts WHERE label = ? AND block_frame >= ?"
+    rows = [
+        row
+        for old, new in labels.items()
+        for row in database.execute(query, (new, old, from_frame))
+    ]
+    statement = "UPDATE incident_parts SET label = ? WHERE block_frame = ? AND slot = ?"
+    database.executemany(statement, rows)
+
+
+def sum_by_label(parts: Iterable[Part]) -> defaultdict[int, Totals]:
+    terms = defaultdict(list)
+    for part in parts:
+        terms[part.label].append(part.totals)
+    return defaultdict(Totals, {label: sum_totals(items) for label, items in terms.items()})
+
+
+def _list_assignments(parts: Parts) -> set[tuple[int, ...]]:
+    return {(*item, *key) for key, part in parts.items() for item in part.assignments}

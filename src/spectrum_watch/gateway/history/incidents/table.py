@@ -1,0 +1,213 @@
+"""One row per incident, which is derived from its parts, ids and actions."""
+
+import sqlite3
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from spectrum_watch.gateway.history.blocks import Key, KeyAllocator
+from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.incidents import actions, ids
+from spectrum_watch.gateway.history.incidents.parts import (
+    Parts,
+    read_parts,
+    relabel_parts,
+    replace_parts,
+    sum_by_label,
+)
+from spectrum_watch.gateway.history.incidents.settings import Settings
+from spectrum_watch.gateway.history.incidents.totals import Part, Totals, split_label, sum_totals
+
+
+class Revision(NamedTuple):
+    """The values of an incident that decide its position in a list."""
+
+    start_frame: int
+    end_frame: int
+    hold_end_frame: int
+    first_channel: int
+    peak_score_tenths: int
+    alert_count: int
+
+
+class Incident(msgspec.Struct, array_like=True, gc=False):
+    key: Key
+    label: int
+    totals: Totals
+    is_hopping: bool
+    hold_end_frame: int
+    """The first frame in which an alert no longer joins it."""
+    state: actions.State
+    delivery_key: Key
+    """Its position in the webhook's queue."""
+    creation_frame: int
+    """The log frame from which lists have it."""
+
+    def get_revision(self) -> Revision:
+        totals = self.totals
+        extent = totals.start_frame, totals.end_frame, self.hold_end_frame, min(totals.channels)
+        return Revision(*extent, totals.peak_score_tenths, totals.alert_count)
+
+
+def decode_incident(data: bytes) -> Incident:
+    return decode_blob(data, Incident)
+
+
+def select_incidents(database: sqlite3.Connection, clause: str, *values: object) -> list[Incident]:
+    rows = database.execute(f"SELECT data FROM incidents WHERE {clause}", values)
+    return [decode_incident(data) for (data,) in rows]
+
+
+def read_incident(database: sqlite3.Connection, label: int | None) -> Incident | None:
+    return next(iter(select_incidents(database, "label = ?", label)), None)
+
+
+class IncidentTable:
+    """The indexer's writer of parts and rows."""
+
+    def __init__(self, database: sqlite3.Connection, settings: Settings) -> None:
+        self._database, self._settings = database, settings
+        self._keys, self._log_frame = KeyAllocator(), 0
+        self.is_importing = False
+        """The webhook's queue is imported with the ids, so what it lacks waits as `UNQUEUED`."""
+        self.expiry_frames: dict[int, int] = {}
+        """By label, the `suppressed_until_frame` of the rows that were written or watched."""
+
+    def start_record(self, log_frame: int) -> None:
+        self._log_frame = log_frame
+        self._keys.start_record(log_frame)
+
+    def watch_expiries(self, labels: Iterable[int]) -> None:
+        query = "SELECT label, suppressed_until_frame FROM incidents WHERE label = ? AND "
+        query += "suppressed_until_frame IS NOT NULL"
+        rows = (row for label in labels for row in self._database.execute(query, (label,)))
+        self.expiry_frames = dict(rows)
+
+    def extend_parts(self, old: Parts, new: Parts) -> None:
+        """Store what the newest block has added to `old`. That moves no id, and ends nothing."""
+        new = {key: part for key, part in new.items() if part != old.get(key)}
+        old = {key: old[key] for key in old.keys() & new.keys()}
+        replace_parts(self._database, old, new)
+        self._write_rows(self._update_sums(old, new, ()), must_revise=False)
+
+    def replace_parts(
+        self, old: Parts, new: Parts, frames: range, labels: dict[int, int] | None = None
+    ) -> None:
+        """Replace the parts with the listings of `frames`. `labels` relabels the later blocks."""
+        database, labels = self._database, labels or {}
+        same_keys = {key for key, part in new.items() if part == old.get(key)}
+        old, new = ({key: item[key] for key in item.keys() - same_keys} for item in (old, new))
+        relabel_parts(database, frames.stop, labels)
+        replace_parts(database, old, new)
+        sums = self._update_sums(old, new, {*labels, *labels.values()})
+        clause = "anchor_frame >= ? AND anchor_frame < ?"
+        moved = ids.resolve_ids(database, self._settings, clause, frames.start, frames.stop)
+        moved |= ids.resolve_ids(database, self._settings, "label IS NULL")
+        for label in sorted(sums):
+            is_removed = sums[label] is None
+            if is_removed or label in labels:
+                moved |= ids.resolve_ids(database, self._settings, "label = ?", label)
+        self._write_rows(self._read_sums(moved - sums.keys()) | sums, must_revise=True)
+
+    def refresh_rows(self, labels: Iterable[int]) -> None:
+        """Apply changed ids, actions or settings."""
+        self._write_rows(self._read_sums(labels), must_revise=True)
+
+    def refresh_matching(self, clause: str, *values: int) -> None:
+        rows = self._database.execute(f"SELECT label FROM incidents WHERE {clause}", values)
+        self.refresh_rows([label for (label,) in rows])
+
+    def _read_sums(self, labels: Iterable[int]) -> dict[int, Part | None]:
+        rows = {label: read_incident(self._database, label) for label in labels}
+        return {
+            label: Part(label, row.totals, row.is_hopping) if row else self._sum_parts(label)
+            for label, row in rows.items()
+        }
+
+    def _update_sums(
+        self, old: Parts, new: Parts, relabelled: Collection[int]
+    ) -> dict[int, Part | None]:
+        """Return the sum of each changed incident's parts, or None if it has none left."""
+        old_sums, new_sums = sum_by_label(old.values()), sum_by_label(new.values())
+        kinds = {part.label: part.is_hopping for part in new.values()}
+        sums: dict[int, Part | None] = {}
+        for label in {*old_sums, *new_sums, *relabelled}:
+            is_continued = label in kinds and label not in relabelled
+            row = read_incident(self._database, label) if is_continued else None
+            totals = row and row.totals.replace_term(old_sums[label], new_sums[label])
+            sums[label] = Part(label, totals, kinds[label]) if totals else self._sum_parts(label)
+        return sums
+
+    def _sum_parts(self, label: int) -> Part | None:
+        parts = list(read_parts(self._database, "label = ?", label).values())
+        totals = sum_totals(part.totals for part in parts)
+        return Part(label, totals, parts[0].is_hopping) if parts else None
+
+    def _write_rows(self, sums: dict[int, Part | None], *, must_revise: bool) -> None:
+        database, previous_rows, end_frames = self._database, {}, []
+        for label in sums:
+            self.expiry_frames.pop(label, None)
+            query = "DELETE FROM incidents WHERE label = ? RETURNING data"
+            for (data,) in database.execute(query, (label,)).fetchall():
+                row = decode_incident(data)
+                previous_rows[row.key] = row
+        for _, total in sorted(sums.items()):
+            if total:
+                found = actions.list_state_actions(database, total.label, total.is_hopping)
+                if end_frame := actions.end_superseded(database, found):
+                    end_frames.append(end_frame)
+                row = self._derive_row(total, found, previous_rows)
+                self._insert_row(row)
+                if must_revise and row.key in previous_rows:
+                    self._write_revision(previous_rows[row.key], row)
+        if end_frames:
+            self.refresh_matching("suppressed_until_frame > ?", min(end_frames))
+
+    def _derive_row(
+        self, total: Part, found: list[actions.StateAction], previous_rows: dict[Key, Incident]
+    ) -> Incident:
+        database, (label, totals, is_hopping) = (
+            self._database,
+            (total.label, total.totals, total.is_hopping),
+        )
+        frame, channel = split_label(label)
+        if not (issued := ids.find_oldest_id(database, label)):
+            issued = ids.IssuedId(ids.create_key(database, label), self._log_frame, ids.UNQUEUED)
+            ids.store_id(database, issued, ids.Anchor(channel, frame, is_hopping), label)
+        frames = range(totals.start_frame, totals.end_frame)
+        channels = range(channel, channel + 1) if is_hopping else totals.get_channel_range()
+        state = actions.compute_state(database, found, frames, channels, is_hopping)
+        previous, delivery_key = previous_rows.get(issued.key), issued.delivery_key
+        # The webhook skips a merged or suppressed incident, so one that returns is queued again.
+        is_released = previous is not None and previous.state.name == "suppressed" != state.name
+        if not self.is_importing and (is_released or not previous or delivery_key == ids.UNQUEUED):
+            delivery_key = self._keys.allocate_key()
+        elif is_released:
+            delivery_key = ids.UNQUEUED
+        if delivery_key != issued.delivery_key:
+            ids.write_delivery_key(database, issued.key, delivery_key)
+        hold_end_frame = self._settings.compute_hold_end(totals.idle_frame)
+        creation_frame = previous.creation_frame if previous else self._log_frame
+        fields = is_hopping, hold_end_frame, state, delivery_key, creation_frame
+        return Incident(issued.key, label, totals, *fields)
+
+    def _insert_row(self, incident: Incident) -> None:
+        if expiry_frame := incident.state.suppressed_until_frame:
+            self.expiry_frames[incident.label] = expiry_frame
+        row = (
+            *(incident.label, *incident.key, incident.creation_frame, *incident.get_revision()),
+            *(max(incident.totals.channels), incident.state.name, expiry_frame),
+            *(*incident.delivery_key, encode_blob(incident)),
+        )
+        self._database.execute(f"INSERT INTO incidents VALUES ({', '.join('?' * len(row))})", row)
+
+    def _write_revision(self, previous: Incident, current: Incident) -> None:
+        """Keep the previous values of a changed incident that had ended, or now has."""
+        has_ended = min(previous.hold_end_frame, current.hold_end_frame) < self._log_frame
+        if has_ended and previous.get_revision() != current.get_revision():
+            statement = (
+                "INSERT OR IGNORE INTO incident_revisions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
+            )
+            row = self._log_frame, *previous.key, *previous.get_revision()
+            self._database.execute(statement, row)
