@@ -66,6 +66,21 @@ def test_choices_are_asked_saved_and_reused(page, output, tmp_path):
     expect(output).to_contain_text("To remove every licence, select")
 
 
+def test_search_keeps_the_file_and_its_choices_and_the_list_is_extended(page, output, tmp_path):
+    rows = "".join(f"L{number},100,x\n" for number in range(1100))
+    choose_file(page, tmp_path / "register.csv", "id,f MHz,Standort\n" + rows)
+    click_button(page, "Check")
+    page.get_by_label("Column Standort").select_option("ignore")
+    page.get_by_label("Licence or holder").fill("L")
+    click_button(page, "Show")
+    click_button(page, "Replace all licences")
+    expect(output).to_contain_text("1,100 licences apply from")
+    for row_count in (500, 1000):
+        expect(page.locator("tbody tr")).to_have_count(row_count)
+        click_button(page, "Load more")
+    expect(page.locator("tbody tr")).to_have_count(1100)
+
+
 def test_result_of_a_check_is_not_shown_beside_another_file(page, output, tmp_path):
     choose_file(page, tmp_path / "valid.csv", VALID_REGISTER)
     click_button(page, "Check")

@@ -5,10 +5,15 @@ import json
 import httpx
 import pytest
 
-from spectrum_watch.api import Licence
+from spectrum_watch.api import Licence, RegisterLayout, SavedChoice
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.history.licences import PART_BYTES, LicenceQuery, read_licences
+from spectrum_watch.gateway.history.licences import (
+    PART_BYTES,
+    LicenceQuery,
+    read_layouts,
+    read_licences,
+)
 from tests.gateway.mock_cluster import (
     ADMIN_TOKEN,
     MemoryLog,
@@ -64,3 +69,20 @@ def test_search_at_a_channel_edge_lists_the_licences_above_it(tmp_path, edge_hz)
     log.append(attachments=[encode_attachment(licences=licences)])
     answer = read_licences(build_index(log, tmp_path), log.end_frame, LicenceQuery("", edge_hz))
     assert [item["id"] for item in json.loads(answer)["licences"]] == ["above"]
+
+
+def test_saved_choices_are_the_same_from_the_index_and_from_the_log(tmp_path):
+    log = MemoryLog(create_configuration())
+    first_frame = log.end_frame
+    old, other, new = (
+        RegisterLayout([name], [SavedChoice("column", name, meaning, "note")])
+        for name, meaning in (("a", "ignore"), ("b", "ignore"), ("a", "status"))
+    )
+    attachments = [
+        encode_attachment(licences=[], register_layout=layout) for layout in (old, None, other, new)
+    ]
+    for attachment in (*attachments, attachments[0]):  # A second copy is a no-op.
+        log.append(attachments=[attachment])
+    reader = build_index(log, tmp_path)
+    for frame in range(first_frame, log.end_frame + 1):
+        assert read_layouts(reader, range(frame, log.end_frame)) == [new, other]

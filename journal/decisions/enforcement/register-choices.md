@@ -30,8 +30,9 @@ id and a cancellation date, beating a header in another language. Known names no
 **Costs.**
 
 - The values of a newly mapped column are known only after the mapping, so a register in another language takes two refusals.
-- Saved choices are read from the index, so a load gets 503 during a rebuild unless it has `--forget-choices`. Parsing without them first
-  would be wrong, since a choice can override a recognized name.
+- A load needs the saved choices. Parsing without them first would be wrong, since a choice can override a recognized name. The first version
+  awaited the index, and `test_change_repeated_at_another_gateway_is_found_in_the_log` then got 503 from a new gateway on a busy machine.
+  Up to 100,000 unindexed frames are now read from the log. Further behind, a load gets 503 unless it has `--forget-choices`.
 - Parsing 300,000 rows took 4.4 s before and after, and 4.9 s and 4.6 s with six ignored columns (one run each, on a busy machine).
   Ignored columns keep only four samples.
 

@@ -12,8 +12,21 @@ const FIELDS = [
   { name: "allowEmpty", label: "Accept a file without licences", type: "checkbox" },
 ];
 
-/** `handleLoaded` is called after the licences were replaced. */
-export function createLoadForm(handleLoaded) {
+let loadForm = null;
+let handleLoaded = null;
+
+/**
+ * Return the page's one form, so that a search or another view keeps its file and choices.
+ * `callback` is called after the licences were replaced.
+ */
+export function getLoadForm(callback) {
+  handleLoaded = callback;
+  // The output of an action that ended in another view has moved to the page's outcomes.
+  if (!loadForm?.querySelector("output")) loadForm = createLoadForm();
+  return loadForm;
+}
+
+function createLoadForm() {
   const sender = new ChangeSender("v1/licences");
   const choiceTable = new ChoiceTable();
   const form = createActionForm(FIELDS, {

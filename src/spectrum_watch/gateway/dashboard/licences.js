@@ -4,8 +4,8 @@ import { getJson } from "./api.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
-import { showForm } from "./forms.js";
-import { createLoadForm } from "./licence-load.js";
+import { createActionForm, showForm } from "./forms.js";
+import { getLoadForm } from "./licence-load.js";
 import { parseFrequency } from "./parsing.js";
 import { updateChildren } from "./refresh.js";
 
@@ -41,21 +41,25 @@ export function showLicences(context) {
       }
       await refresh(MAX_PRINTED_ROW_COUNT);
     };
+    let shownCount = 0;
+    const loadMore = () => refresh(shownCount + MAX_ROW_COUNT);
     const refresh = async (limit = MAX_ROW_COUNT) => {
       const { frame, licences, total_count } = await getLicences(limit);
+      shownCount = licences.length;
       if (frame === null) return updateChildren(list, [createNoLicencesNote()]);
       const panel = createPanel(
         `${formatCount(total_count)} licences, loaded ${formatTime(context.live.band.getTime(frame))} UTC`,
         createReportActions({ licences: listAllLicences }, null, showAllRows),
-        total_count > licences.length &&
-          createElement("p.muted", {}, `Only the first ${formatCount(limit)} are shown.`),
+        total_count > shownCount &&
+          createElement("p.muted", {}, `Only the first ${formatCount(shownCount)} are shown.`),
         renderLicences(licences),
+        total_count > shownCount && createActionForm([], { "Load more": loadMore }),
       );
       panel.key = "licences"; // Another title must not replace the form of a running action.
       updateChildren(list, [panel]);
     };
     await refresh();
-    const form = createLoadForm(() =>
+    const form = getLoadForm(() =>
       refresh().catch((error) => list.replaceChildren(createError(error))),
     );
     return [createElement("div.screen-only", {}, createPanel("Load a register", form)), list];

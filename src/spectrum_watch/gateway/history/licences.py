@@ -20,7 +20,11 @@ from spectrum_watch.api.selection import compute_edge_hz, compute_fractional_cha
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.licence_table import LicenceTable
 from spectrum_watch.formats.licences import MEANINGS, parse_register
-from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
+from spectrum_watch.gateway.history.changes import (
+    decode_attachment,
+    encode_attachment,
+    iterate_attachments,
+)
 from spectrum_watch.gateway.history.database import decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -38,8 +42,9 @@ class LicenceQuery(NamedTuple):
 
 
 class _LayoutAttachment(msgspec.Struct):
-    """The one field of an `Attachment` that is decoded without its licences."""
+    """The fields of an `Attachment` that are decoded without its licences."""
 
+    id: bytes
     register_layout: api.RegisterLayout | None = None
 
 
@@ -117,24 +122,32 @@ def _decode_licensing(
     return Licensing(band, frame, attachment.licences or [])
 
 
-def _iterate_layouts(
-    database: sqlite3.Connection, end_frame: int
-) -> Iterator[api.RegisterLayout | None]:
-    """Yield the layout of each table before `end_frame`, newest first."""
+def _iterate_loads(database: sqlite3.Connection, end_frame: int) -> Iterator[_LayoutAttachment]:
+    """Yield the last attachment of each table before `end_frame`, newest first."""
     for (data,) in database.execute(
         "SELECT attachment FROM changes WHERE licence_count IS NOT NULL AND frame < ? "
         "ORDER BY frame DESC, rowid DESC",
         (end_frame,),
     ):
-        yield msgspec.msgpack.decode(decompress(data), type=_LayoutAttachment).register_layout
+        yield msgspec.msgpack.decode(decompress(data), type=_LayoutAttachment)
 
 
-def read_layouts(reader: LogReader, end_frame: int) -> list[api.RegisterLayout]:
-    """Return the newest layout of each header that was loaded before `end_frame`."""
+def read_layouts(reader: LogReader, unindexed: range) -> list[api.RegisterLayout]:
+    """Return the newest layout of each header that was loaded before `unindexed.stop`.
+
+    The frames before `unindexed` are read from the index, and its own from the log.
+    """
+    by_change_id: dict[bytes, api.RegisterLayout | None] = {}
+    if unindexed.start > reader.configuration.first_frame:
+        with open_snapshot(reader, unindexed.start) as database:
+            for load in reversed(list(_iterate_loads(database, unindexed.start))):
+                by_change_id[load.id] = load.register_layout
+    for record in reader.iterate_records(unindexed.start, unindexed.stop):
+        for _, attachment in iterate_attachments(record):
+            by_change_id.setdefault(attachment.id, attachment.register_layout)
     layouts: dict[tuple[str, ...], api.RegisterLayout] = {}
-    with open_snapshot(reader, end_frame) as database:
-        for layout in filter(None, _iterate_layouts(database, end_frame)):
-            layouts.setdefault(tuple(layout.header), layout)
+    for layout in filter(None, reversed(by_change_id.values())):
+        layouts.setdefault(tuple(layout.header), layout)
     return list(layouts.values())
 
 
@@ -170,7 +183,7 @@ def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> byt
     band = reader.configuration.band
     with open_snapshot(reader, end_frame) as database:
         licensing = load_licensing(database, band, end_frame - 1)
-        layout = next(_iterate_layouts(database, end_frame), None)
+        load = next(_iterate_loads(database, end_frame), None)
     if licensing is None:
         return encode_json(api.LicenceList(None, [], 0))
     licences = licensing.licences
@@ -181,5 +194,5 @@ def read_licences(reader: LogReader, end_frame: int, query: LicenceQuery) -> byt
     for word in query.search.casefold().split():
         licences = [item for item in licences if word in f"{item.id} {item.holder}".casefold()]
     page = licences[query.offset :][: query.limit]
-    choices = layout.choices if layout else []
+    choices = load.register_layout.choices if load and load.register_layout else []
     return encode_json(api.LicenceList(licensing.frame, page, len(licences), choices))

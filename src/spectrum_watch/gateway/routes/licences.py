@@ -33,6 +33,9 @@ from spectrum_watch.gateway.routes.queries import run_query
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import count_changes_per_frame
 
+MAX_UNINDEXED_FRAME_COUNT = 100_000
+"""How much of the log a load reads in search of saved choices. Beyond it, it needs the index."""
+
 router = APIRouter(tags=["licences"])
 
 
@@ -115,9 +118,17 @@ async def replace_licences(
 
 
 async def _find_layouts(gateway: CurrentGateway) -> list[RegisterLayout]:
+    """A gateway that has just started reads the end of the log instead of awaiting its index."""
     gateway.log.require_holder()
-    end_frame = gateway.log.follower.saved_end_frame
-    return await gateway.index.query(gateway.report_pool, end_frame, read_layouts, end_frame)
+    end_frame, first_frame = (
+        gateway.log.follower.saved_end_frame,
+        gateway.log.configuration.first_frame,
+    )
+    indexed_end = min(gateway.index.end_frame, end_frame)
+    if end_frame - max(indexed_end, first_frame) > MAX_UNINDEXED_FRAME_COUNT:
+        indexed_end = end_frame
+    unindexed = range(max(indexed_end, first_frame), end_frame)
+    return await gateway.index.query(gateway.report_pool, indexed_end, read_layouts, unindexed)
 
 
 async def _save_table(log: MapLog, attachments: list[bytes], identity: ChangeRequest) -> int:
