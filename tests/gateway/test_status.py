@@ -5,9 +5,10 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates
-from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.listener import Listener
@@ -172,3 +173,14 @@ def test_overdue_map_is_a_problem_before_it_has_a_latency(tmp_path, delay_s, is_
     status.last_saved_frame = configuration.first_frame
     unix_time = configuration.band.get_start_time(configuration.first_frame + 2) + delay_s
     assert bool(describe_latency(configuration, status, unix_time)) == is_reported
+
+
+@pytest.mark.parametrize("frame_period_ms", [10, 40, 1000, 10_000])
+def test_latency_problem_ends_ten_seconds_after_the_last_late_map(tmp_path, frame_period_ms):
+    configuration = create_tiny_cluster(tmp_path).configuration
+    band = replace(configuration.band, frame_period_ms=frame_period_ms)
+    gateway = Gateway(Cluster(tmp_path, replace(configuration, band=band)), GATEWAY)
+    for latency_ms, count in (2900, 1000), (50, 10_000 // frame_period_ms):
+        gateway.log.latencies_ms.extend([latency_ms] * count)
+        problems = build_status(gateway, 0).problems
+        assert any("budget" in text for text in problems) == (latency_ms > 200)

@@ -3,7 +3,8 @@
 **Problem.** `status` said "Problems none" beside a p99 of 2.9 s, since only a map over 1.5 s old at that instant counted. It said the same
 while servers ran with different lists of servers.
 
-**Latency.** The problem uses the p99 that `status` prints, against `latency_budget_ms`, so the two cannot disagree. A stall has no sample until it
+**Latency.** The problem uses the p99 that `status` prints, against `latency_budget_ms`, so the two cannot disagree. Its window was 1,000 records,
+which kept the line for 40 s after a stall with 40 ms frames; it is now at most 10 s of frames. A stall has no sample until it
 ends, so an overdue next map counts too. `chaos` ignores this line when it waits for recovery: the window includes its fault, and it times the maps itself.
 
 | For node lists | Result |

@@ -19,6 +19,8 @@ from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
+LATENCY_WINDOW_MS = 10_000
+"""Limits the samples of long frames, so that `status` describes the present."""
 LAG_TIMEOUT_S = 2.0
 TAIL_TIMEOUT_S = 0.5
 ISOLATION_TIMEOUT_S = 10.0
@@ -49,7 +51,8 @@ class MapLog:
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
         self.handle_change: Callable[[], None] = lambda: None
         """Called at the same moments, before any task runs."""
-        self.latencies_ms: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        frame_count = LATENCY_WINDOW_MS // configuration.band.frame_period_ms
+        self.latencies_ms: deque[float] = deque(maxlen=min(frame_count, LATENCY_SAMPLE_COUNT))
         peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
         self._server = Server(cluster, node, self.follower, dial=peers)
         self._futures: dict[int, asyncio.Future[Result]] = {}
