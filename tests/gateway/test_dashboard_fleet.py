@@ -57,6 +57,21 @@ def test_every_exclusion_has_a_colour_and_a_description(page, mock, reason):
     expect(page.locator("main")).not_to_contain_text("_")
 
 
+def test_radio_fault_is_shown_without_its_code_and_a_release_asks_first(page):
+    def add_fault(route):
+        fleet = route.fetch().json()
+        fleet["receivers"][9] |= {"radio_fault": "repeated_buffer", "problem": "it repeats itself"}
+        route.fulfill(json=fleet)
+
+    page.route("**/v1/fleet", add_fault)
+    page.goto("/#fleet?receiver=9")
+    click_button(page, "Release")
+    expect(page.get_by_role("alertdialog")).to_contain_text("it repeats itself")
+    expect(page.locator("main")).to_contain_text("Radio faultrepeated buffer")
+    expect(page.locator("main")).not_to_contain_text("_")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_history_starts_with_the_newest_span_and_pages_to_the_oldest(page):
     page.goto(f"/#fleet?receiver=0&to={BAND.format_time(FIRST_FRAME + SPAN_COUNT)}")
     links = page.locator("main a[href^='#spectrum']")

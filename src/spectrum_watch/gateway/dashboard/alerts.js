@@ -2,9 +2,9 @@
 
 import {
   createOriginLink,
-  createRegionBadge,
   createRegionField,
   FREQUENCY_COLUMNS,
+  listCaveatBadges,
 } from "./columns.js";
 import {
   createBadge,
@@ -106,9 +106,7 @@ function renderAlerts(band, alerts, emptyText) {
       }),
       " ",
       item.outside_licence_area && createBadge("new", "outside its area"),
-      item.recovered && createBadge("recovered"),
-      item.unproven_time && createBadge("unproven_time"),
-      createRegionBadge(item),
+      ...listCaveatBadges(item),
     ],
   };
   return createItemTable(columns, alerts, emptyText);

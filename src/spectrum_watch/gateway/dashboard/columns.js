@@ -23,9 +23,16 @@ export const createRegionField = ({ regions }) => ({
   options: [["", "any"], ...regions.names.map((region) => [region, region])],
 });
 
-/** A list has an item's `origin` only if the region filter kept it for lack of levels. */
-export const createRegionBadge = ({ origin }) =>
-  origin?.region === null && createBadge("unknown", "region unknown");
+/** Return a badge for each caveat of an emission, an alert or an incident. */
+export const listCaveatBadges = (item) => [
+  item.recovered && createBadge("recovered"),
+  item.unproven_time && createBadge("unproven_time"),
+  item.single_receiver && createBadge("unknown", "rests on one receiver"),
+  item.start_uncertain && createBadge("unknown", "may start earlier"),
+  item.end_uncertain && !item.ongoing && createBadge("unknown", "may end later"),
+  // A list has an item's `origin` only if the region filter kept it for lack of levels.
+  item.origin?.region === null && createBadge("unknown", "region unknown"),
+];
 
 export const createOriginLink = ({ start_time, end_time, ...edges }) =>
   createLink(

@@ -1,7 +1,7 @@
 // The activity and emissions views.
 
 import { getJson } from "./api.js";
-import { createOriginLink, createRegionBadge, createRegionField, EXTENT_COLUMNS } from "./columns.js";
+import { createOriginLink, createRegionField, EXTENT_COLUMNS, listCaveatBadges } from "./columns.js";
 import {
   createBadge,
   createElement,
@@ -164,11 +164,9 @@ function renderEmissions(band, emissions, emptyText) {
     ...EXTENT_COLUMNS,
     Origin: createOriginLink,
     Flags: (item) => [
-      createRegionBadge(item),
       item.gap_frame_count > 0 &&
         createBadge("insufficient", `${formatCount(item.gap_frame_count)} unobserved frames`),
-      item.start_uncertain && createBadge("unknown", "may start earlier"),
-      item.end_uncertain && !item.ongoing && createBadge("unknown", "may end later"),
+      ...listCaveatBadges(item),
     ],
   };
   return createItemTable(columns, emissions, emptyText);

@@ -2,7 +2,7 @@
 
 import { getJson } from "./api.js";
 import { ChangeSender } from "./changes.js";
-import { createRegionBadge, createRegionField, EXTENT_COLUMNS } from "./columns.js";
+import { createRegionField, EXTENT_COLUMNS, listCaveatBadges } from "./columns.js";
 import {
   createBadge,
   createElement,
@@ -136,11 +136,10 @@ function renderIncidents(incidents, emptyText) {
     ">Alerts": (item) => formatCount(item.alert_count),
     State: (item) => [
       createBadge(item.state),
+      item.suppressed_until && `until ${formatTime(item.suppressed_until)} `,
       item.hop_channel_count > 0 &&
         createBadge("unknown", `hopping on ${formatCount(item.hop_channel_count)} channels`),
-      item.recovered && createBadge("recovered"),
-      createRegionBadge(item),
-      item.suppressed_until && `until ${formatTime(item.suppressed_until)}`,
+      ...listCaveatBadges(item),
     ],
   };
   return createItemTable(columns, incidents, emptyText);

@@ -9,9 +9,10 @@ import {
   createTable,
 } from "./dom.js";
 import { countIds, formatRanges, formatTime } from "./format.js";
+import { describeDetectionLimit } from "./observation.js";
 
 const STATUS_NOTES = {
-  saturated: "The listed channels are occupied, and there are more. Unlisted ones are not idle.",
+  saturated: "More is on the air than this map lists, so no unlisted channel is known to be idle.",
   insufficient: "Under 60% of the roster contributed, so nothing is known about this frame.",
 };
 
@@ -49,6 +50,10 @@ export function renderMap({ band, regions }, map, selectedChannel) {
     ),
     createElement("h2", {}, "Occupied channels"),
     renderChannels(band, map, selectedChannel, map.status === "ok" && !uncovered.length),
+    map.single_receiver_channels?.length > 0 &&
+      createElement("p.warning", {}, "* Rests on one receiver, so it can be a spur of that radio."),
+    map.status === "ok" &&
+      createElement("p.muted", {}, describeDetectionLimit(map.detection_limit_db)),
     createElement("h2", {}, "Receivers"),
     createElement(
       "div",
@@ -67,7 +72,7 @@ function renderChannels(band, map, selectedChannel, isComplete) {
       createLink("activity", { frequency, time: map.time }, band.formatCentre(channel)),
       channel === selectedChannel ? createBadge("active", String(channel)) : channel,
       map.scores[index].toFixed(1),
-      map.supporter_counts[index],
+      `${map.single_receiver_channels.includes(channel) ? "* " : ""}${map.supporter_counts[index]}`,
     ];
   });
   const emptyText = isComplete ? "None: the band is idle." : "Unknown.";

@@ -7,6 +7,7 @@ const LABELS = {
   reopen: "reopening",
   add: "addition",
   retire: "retirement",
+  dc_offset: "DC offset",
   faulty: "contributing with a problem",
   frame_insufficient: "too few others answered",
   not_on_roster: "not on the roster",

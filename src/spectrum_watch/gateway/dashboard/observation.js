@@ -23,14 +23,23 @@ function listGaps({ observation, uncheckedFrameCount }) {
   ].filter(Boolean);
 }
 
+/** `limitDb` is null if a map does not state its limit. */
+export const describeDetectionLimit = (limitDb) =>
+  limitDb === null
+    ? "The detection limit is unknown, since maps saved before release 0.7.0 have none."
+    : `Emitters weaker than ${limitDb.toFixed(1)} dB can be unlisted.`;
+
 export function renderObservation(answer) {
-  const [gaps, count] = [listGaps(answer), answer.observation.recovered_count];
-  const notes = count
-    ? [...gaps, `Includes ${formatCount(count)} maps recovered after an outage.`]
-    : gaps;
-  return (
-    notes.length > 0 && createElement(gaps.length ? "p.warning" : "p.muted", {}, notes.join(" "))
-  );
+  const { recovered_count, frame_counts, detection_limit_db } = answer.observation;
+  const gaps = listGaps(answer);
+  const notes = [
+    ...gaps,
+    recovered_count && `Includes ${formatCount(recovered_count)} maps recovered after an outage.`,
+    frame_counts.ok && describeDetectionLimit(detection_limit_db),
+    answer.regrouping && "Recovered maps are still being grouped, so this list can change.",
+  ].filter(Boolean);
+  const selector = gaps.length || answer.regrouping ? "p.warning" : "p.muted";
+  return notes.length > 0 && createElement(selector, {}, notes.join(" "));
 }
 
 export function describeEmptyList(answer) {

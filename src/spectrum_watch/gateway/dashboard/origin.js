@@ -93,7 +93,7 @@ function renderPosition({ position, region, unknown_reason }) {
       "Latitude, longitude",
       `${position.latitude.toFixed(3)}°, ${position.longitude.toFixed(3)}°`,
     ),
-    createMetric("90% region", axesKm.join(" × "), "km"),
+    createMetric("90% region", axesKm.join(" × "), "km, assumes one emitter"),
     createMetric("Strongest in", region),
   );
 }

@@ -12,18 +12,17 @@ import {
 } from "./dom.js";
 import { formatCount, formatPercent, formatTime } from "./format.js";
 import { createActionForm } from "./forms.js";
-import { EXCLUSION_CAUSES } from "./labels.js";
-import { listQuarantineWarnings } from "./quarantine.js";
+import { EXCLUSION_CAUSES, getLabel } from "./labels.js";
 import { renderMeasurements, renderRosterChanges } from "./receiver-history.js";
+import { listRosterWarnings } from "./roster-warnings.js";
 
 const ACTION_FIELDS = [{ name: "reason", label: "Reason", maxLength: 1000 }];
 
-export function describeProblem({ id, problem, radio_fault, state, connected, lagging }, status) {
+export function describeProblem({ id, problem, state, connected, lagging }, status) {
   const knownState = state === "unknown" && connected === false ? "offline" : state;
   const isOftenLate = status.often_late_receivers.some(([first, last]) => first <= id && id <= last);
   return (
-    [...new Set([problem, radio_fault])].filter(Boolean).join("; ") ||
-    (EXCLUSION_CAUSES[knownState] ?? (lagging || isOftenLate ? "It often answers late" : ""))
+    problem || (EXCLUSION_CAUSES[knownState] ?? (lagging || isOftenLate ? "It often answers late" : ""))
   );
 }
 
@@ -32,17 +31,20 @@ export async function renderReceiver(receiver, historyEndMs, live, handleChange)
   const { id, state, region, latitude, longitude, connected, clock_offset_ms } = receiver;
   const sender = new ChangeSender("v1/roster", id);
   const createAction =
-    (action) =>
+    (action, label) =>
     async ({ reason }, clearFields) => {
-      const warnings = action === "quarantine" ? await listQuarantineWarnings(id) : [];
-      await confirmAction(`Quarantine receiver ${id}?`, warnings, "Quarantine anyway");
+      const warnings = await listRosterWarnings(action, id);
+      await confirmAction(`${label} receiver ${id}?`, warnings, `${label} anyway`);
       const { answer, notice } = await sender.postJson({ action, receiver_ids: [id], reason });
       handleChange();
       if (notice) return notice;
       clearFields();
       return `Saved. The ${action} of receiver ${id} applies from ${formatTime(answer.time)}.`;
     };
-  const actions = { Quarantine: createAction("quarantine"), Release: createAction("release") };
+  const actions = {
+    Quarantine: createAction("quarantine", "Quarantine"),
+    Release: createAction("release", "Release"),
+  };
   const histories = [renderMeasurements(id, historyEndMs, live), renderRosterChanges(id)];
   return createPanel(
     `Receiver ${id}`,
@@ -54,6 +56,7 @@ export async function renderReceiver(receiver, historyEndMs, live, handleChange)
       createMetric("Round trip", formatCount(receiver.round_trip_ms), "ms"),
       createMetric("Late", formatPercent(receiver.late_share), "of recent maps"),
       createMetric("Clock offset", formatCount(clock_offset_ms), "ms"),
+      receiver.radio_fault && createMetric("Radio fault", getLabel(receiver.radio_fault)),
     ),
     createActionForm(ACTION_FIELDS, actions, `receiver ${id}`),
     createElement("p.warning", {}, receiver.problemText),

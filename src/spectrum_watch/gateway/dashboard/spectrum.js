@@ -30,6 +30,7 @@ export function showSpectrum({ root, live, query, signal }) {
   const timers = [
     setInterval(() => spectrum.advance(), DRAW_PERIOD_MS),
     setInterval(() => spectrum.updateInspector(), INSPECTOR_PERIOD_MS),
+    setInterval(() => spectrum.updateIdleLabel(), INSPECTOR_PERIOD_MS),
     setInterval(() => spectrum.reloadShownMap(), MAP_RELOAD_PERIOD_MS),
     setInterval(() => spectrum.updateLink(), LINK_PERIOD_MS),
   ];
@@ -41,6 +42,7 @@ export function showSpectrum({ root, live, query, signal }) {
     observer.disconnect();
   });
   spectrum.restoreView(decodeView(live.band, query));
+  spectrum.plot.resize(); // A pointer event can precede the observer's first call.
 }
 
 class SpectrumView {
@@ -50,6 +52,7 @@ class SpectrumView {
   inspectorPanel = createElement("aside.panel", {}, this.inspectorTitle, this.inspector);
   readout = createElement("span.readout");
   legend = createElement("div");
+  idleLabel = createElement("span.idle-label", {}, "idle");
   pausedBadge = createBadge("paused");
   selection = null;
   /** The click whose nearest emission is being requested. A later choice cancels it. */
@@ -149,7 +152,7 @@ class SpectrumView {
       createLegend(
         [
           [scale, `linear-gradient(90deg, ${LEVEL_COLORS})`],
-          ["idle", "var(--idle)"],
+          [this.idleLabel, "var(--idle)"],
           ["recovered", "var(--recovered)"],
           ["region uncovered", "var(--partial)"],
           ["saturated", "var(--saturated)"],
@@ -245,6 +248,12 @@ class SpectrumView {
     if (selection) return ["Selected map", data.maps.get(selection.frame) ?? selection.map];
     if (!view.isLive) return ["Newest map in view", data.maps.get(data.getSavedRange(view)[1] - 1)];
     return [live.hasCurrentMap() ? "Latest map" : "Latest map (stale)", live.latestMap];
+  }
+
+  updateIdleLabel() {
+    const limitDb = this.data.getDetectionLimit(this.view);
+    this.idleLabel.textContent =
+      limitDb === null ? "idle (limit unknown)" : `idle, or under ${limitDb.toFixed(1)} dB`;
   }
 
   updateInspector() {

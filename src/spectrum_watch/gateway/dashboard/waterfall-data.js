@@ -1,6 +1,7 @@
 // The data behind the waterfall: single maps for a short span, the gateway's grid for a long one.
 // Both are read as rows, `{fromFrame, toFrame, forEachCell}`, with a fraction of the row for each
-// of `ROW_SHARES`. A cell's level runs from 1 to 255.
+// of `ROW_SHARES`, and the `limitDb` of its `ok` maps if it has any.
+// A cell's level runs from 1 to 255.
 
 import { getJson } from "./api.js";
 import { clamp } from "./format.js";
@@ -94,6 +95,7 @@ export class WaterfallData {
         insufficient: Number(map.status === "insufficient"),
         partial: Number(map.isPartial),
         recovered: Number("log_frame" in map),
+        limitDb: map.status === "ok" ? map.detection_limit_db : undefined,
         forEachCell: (visit) =>
           map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),
       };
@@ -117,9 +119,18 @@ export class WaterfallData {
         name,
         grid[`${name}_counts`][row] / (toFrame - fromFrame),
       ]);
+      const limitDb = grid.ok_counts[row] ? grid.detection_limits_db[row] : undefined;
       if (toFrame > fromFrame)
-        yield { fromFrame, toFrame, forEachCell, ...Object.fromEntries(shares) };
+        yield { fromFrame, toFrame, limitDb, forEachCell, ...Object.fromEntries(shares) };
     }
+  }
+
+  /** Return the highest detection limit of the `ok` maps in `view`, or null if it is unknown. */
+  getDetectionLimit(view) {
+    const limitsDb = Array.from(this.iterateRows(view), (row) => row.limitDb).filter(
+      (limitDb) => limitDb !== undefined,
+    );
+    return limitsDb.length && !limitsDb.includes(null) ? Math.max(...limitsDb) : null;
   }
 
   /** The grid holds only the channels that were in view when it was requested. */
