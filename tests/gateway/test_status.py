@@ -179,7 +179,8 @@ def test_overdue_map_is_a_problem_before_it_has_a_latency(tmp_path, delay_s, is_
 def test_latency_problem_ends_ten_seconds_after_the_last_late_map(tmp_path, frame_period_ms):
     configuration = create_tiny_cluster(tmp_path).configuration
     band = replace(configuration.band, frame_period_ms=frame_period_ms)
-    gateway = Gateway(Cluster(tmp_path, replace(configuration, band=band)), GATEWAY)
+    configuration = replace(configuration, band=band, first_frame=band.get_frame(time.time()))
+    gateway = Gateway(Cluster(tmp_path, configuration), GATEWAY)
     for latency_ms, count in (2900, 1000), (50, 10_000 // frame_period_ms):
         gateway.log.latencies_ms.extend([latency_ms] * count)
         problems = build_status(gateway, 0).problems
