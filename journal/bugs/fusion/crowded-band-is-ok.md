@@ -1,4 +1,4 @@
-# A crowded band can be `ok`, and an over-full map differs from SOMP (open)
+# A crowded band was `ok` (fixed), and an over-full map differs from SOMP (open)
 
 **Found by** the project's own measurements (`saturated-frames.md`).
 
@@ -22,10 +22,10 @@ The cost is that wait: usually a few frames, and at most 12 or 0.5 s. With 32 re
 reference has 378. In the 83 that changed, the maps list 7 of 30 channels, and the others hold 52% of the residual power at the median. The tests are in
 `tests/coordinator/test_status_decider.py`, and `test_crowded_band_is_saturated_from_its_first_frame`.
 
-**Open: a crowded burst of a few frames, and crowding with about 20 contributors.** The measurements do not hold the
+**Fixed by [the quiet level](../../decisions/fusion/quiet-level.md), after the attempts below: a crowded burst of a few frames, and crowding with about 20 contributors.** The measurements do not hold the
 evidence. With 32 receivers the best possible test of one frame flags 38%, and with 20 it flags 1.5%
 (`experiments/crowding_bound.py`). That test knows the emitters' count and powers; ours needs about four frames with 32.
-Frames of 0.5 s or more do not wait. The expected failure is
+Frames of 0.5 s or more do not wait. The test is
 `test_three_crowded_frames_alone_are_saturated_in_a_small_roster` in `tests/recovery/test_crowding.py`.
 
 A lower allowance for the dispersion was tried with 20 contributors, on three seeds. It also flags ordinary bands more often, so it was not kept:
@@ -38,9 +38,9 @@ A lower allowance for the dispersion was tried with 20 contributors, on three se
 
 No other fix is known: the evidence of a dozen channels just under the threshold overlaps a crowded band's.
 
-**Open: very many scattered channels of equal power.** Each raises its score by less as their count grows, and in the limit
+**Fixed in the same way: very many scattered channels of equal power.** Each raises its score by less as their count grows, and in the limit
 they equal noise in every channel, which must be `ok`. Only the residual level shows them. A tester (a model) saw 350 of 350
-`ok` maps with 200 of 32,768 channels, 32 receivers and sparse matrices. The expected failure is
+`ok` maps with 200 of 32,768 channels, 32 receivers and sparse matrices. The test is
 `test_600_equal_channels_are_saturated_in_a_small_roster`.
 
 A prototype pooled each channel's scores instead: it correlated a frame's exact scores with their mean over the 16 frames before. With 32 receivers,

@@ -35,9 +35,9 @@ sub-bands nearly every frame takes one more iteration, of about 2 KB per answer 
 **Limits.** The reference's status still assumes independent scores. The noise test takes a receiver's noise to be
 white. The audit now also [measures exact terms](idle-votes-saturated-sparse-matrices.md).
 
-**Open.** With two entries per column and 32 receivers, 150 equal channels are often `ok`. Their dispersion is 2.0 ± 0.9
+**Fixed later by [the quiet level](../../decisions/fusion/quiet-level.md).** With two entries per column and 32 receivers, 150 equal channels are often `ok`. Their dispersion is 2.0 ± 0.9
 standard errors, which equals the allowance, and an empty band's is −0.5 ± 0.9. Exact terms did not help: no channel stands out.
-The allowance cannot fall, since a dozen channels just under the threshold add up to 1. The expected failure is
+The allowance cannot fall, since a dozen channels just under the threshold add up to 1. The test is
 `test_150_equal_channels_are_saturated_with_two_entries_per_column_and_32_receivers`.
 
 **Tests.** `tests/recovery/test_audit.py`; `test_empty_band_with_sub_band_matrices_is_not_saturated` and

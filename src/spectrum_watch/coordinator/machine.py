@@ -119,6 +119,7 @@ class Coordinator(StateMachine):
             self._saved_roster.handle_segment(peer, message, now)
             if self._scheduler:
                 self._scheduler.backfill.handle_segment(peer, message, now)
+                self._scheduler.quiet_levels.handle_segment(peer, message, now)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -193,19 +194,21 @@ class Coordinator(StateMachine):
 
     def _run_scheduler(self, scheduler: Scheduler, now: float) -> float:
         """Return `now` if there is more to do at once."""
-        is_tick = now >= self._tick_time
+        is_tick, quiet_levels = now >= self._tick_time, scheduler.quiet_levels
         has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
         if is_tick:
             self._overflow_time = math.inf
             self._send_tick(scheduler, now)
-            if read := scheduler.backfill.create_read(self._proposer.followers, now):
+            reader = scheduler.backfill if quiet_levels.is_loaded else quiet_levels
+            if read := reader.create_read(self._proposer.followers, now):
                 self.send(*read)
         elif now >= self._overflow_time:
             self._overflow_time = math.inf
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
                 tasks = scheduler.create_tasks(self._proposer.saved_end_frame, now)
                 self._send_tasks(scheduler, tasks, cluster_time, now)
-        may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
+        can_annotate = scheduler.backfill.can_annotate and quiet_levels.is_loaded
+        may_append = self._proposer.has_capacity and can_annotate
         cluster_time = self._proposer.get_cluster_time(now) if may_append else None
         if cluster_time is not None and (records := scheduler.take_records(cluster_time, now)):
             self._health.count_late_receivers(records)
@@ -261,6 +264,7 @@ class Coordinator(StateMachine):
 
     def _report_status(self) -> None:
         routing = self._routing
+        quiet_levels = self._scheduler.quiet_levels.levels if self._scheduler else None
         status = CoordinatorStatus(
             active=self._scheduler is not None,
             aggregators=sorted(node.number for node in routing.assignments),
@@ -271,6 +275,8 @@ class Coordinator(StateMachine):
             slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
             fleet_counters=self._health.list_counters(routing.linked, self.peer_instances),
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
+            quiet_level_db=quiet_levels.level_db if quiet_levels else None,
+            is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
                 *self.node_list_problems,

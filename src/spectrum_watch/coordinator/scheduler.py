@@ -23,6 +23,7 @@ from spectrum_watch.coordinator.outage_policy import (
     find_awaited_receivers,
     get_confirmed_end_frame,
 )
+from spectrum_watch.coordinator.quiet_levels import QuietLevelKeeper
 from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver import Solver
@@ -78,6 +79,7 @@ class Scheduler:
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
         self.solver = Solver(configuration, routing, health, last_record, counters)
         self.backfill = backfill
+        self.quiet_levels = QuietLevelKeeper(configuration, last_record)
         outage_timer.reset()
 
     @property
@@ -144,7 +146,7 @@ class Scheduler:
         get_record = partial(self.solver.statuses.get_final_record, now=now)
         for job in self._recovery_jobs:
             if (record := get_record(job)) and job.roster == self.backfill.get_roster(job.frame):
-                self.backfill.add_result(record)
+                self.backfill.add_result(self.quiet_levels.classify_map(record, job.levels))
         self._recovery_jobs = [job for job in self._recovery_jobs if get_record(job) is None]
         records, jobs, end_frame = [], self._jobs, self._band.get_frame(cluster_time)
         while jobs and jobs[0].end_frame <= end_frame and (record := get_record(jobs[0])):
@@ -158,6 +160,8 @@ class Scheduler:
                 self._recovery_window.note_live_frame(now - origin, recovery_count, now)
             elif jobs[0].is_bulk and self._recovery_jobs:
                 self._recovery_window.note_backlog()
+            changes = self._changes.list_changes(record.frame)
+            record = self.quiet_levels.process_record(record, jobs[0].levels, changes)
             is_recoverable = jobs.pop(0).is_recoverable
             record = self.backfill.annotate_record(record, is_recoverable, self._recovery_jobs)
             records.append(self._changes.annotate_record(record))

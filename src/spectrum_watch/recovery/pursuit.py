@@ -82,7 +82,7 @@ class LocalPursuit:
         """Set what converts this receiver's levels to dBm. Every later answer states it."""
         if calibration_db != self._calibration_db:
             self._calibration_db = calibration_db
-            code = encode_front_end(self.matrix, calibration_db)
+            code = encode_front_end(self.matrix, self._codes, calibration_db)
             self._codes[-1, 1:3] = code & 255, code >> 8
 
     def answer_query(self, query: bytes, measurement: bytes) -> bytes:

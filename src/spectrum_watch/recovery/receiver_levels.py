@@ -1,7 +1,7 @@
 """Each contributor's residual level in one frame, referred to the receiver's input.
 
 An answer's levels are in the measurement's unit. Its *front end's code* converts them: the upper 12
-bits are the offset to add, and the lower 4 are a hash of the matrix.
+bits are the offset to add, and the lower 4 are a hash of the first column's sketches.
 """
 
 import zlib
@@ -36,14 +36,15 @@ class ReceiverLevels(NamedTuple):
     in dB times `LEVEL_CODES_PER_DB`. It is odd for an exact fit, whose level is only a bound."""
 
 
-def encode_front_end(matrix: PreparedMatrix, calibration_db: float) -> int:
+def encode_front_end(
+    matrix: PreparedMatrix, sketches: NDArray[np.uint8], calibration_db: float
+) -> int:
     """Return the code for the sub-band with the weakest columns, so that it holds for all."""
     gains = matrix.column_norms**2
     sub_bands = np.array_split(gains, max(len(gains) // _SUB_BAND_CHANNEL_COUNT, 1))
     offset_db = calibration_db - 10 * np.log10(min(map(np.mean, sub_bands)))
     code = offset_db * LEVEL_CODES_PER_DB + _ZERO_OFFSET_CODE + (_HASH_MASK + 1) / 2
-    # Signs, unlike the values of a whitened matrix, do not depend on the machine's rounding.
-    digest = zlib.crc32(np.packbits(matrix.columns[:_SUB_BAND_CHANNEL_COUNT] > 1e-3).tobytes())
+    digest = zlib.crc32(sketches[0].tobytes())
     return int(np.clip(code, 0, 2**16 - 1)) & ~_HASH_MASK | digest & _HASH_MASK
 
 
