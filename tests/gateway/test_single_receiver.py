@@ -3,10 +3,12 @@
 import csv
 import json
 
+import httpx
 import pytest
 from typer.testing import CliRunner
 
 from spectrum_watch.cli.application import create_app
+from spectrum_watch.gateway.history.changes import encode_attachment
 from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster
 
 INTERVAL = "--from", f"frame:{FIRST_FRAME}", "--to", f"frame:{FIRST_FRAME + 4}"
@@ -16,7 +18,7 @@ INTERVAL = "--from", f"frame:{FIRST_FRAME}", "--to", f"frame:{FIRST_FRAME + 4}"
 def mock(tmp_path_factory):
     """Channel 3 always rests on one receiver, 7 only at first, and 11 never."""
     with MockCluster(tmp_path_factory.mktemp("cluster")) as mock:
-        mock.log.append()
+        mock.log.append(attachments=[encode_attachment(licences=[])])
         for counts in (1, 2, 3), (2, 20, 20):
             mock.log.append([3, 7, 11], supporter_counts=counts)
         mock.log.append()
@@ -48,6 +50,22 @@ def test_emission_is_marked_if_each_listing_is(mock):
 def test_activity_states_it(mock, frequency, expected):
     arguments = "--at", f"frame:{FIRST_FRAME + 1}", "--tolerance", "0s"
     assert ("can be a spur" in run_command(mock, "activity", frequency, *arguments)) == expected
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"), [(["alerts"], [3, 7]), (["incidents", "list"], [3])], ids=str
+)
+def test_alerts_and_incidents_state_it(mock, command, expected):
+    items = map(json.loads, run_command(mock, *command, *INTERVAL, "--json").splitlines())
+    assert [item["first_channel"] for item in items if item["single_receiver"]] == expected
+    assert run_command(mock, *command, *INTERVAL).count("rests on one receiver") == len(expected)
+
+
+@pytest.mark.parametrize(("channel", "expected"), [(3, True), (7, False)])
+def test_incident_evidence_states_it(mock, channel, expected):
+    url = f"{mock.urls[0]}/v1/incidents/{FIRST_FRAME + 1}-{channel}/evidence"
+    manifest = json.loads(httpx.get(url, trust_env=False).text.splitlines()[0])
+    assert ("rests on one receiver" in " ".join(manifest["description"])) == expected
 
 
 def test_exports_and_evidence_state_it(mock, tmp_path):

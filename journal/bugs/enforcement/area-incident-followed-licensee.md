@@ -23,3 +23,5 @@ One case of the second test is expected to fail.
 
 **Tests.** `test_violation_on_a_licensees_transmission_ends_when_the_licensee_is_located` and
 `test_violation_near_the_licensee_ends_when_the_licensee_is_located` in `tests/gateway/test_licence_areas.py`.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

@@ -29,3 +29,5 @@ shadowing, shows that and is expected to fail.
 
 **Tests.** `test_violation_ends_when_its_levels_are_gone` and `test_violation_continues_through_reports_without_a_position` in
 `tests/gateway/test_licence_areas.py`.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

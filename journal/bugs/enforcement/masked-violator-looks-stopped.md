@@ -35,3 +35,5 @@ alert. For the same reason, levels overrule a position for only 6,000 frames.
 
 **Tests.** `test_violator_that_lowers_its_power_beside_a_second_emitter_alerts_once` and the three after it, in
 `tests/gateway/test_licence_areas.py`. Its last case shows the open part, and is expected to fail.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

@@ -1,4 +1,4 @@
-# A near licensee can inherit a violator's incident (open)
+# A near licensee can inherit a violator's incident
 
 **Found by.** A developer and an independent tester (both models), who measured the cost of two fixes.
 
@@ -15,3 +15,5 @@ requires the three drops to agree within an eighth of the spread of all. A stric
 
 **Test.** `test_near_licensee_that_starts_as_the_violator_stops_does_not_inherit_its_incident` in `tests/gateway/test_licence_areas.py`.
 Its emitters are 31 km apart. It is expected to fail with one of its two shadowing seeds.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

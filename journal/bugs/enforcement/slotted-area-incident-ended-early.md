@@ -14,3 +14,5 @@ into one measurement. A gap, a longer emission or a change of licences stops tha
 
 **Tests.** `test_incident_of_a_slotted_transmission_has_its_slots_after_the_last_report` and
 `test_covering_licence_ends_the_incident_of_a_slotted_transmission` in `tests/gateway/test_licence_areas.py`.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

@@ -23,3 +23,5 @@ then ran on over an outage whose recovered maps had the channel idle for 13 s. A
 `test_slotted_violation_under_a_carrier_continues_after_an_outage` is expected to fail.
 
 **Tests.** `test_slotted_violation_continues_under_a_licensees_carrier` and the one after it, in `tests/gateway/test_licence_areas.py`.
+
+**Replaced** in 0.7.0 by [claims of located frames](../../decisions/enforcement/area-claims.md).

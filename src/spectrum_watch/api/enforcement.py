@@ -24,6 +24,7 @@ class Alert(Struct, gc=False):
     `id` is `LOG_FRAME-NUMBER`, the same on every gateway. `log_frame` is `frame`, unless the alert
     follows from `recovered` maps. `emission_id`, the channels and `score` are as of `frame`.
     `unproven_time` means that its recovered map has `unproven_contributors`.
+    `single_receiver` means that each listing so far rests on one receiver, so it can be a spur.
     """
 
     id: str
@@ -41,6 +42,7 @@ class Alert(Struct, gc=False):
     outside_licence_area: bool = False
     unproven_time: bool = False
     origin: Origin | None = None
+    single_receiver: bool = False
 
 
 class AlertPage(Struct):
@@ -90,6 +92,7 @@ class Incident(Extent):
     If `hop_channel_count` is not 0, it groups the brief transmissions on that many channels, as
     from frequency hoppers, and `active_frame_count` is the sum over those. `end_uncertain` means
     that `end_frame` does not show it idle: it is unobserved, or lacks an outside position.
+    `single_receiver` means that each listing rests on one receiver, so it can be a radio's spur.
     """
 
     peak_score: float
@@ -104,6 +107,7 @@ class Incident(Extent):
     hop_channel_count: int = 0
     end_uncertain: bool = False
     origin: Origin | None = None
+    single_receiver: bool = False
 
 
 class IncidentPage(Struct):

@@ -8,7 +8,8 @@ effective supporter. Such a channel is an emitter beside that receiver, or a spu
 
 
 def rests_on_one_receiver(supporter_count: int) -> bool:
-    return supporter_count <= MAX_SINGLE_SUPPORTER_COUNT
+    """A `supporter_count` of 0 is unknown."""
+    return 0 < supporter_count <= MAX_SINGLE_SUPPORTER_COUNT
 
 
 def list_single_receiver_channels(record: MapRecord) -> list[int]:

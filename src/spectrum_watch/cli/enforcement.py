@@ -77,5 +77,6 @@ def _format_alert(alert: Alert) -> str:
     width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
     suffix = "  recovered" if alert.recovered else ""
     suffix += "  outside its licence area" if alert.outside_licence_area else ""
+    suffix += "  rests on one receiver" if alert.single_receiver else ""
     suffix += f"  position {format_origin(alert.origin)}" if alert.origin else ""
     return f"{alert.id:17}  {alert.time}  {centre:>9} MHz  {width}  score {alert.score}{suffix}"

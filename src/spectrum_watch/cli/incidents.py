@@ -148,7 +148,8 @@ def _describe_state(item: api.Incident) -> str:
     hopping = f", hopping on {item.hop_channel_count:,} channels" if item.hop_channel_count else ""
     region = ", region unknown" if item.origin and item.origin.region is None else ""
     flags = ", ongoing" * item.ongoing + ", recovered" * item.recovered + hopping + region
-    return item.state + flags
+    flags += ", may end later" * (item.end_uncertain and not item.ongoing)
+    return item.state + flags + ", rests on one receiver" * item.single_receiver
 
 
 for _name in get_args(api.IncidentActionName):

@@ -38,6 +38,7 @@ def generate_incident_evidence(
         f"Incident {incident.id}: {incident.low_hz / 1e6:.3f} to {incident.high_hz / 1e6:.3f} MHz, "
         f"from {incident.start_time} to {incident.end_time}.",
         _describe_detection(incident),
+        *_list_caveats(incident),
         *_describe_origin(origin),
         _describe_licences(licences),
     ]
@@ -72,6 +73,13 @@ def _describe_detection(incident: api.Incident) -> str:
     if count := incident.hop_channel_count:
         text = f"It groups {incident.alert_count:,} brief emissions on {count:,} channels"
     return text + (", partly in maps recovered after an outage." if incident.recovered else ".")
+
+
+def _list_caveats(incident: api.Incident) -> Iterator[str]:
+    if incident.end_uncertain:
+        yield "Its end is uncertain: the maps do not show it idle then, so it may have continued."
+    if incident.single_receiver:
+        yield "Each detection rests on one receiver, so it can be a spur of that receiver's radio."
 
 
 def _describe_origin(origin: api.Origin) -> Iterator[str]:

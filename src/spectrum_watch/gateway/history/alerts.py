@@ -13,6 +13,7 @@ from heapq import merge
 from itertools import dropwhile, islice
 
 from spectrum_watch import api
+from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import blocks
 from spectrum_watch.gateway.history.blocks import Key, format_key
@@ -164,6 +165,7 @@ def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.A
             log_frame=key[0],
             outside_licence_area=item.outside_area is not None,
             unproven_time=item.has_unproven_time,
+            single_receiver=rests_on_one_receiver(item.peak_supporter_count),
         )
         for key, item in violations
     ]

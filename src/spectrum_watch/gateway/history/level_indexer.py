@@ -200,14 +200,18 @@ def _create_violation(
 ) -> Violation:
     """Return the alert for the listings that `finding` measured within the claimed `frames`."""
     channel, frames = finding.channel, range(max(frames.start, finding.frames.start), frames.stop)
-    scores = {
-        item.frame: item.score_tenths[item.channels.index(channel)]
-        for item in maps
-        if item.frame in frames and channel in item.channels
-    }
-    listings = Listings(min(scores, default=frames.start), frames.stop, len(scores))
-    start_frame, score = finding.transmission_start_frame, max(scores.values(), default=0)
-    return Violation(log_frame, channel, channel, start_frame, score, [channel], listings)
+    listed = [item for item in maps if item.frame in frames and channel in item.channels]
+    pairs = [(item, item.channels.index(channel)) for item in listed]
+    return Violation(
+        log_frame,
+        channel,
+        channel,
+        finding.transmission_start_frame,
+        max((item.score_tenths[index] for item, index in pairs), default=0),
+        [channel],
+        Listings(listed[0].frame if listed else frames.start, frames.stop, len(listed)),
+        max((item.supporter_counts[index] for item, index in pairs), default=0),
+    )
 
 
 def _are_adjacent(lower: Violation, upper: Violation) -> bool:
@@ -221,4 +225,5 @@ def _merge_violations(lower: Violation, upper: Violation) -> Violation:
         score_tenths=max(lower.score_tenths, upper.score_tenths),
         unlicensed_channels=lower.unlicensed_channels + upper.unlicensed_channels,
         outside_area=Listings(*map(max, lower.outside_area, upper.outside_area)),
+        peak_supporter_count=max(lower.peak_supporter_count, upper.peak_supporter_count),
     )

@@ -4,6 +4,7 @@ import sqlite3
 from dataclasses import dataclass
 
 from spectrum_watch import api
+from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
@@ -246,6 +247,7 @@ def _describe_incidents(
             actions=list_actions(database, item.label),
             hop_channel_count=len(total.channels) if item.is_hopping else 0,
             end_uncertain=total.is_end_uncertain,
+            single_receiver=rests_on_one_receiver(total.peak_supporter_count),
         )
         for item in rows
         for total in [item.totals]
