@@ -8,6 +8,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from spectrum_watch.api import IncidentSettings
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.levels import LevelCollector
@@ -35,9 +36,10 @@ AGGREGATOR = NodeId(Role.AGGREGATOR, 0)
 SUMMARY_DELAY_FRAMES = 90
 
 
-def create_measured_log(emitters, outage_offsets, frame_count):
+def create_measured_log(emitters, outage_offsets, frame_count, hold_s=10):
     """An emitter is its level codes by receiver, and the frame offsets in which it transmits."""
     log, requests = create_log(LOCAL), []
+    log.append(attachments=[encode_attachment(incident_settings=IncidentSettings(hold_s))])
     first_frame, assignments = log.end_frame, {AGGREGATOR: (1 << RECEIVER_COUNT) - 1}
     collector = LevelCollector(
         BAND, lambda _, query: requests.append(query.request), lambda: assignments
@@ -126,10 +128,11 @@ def test_area_incident_claims_only_located_frames(tmp_path, seed):
 
 @pytest.mark.parametrize("period", [1, 3], ids=["carrier", "slots"])
 @pytest.mark.parametrize("outage", [range(0), range(701, 2500)], ids=["healthy", "outage"])
-def test_lone_violator_has_one_alert_and_its_exact_extent(tmp_path, period, outage):
+@pytest.mark.parametrize("hold_s", [0.5, 10])
+def test_lone_violator_has_one_alert_and_its_exact_extent(tmp_path, period, outage, hold_s):
     offsets = range(37, 3333, period)
-    log = create_measured_log([(compute_codes(OTHER_SITE, 1), set(offsets))], outage, 4000)
-    reader, first_frame = build_index(log, tmp_path), log.records[1].frame
+    log = create_measured_log([(compute_codes(OTHER_SITE, 1), set(offsets))], outage, 4000, hold_s)
+    reader, first_frame = build_index(log, tmp_path), log.records[2].frame
     (incident,) = list_incidents(reader)
     assert len(list_alerts(reader)) == 1 and not incident["end_uncertain"]
     assert incident["start_frame"] == first_frame + offsets[0]
