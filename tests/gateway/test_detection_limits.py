@@ -6,8 +6,9 @@ from random import Random
 
 import pytest
 
+from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster
+from tests.gateway.mock_cluster import ADMIN_TOKEN, FIRST_FRAME, MockCluster
 from tests.gateway.test_http import create_client, get_when_available
 from tests.gateway.test_single_receiver import run_command
 
@@ -88,3 +89,22 @@ def test_exports_and_evidence_state_it(mock, tmp_path, offset, expected):
     assert (
         json.loads(run_command(None, "verify", bundle, "--json"))["detection_limit_db"] == expected
     )
+
+
+@pytest.mark.parametrize(
+    ("arguments", "setting", "expected"),
+    [(["set", -104.5], -104.5, "set quiet level -104.5 dB"), (["learn"], "learn", "learn quiet")],
+)
+def test_quiet_level_is_a_logged_change(mock, arguments, setting, expected):
+    text = run_command(
+        mock, "quiet-level", *arguments, "--reason", "survey", "--token", ADMIN_TOKEN
+    )
+    assert expected in text and mock.coordinator.changes[-1].quiet_level == setting
+    line = run_command(mock, "roster", "log").splitlines()[-1]
+    assert expected in line and line.split()[-2:] == ["note", "survey"]
+
+
+@pytest.mark.parametrize("level", ["nan", "inf", "1e9"])
+def test_impossible_quiet_level_is_refused(mock, level):
+    with pytest.raises(InputError, match=r"(?i)level_db"):
+        run_command(mock, "quiet-level", "set", level, "--token", ADMIN_TOKEN)

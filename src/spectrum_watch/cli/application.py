@@ -49,6 +49,7 @@ _PANELS = {
         "receiver": "fleet.show_receiver",
         "roster": "fleet.roster",
         "sites": "sites.sites",
+        "quiet-level": "quiet_level.quiet_level",
     },
 }
 """The commands of each help panel, with their MODULE.FUNCTION within this package."""

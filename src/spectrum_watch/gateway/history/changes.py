@@ -65,6 +65,7 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     site_seed: list[Site] | None = None
     """The sites in a gateway's `cluster.toml`. They apply only to receivers that the log lacks."""
     site_change: api.SiteChange | None = None
+    quiet_level_change: api.QuietLevelChange | None = None
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
@@ -113,5 +114,6 @@ def _iterate_changes(database: sqlite3.Connection, band: Band) -> Iterator[api.S
         attachment, time = decode_attachment(data), band.format_time(frame)
         roster_change, author = attachment.roster_change, attachment.author
         sites = attachment.site_change.summarize_entries() if attachment.site_change else None
-        if count is not None or roster_change or sites:
-            yield api.SavedChange(frame, time, roster_change, count, author, sites)
+        quiet_level = attachment.quiet_level_change
+        if count is not None or roster_change or sites or quiet_level:
+            yield api.SavedChange(frame, time, roster_change, count, author, sites, quiet_level)

@@ -1,4 +1,4 @@
-"""Changes to the roster. Each is saved in the map log before it is confirmed."""
+"""Changes to the roster and the quiet level. Each is saved in the map log before it is confirmed."""
 
 import msgspec
 from fastapi import APIRouter, Depends, Request, Response
@@ -14,6 +14,7 @@ from spectrum_watch.gateway.routes.responses import JsonResponse, describe_respo
 from spectrum_watch.protocol.control import RosterAction
 
 MAX_ROSTER_BODY_BYTES = 1 << 18
+MAX_QUIET_LEVEL_BODY_BYTES = 1 << 14
 
 router = APIRouter(
     tags=["administration"],
@@ -58,3 +59,20 @@ async def change_roster(
     return JsonResponse(
         SavedChange(frame, configuration.band.format_time(frame), change, author=author)
     )
+
+
+@router.put(
+    "/v1/quiet-level",
+    openapi_extra={"requestBody": {"required": True, **describe_type(QuietLevelChange)}},
+)
+async def change_quiet_level(
+    gateway: CurrentGateway, request: Request, author: TokenName, client: ChangeClient
+) -> Response:
+    """Fix the residual level of an empty band, or have it learned again."""
+    change = await read_json(request, QuietLevelChange, MAX_QUIET_LEVEL_BODY_BYTES)
+    identity = await client.identify_change(msgspec.json.encode(change))
+    attachment = encode_attachment(identity.id, quiet_level_change=change, author=author)
+    setting = "learn" if change.level_db is None else change.level_db
+    frame = await gateway.log.save_change(attachment, identity, quiet_level=setting)
+    time = gateway.log.configuration.band.format_time(frame)
+    return JsonResponse(SavedChange(frame, time, author=author, quiet_level_change=change))
