@@ -1,9 +1,9 @@
-"""Changes to the roster and the quiet level. Each is saved in the map log before it is confirmed."""
+"""Changes to the roster and the quiet level. Each is confirmed once the map log has it."""
 
 import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 
-from spectrum_watch.api import DiscardRefusal, RosterChange, SavedChange
+from spectrum_watch.api import DiscardRefusal, QuietLevelChange, RosterChange, SavedChange
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
 from spectrum_watch.gateway.errors import RefusedChangeError
