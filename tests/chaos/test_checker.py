@@ -111,6 +111,8 @@ QUORUM = {"contributors": ((0, 5),), "excluded": {"offline": ((6, 9),)}}
         (exclude_last("late"), None),
         (exclude_last("invalid"), Promise.REASONS),
         (exclude_last("no_measurement"), Promise.REASONS),
+        (exclude_last("radio_silent"), Promise.REASONS),
+        (exclude_last("unproven_time"), None),
         (exclude_last("quarantined"), Promise.REASONS),
     ],
 )
@@ -133,14 +135,17 @@ def test_map_contents(changes, promise, receiver_ids):
         (SENT | ACKNOWLEDGED, 0.1, exclude_last("invalid"), None),
         (0, 0, exclude_last("invalid"), Promise.REASONS),
         (0, 0, exclude_last("no_measurement"), None),
-        (SENT | VALID | ACKNOWLEDGED, 0.1, exclude_last("no_measurement"), None),
+        (SENT | VALID | ACKNOWLEDGED, 5, exclude_last("no_measurement"), Promise.REASONS),
+        (0, 0, exclude_last("unproven_time"), Promise.REASONS),
+        (0, 0, exclude_last("radio_silent"), None),
+        (SENT | VALID | ACKNOWLEDGED, 0.1, exclude_last("radio_silent"), None),
         (
             SENT | VALID | PUNCTUAL | ACKNOWLEDGED,
             1.2,
-            exclude_last("no_measurement"),
+            exclude_last("radio_silent"),
             Promise.REASONS,
         ),
-        (SENT | VALID | PUNCTUAL | ACKNOWLEDGED, 5, exclude_last("no_measurement"), None),
+        (SENT | VALID | PUNCTUAL | ACKNOWLEDGED, 5, exclude_last("radio_silent"), None),
     ],
 )
 def test_map_against_what_the_radio_sent(flags, delay_s, changes, promise):
@@ -149,6 +154,24 @@ def test_map_against_what_the_radio_sent(flags, delay_s, changes, promise):
     history.radios.acknowledgement_delays[500, 9] = delay_s / DELAY_UNIT_S
     history.add_map(replace(create_map(FRAME), **changes))
     assert list_violations(history) == ({(promise, FRAME)} if promise else set())
+
+
+@pytest.mark.parametrize(("silent_end_row", "is_true"), [(500, True), (496, True), (495, False)])
+def test_radio_is_silent_only_just_after_it_resumes(silent_end_row, is_true):
+    history = create_history()
+    history.radios.flags[200:silent_end_row, 9] = 0
+    history.add_map(replace(create_map(FRAME), **exclude_last("radio_silent")))
+    assert ((Promise.REASONS, FRAME) not in list_violations(history)) is is_true
+
+
+@pytest.mark.parametrize(
+    "changes", [exclude_last("unproven_time"), {"unproven_contributors": ((0, 4),)}]
+)
+def test_injected_faults_leave_no_label_unproven(changes):
+    history = create_history()
+    history.outages = []
+    history.add_map(replace(create_map(FRAME), **changes))
+    assert list_violations(history) == {(Promise.PROVEN, FRAME)}
 
 
 def test_acknowledged_future_frame():
@@ -257,6 +280,7 @@ def list_split_violations(acknowledged, excluded):
     [
         {"offline": ((0, 9),)},
         {"no_measurement": ((0, 9),)},
+        {"radio_silent": ((0, 9),)},
         {"late": ((0, 4),), "no_measurement": ((5, 9),)},
         {"late": ((3, 6),), "invalid": ((0, 2), (7, 9))},
     ],
@@ -267,7 +291,7 @@ def test_one_of_two_recorders_fails_if_any_quorum_gets_no_map(excluded):
 
 
 def test_recorders_pass_a_frame_that_one_of_them_did_not_feed():
-    assert not list_split_violations(ROSTER[:5], {"late": ((0, 4),), "no_measurement": ((5, 9),)})
+    assert not list_split_violations(ROSTER[:5], {"late": ((0, 4),), "radio_silent": ((5, 9),)})
 
 
 @pytest.mark.parametrize(

@@ -114,7 +114,8 @@ class AggregatorWithReceivers(Aggregator):
             outcome = first if first is last else Outcome.MIXED
             if outcome in PROVISIONAL_OUTCOMES and task.is_live:
                 self._held[number].append((frame, task))
-            if outcome is Outcome.STORED and task.query:
+            is_usable = outcome is Outcome.UNPROVEN and task.accepts_unproven
+            if (outcome is Outcome.STORED or is_usable) and task.query:
                 channel = cluster.get_channel(frame)
                 answer.payloads[task.id] = compute_payload(number, channel, task.query)
             elif index >= len(held) or outcome not in PROVISIONAL_OUTCOMES:

@@ -6,19 +6,14 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.backfill import MAX_LISTED_RANGE_COUNT, Backfill
-from spectrum_watch.coordinator.job import Job
-from spectrum_watch.coordinator.roster import Roster
-from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import (
-    MAX_RECOVERED_COUNT,
     MAX_UNRECOVERED_RANGE_COUNT,
     MapRecord,
     Status,
     decode_record,
     encode_record,
 )
-from spectrum_watch.receiver.absences import Absences, StoredAbsences
 
 HOLDERS = [NodeId(Role.HOLDER, number) for number in range(3)]
 SEGMENT_RECORD_COUNT = 50
@@ -140,47 +135,12 @@ def test_frames_after_the_last_map_of_a_format_1_log_are_recovered(last_map_fram
     assert driver.list_mapped_frames() == list(range(max(last_map_frame, 0), len(driver.log)))
 
 
-def test_announcement_keeps_the_answers_of_pending_jobs_and_results_valid():
-    backfill, end_frame = BackfillDriver().backfill, MAX_RECOVERED_COUNT + 20
-    backfill.annotate_record(MapRecord(0, end_frame, Status.INSUFFICIENT, (), ()), True)
-    for frame in range(MAX_RECOVERED_COUNT + 1):
-        backfill.add_result(MapRecord(frame, 1, Status.OK, (), ()))
-    assert backfill.take_announcement(end_frame, 0.0) == []
-    job = Job(end_frame - 5, end_frame - 4, Roster(1), is_recovery=True)
-    backfill.annotate_record(MapRecord(end_frame, 1, Status.OK, (), ()), False, [job])
-    (message,) = backfill.take_announcement(end_frame + 1, 0.0)
-    assert message.ranges == ((MAX_RECOVERED_COUNT, end_frame),)
-    assert message.obsolete_end_frame == end_frame
-    assert message.recovering == (MAX_RECOVERED_COUNT, job.end_frame)
-
-
-@pytest.mark.parametrize("range_count", [500, 2000])
-def test_announcements_clear_every_postponed_absence_within_one_commit_period(range_count):
-    """A returning radio's measurement is written by the first commit after that."""
-    driver, absences = BackfillDriver(), Absences(StoredAbsences())
-    open_frames = range(0, 2 * range_count, 2)
-    for frame in range(open_frames.stop):
-        driver.backfill.annotate_record(
-            MapRecord(frame, 1, Status.INSUFFICIENT if frame in open_frames else Status.OK, (), ()),
-            frame in open_frames,
-        )
-    for frame in open_frames:
-        absences.add_frame(frame, open_frames.stop - 1, is_live=False)
-    for frame in range(open_frames.stop, open_frames.stop + 100):  # 1 s of 10 ms frames
-        requested = FrameSet((absences.bounds,))
-        for message in driver.backfill.take_announcement(frame, frame / 100, requested.copy):
-            absences.observe_open_frames(message, 0)
-        driver.backfill.annotate_record(MapRecord(frame, 1, Status.OK, (), ()), False)
-    assert sum(frame in absences for frame in open_frames) == 0
-
-
-@pytest.mark.parametrize("requested", [(), ((3, 40), (101, 5000))])
-def test_announcements_close_exactly_the_frames_with_saved_maps(requested):
-    driver, closed, get_requested = BackfillDriver(), set(), FrameSet(requested).copy
+def test_announcements_close_exactly_the_frames_with_saved_maps():
+    driver, closed = BackfillDriver(), set()
     for frame in range(2000):
         driver.run_frame(frame % 2 == 1 or frame > 1500, lambda key: key % 10 == 2)
         saved_end_frame = frame - 2
-        for message in driver.backfill.take_announcement(saved_end_frame, frame, get_requested):
+        if message := driver.backfill.take_announcement(saved_end_frame, frame):
             assert message.end_frame <= saved_end_frame
             listed = {key for item in message.ranges for key in range(*item)}
             closed |= set(range(message.start_frame, message.end_frame)) - listed

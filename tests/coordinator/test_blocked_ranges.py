@@ -1,14 +1,10 @@
 """Frames that await absent receivers cost few queries, and still get their maps."""
 
-from collections import defaultdict
-
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.coordinator import announcement
 from spectrum_watch.coordinator.blocked_ranges import MAX_RETRY_COUNT, RETRY_DELAY_S
-from spectrum_watch.protocol.fusion import OpenFrames, Outcome
-from tests.coordinator.scripted_fleet import AggregatorWithReceivers
+from spectrum_watch.protocol.fusion import Outcome
 from tests.coordinator.test_lasting_defects import (
     RECEIVER_COUNT,
     create_cluster,
@@ -78,24 +74,6 @@ def test_later_outage_does_not_wait_for_blocked_frames():
     cluster.set_connected(range(RECEIVER_COUNT))
     cluster.run_for(2)
     assert list_recovered_frames(cluster) >= set(frames)
-
-
-def test_only_a_requesting_receiver_gets_every_open_range_in_each_announcement(monkeypatch):
-    monkeypatch.setattr(announcement, "MAX_OPEN_RANGE_COUNT", 4)
-    cluster, frames, _, _ = block_frames(50, "receiver")
-    announced, advance = defaultdict(set), AggregatorWithReceivers.advance
-
-    def record_pages(aggregator, now):
-        for peer, page in aggregator.outbox:
-            if type(page) is OpenFrames:
-                announced[peer.number].update(start for start, _ in page.ranges)
-        return advance(aggregator, now)
-
-    monkeypatch.setattr(AggregatorWithReceivers, "advance", record_pages)
-    cluster.healths[3] = replace(cluster.healths[3], requested_frames=(frames[0], frames[-1] + 1))
-    cluster.run_for(0.7)
-    assert announced[3] == set(frames)
-    assert 0 < len(announced[4]) <= 8
 
 
 def test_blocked_frames_are_recovered_once_a_radio_advances_without_being_seen_sending():

@@ -310,11 +310,11 @@ def test_receivers_of_a_lost_aggregator_are_never_offline(cluster):
     assert not any(record.get_excluded(Exclusion.OFFLINE) for record in cluster.observer.records)
 
 
-def test_receiver_without_a_matrix_has_no_measurement(cluster):
+def test_receiver_without_a_matrix_has_a_silent_radio(cluster):
     cluster.healths[19] = replace(cluster.healths[19], fingerprint=None, is_radio_sending=False)
     cluster.get_outcome = lambda number, _: Outcome.WAITING if number == 19 else Outcome.STORED
     cluster.run_for(0.5)
-    check_maps(cluster.run_for(1), ((0, 18),), no_measurement=((19, 19),))
+    check_maps(cluster.run_for(1), ((0, 18),), radio_silent=((19, 19),))
 
 
 def test_hard_frames_verify_although_receivers_miss_deadlines_in_turns(monkeypatch):

@@ -214,7 +214,7 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
 
 
 @pytest.mark.parametrize(
-    ("outcome", "reason"), [(Outcome.WAITING, "no_measurement"), (Outcome.DELAYED, "late")]
+    ("outcome", "reason"), [(Outcome.WAITING, "radio_silent"), (Outcome.DELAYED, "late")]
 )
 def test_missing_measurement_is_late_only_if_it_may_be_on_its_way(cluster, outcome, reason):
     cluster.get_outcome = lambda number, _: outcome if number == 39 else Outcome.STORED

@@ -48,12 +48,15 @@ def create_request(
 
 
 class Driver:
-    def __init__(self, **settings):
+    def __init__(self, is_time_known=True, **settings):
         self.configuration = replace(CONFIGURATION, **settings)
         self.files = {}
         self.now = 0.0
         self.is_probe_answered = True
         self.restart()
+        if is_time_known:
+            clock_time = BAND.get_start_time(self.configuration.first_frame + CLOCK_FRAME)
+            self.machine.ingest.clock.observe_request(clock_time, self.now)
         self.deliver(RADIO, Matrix(generate_matrix().tobytes()))
 
     def restart(self, peers=(RADIO, AGGREGATOR)):
@@ -80,7 +83,7 @@ class Driver:
                 reply = ClockReply(ClockProbe(0, self.now), message.progress.clock_time_ms)
                 self.machine.handle_message(peer, reply, self.now)
                 self._clock_time_ms = reply.clock_time_ms
-        if self.is_probe_answered and self.machine.ingest.clock.recheck_started_at is not None:
+        if self.is_probe_answered and self.machine.ingest.is_probe_awaited:
             reply = ClockReply(ClockProbe(0, self.now), self._clock_time_ms)
             self.machine.handle_message(AGGREGATOR, reply, self.now)
         self.machine.advance(self.now)
@@ -116,7 +119,7 @@ class Driver:
             self.machine.advance(self.now)
 
     def silence_radio(self):
-        """Let 5 s pass without the radio, and store its absence from the live frames."""
+        """Let 5 s pass without the radio."""
         self.now += 5
         self.report_saved(0)
         self.finish_writes()

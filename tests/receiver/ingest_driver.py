@@ -31,12 +31,14 @@ def create_measurement(frame, seed=None):
 
 
 class IngestDriver:
-    def __init__(self, files=None, matrix=None, **settings):
+    def __init__(self, files=None, matrix=None, is_time_known=True, **settings):
         self.configuration = replace(CONFIGURATION, **settings)
         self.files = files or {}
         self.now = self.wall_clock_error_s = self.suspended_s = 0.0
         self.is_recheck_answered = True
         self.restart()
+        if is_time_known:
+            self.ingest.clock.observe_request(self.get_time(), self.now)
         if files is None:
             self.send_messages(Matrix((generate_matrix() if matrix is None else matrix).tobytes()))
 
@@ -64,7 +66,7 @@ class IngestDriver:
     def send_messages(self, *messages):
         for message in messages:
             self.ingest.handle_message(message, self.now)
-        if self.is_recheck_answered and self.ingest.clock.recheck_started_at is not None:
+        if self.is_recheck_answered and self.ingest.is_probe_awaited:
             self.complete_probe()
         return self.take_replies()
 

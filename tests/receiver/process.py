@@ -5,11 +5,12 @@ from contextlib import contextmanager
 
 import msgspec
 
-from spectrum_watch.protocol.fusion import ClockProbe
+from spectrum_watch.protocol.fusion import Answer, ClockProbe, Health
 from spectrum_watch.protocol.ingest import Matrix, Setup
 from spectrum_watch.protocol.session import Hello
 from spectrum_watch.transport import tls
 from tests.peers import AGGREGATOR, RADIO, RECEIVER, TIMEOUT_S, Peer, get_address, run_node
+from tests.receiver.driver import create_request
 
 
 class _Aggregator(Peer):
@@ -22,8 +23,11 @@ class _Aggregator(Peer):
 
 
 @contextmanager
-def connect_receiver(cluster, matrix):
-    """Yield the radio, the aggregator and the receiver's process, which is killed afterwards."""
+def connect_receiver(cluster, matrix, clock_frame):
+    """Yield the radio, the aggregator and the receiver's process, which is killed afterwards.
+
+    The receiver has been told that the cluster's clock is at `clock_frame`.
+    """
     has_tls = cluster.configuration.tls
     with (
         run_node(cluster, RECEIVER) as process,
@@ -42,5 +46,8 @@ def connect_receiver(cluster, matrix):
         with _Aggregator(cluster, connection) as aggregator:
             aggregator.receive(Hello)
             aggregator.send_hello(AGGREGATOR)
+            aggregator.health = aggregator.receive(Health)
+            aggregator.send(create_request([], clock_frame=clock_frame))
+            aggregator.receive(Answer, Health)
             yield radio, aggregator, process
             process.kill()

@@ -6,7 +6,13 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Timing
 from spectrum_watch.protocol.framing import encode_message
-from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Health, OpenFrames, Outcome
+from spectrum_watch.protocol.fusion import (
+    MAX_TASK_COUNT,
+    PROVISIONAL_OUTCOMES,
+    Health,
+    OpenFrames,
+    Outcome,
+)
 from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal, Setup, Skip
 from spectrum_watch.receiver import commit
 from spectrum_watch.receiver.machine import COMMIT_SLACK_S, SETUP_DELAY_S, STALLED_WRITE_S
@@ -267,78 +273,42 @@ def test_task_waits_for_the_probe_if_a_measurement_may_be_early():
     driver.finish_writes()
     driver.is_probe_answered = True
     (answer,) = driver.deliver(AGGREGATOR, replace(request, tasks=[]))
-    assert answer.outcomes == {frame - 1: Outcome.DELAYED, frame: Outcome.INVALID}
-    driver.finish_writes()
-    assert [item.outcomes for item in driver.take_answers()] == [{frame - 1: Outcome.WAITING}]
+    assert answer.outcomes == {frame - 1: Outcome.WAITING, frame: Outcome.INVALID}
 
 
-def test_measurement_that_missed_its_map_is_refused_and_one_that_awaits_recovery_is_not():
+def test_measurement_of_a_silent_radio_is_refused_only_once_its_frame_is_closed():
     driver = Driver()
     driver.silence_radio()
     (answer,) = driver.deliver(AGGREGATOR, create_request([5, 6, 7]))
     assert set(answer.outcomes.values()) == {Outcome.WAITING}
-    assert driver.send_frames(5, 6, 7) == []
-    assert driver.commit() == []
-    driver.get_payload(7)
-    assert driver.commit() == [Acknowledgement([7])]
-    driver.deliver(AGGREGATOR, OpenFrames(0, 8, ((5, 6),)))
-    expected = [Refusal(6, "frame_closed"), Acknowledgement([5])]
-    assert driver.commit() + driver.commit() == expected
-
-
-def test_measurement_that_missed_a_map_whose_save_is_reported_late_is_refused():
-    driver = Driver()
-    driver.silence_radio()
-    assert driver.get_outcome(5) is Outcome.WAITING
-    replies = driver.send_frames(5) + driver.commit() + driver.commit() + driver.commit()
-    driver.report_saved(6)
-    assert replies + driver.commit() == [Refusal(5, "frame_closed")]
-
-
-def test_measurement_that_missed_a_recovered_map_is_refused():
-    driver, open_frames = Driver(), OpenFrames(0, 10, ((5, 7),))
-    driver.now += 5
-    driver.deliver(AGGREGATOR, create_request([5, 6], 10, unclosed_count=5), open_frames)
-    driver.finish_writes()
-    assert driver.send_frames(5, 6) + driver.commit() + driver.commit() + driver.commit() == []
-    driver.deliver(AGGREGATOR, open_frames)
-    assert driver.commit() == []
-    driver.deliver(AGGREGATOR, create_request([6], 10, unclosed_count=4))
-    assert driver.commit() == [Refusal(5, "frame_closed"), Acknowledgement([6])]
-
-
-@pytest.mark.parametrize("has_matrix", [False, True])
-def test_measurement_that_missed_a_map_is_refused_after_a_restart(has_matrix):
-    driver = Driver()
-    if not has_matrix:
-        driver.restart()
-    while (frame := CLOCK_FRAME + round(100 * driver.now)) < CLOCK_FRAME + 500:
-        driver.deliver(AGGREGATOR, create_request([], CLOCK_FRAME, clock_frame=frame))
-        driver.commit()
-    request = create_request([frame], CLOCK_FRAME, clock_frame=frame + 1)
-    assert driver.deliver(AGGREGATOR, request)[-1].outcomes == {frame: Outcome.WAITING}
-    driver.restart([RADIO])
-    driver.deliver(RADIO, Matrix(generate_matrix().tobytes()))
-    assert driver.send_frames(frame) + driver.commit() + driver.commit() + driver.commit() == []
-    driver.deliver(AGGREGATOR, create_request([], frame + 1, clock_frame=frame + 500))
-    assert driver.commit() == [Refusal(frame, "frame_closed")]
-
-
-@pytest.mark.parametrize("restart_count", [1, 2])
-def test_measurement_that_missed_a_saved_map_is_not_acknowledged_after_a_restart(restart_count):
-    driver = Driver()
-    driver.silence_radio()
-    driver.deliver(AGGREGATOR, create_request([2, 5, 6]))
-    driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)), create_request([], 7, unclosed_count=2))
-    driver.commit()
-    driver.commit()
-    for _ in range(restart_count):
-        driver.restart([RADIO])
-        driver.commit()
-    replies = driver.send_frames(2, 6, 2000) + driver.commit()
-    assert [item for item in replies if type(item) is not Setup] == [Acknowledgement([2000])]
     driver.deliver(AGGREGATOR, OpenFrames(0, 7, ((5, 6),)))
-    assert driver.commit() == [Refusal(2, "frame_closed"), Refusal(6, "frame_closed")]
+    replies = driver.send_frames(5, 6, 7) + driver.commit()
+    assert replies == [Refusal(6, "frame_closed"), Acknowledgement([5, 7])]
+
+
+def test_only_a_task_that_accepts_unproven_measurements_gets_their_terms():
+    driver = Driver(is_time_known=False)
+    driver.send_frames(5, 6)
+    driver.finish_writes()
+    request = create_request([5], 10, [(6, 7), (4, 7)], unclosed_count=10)
+    assert driver.deliver(AGGREGATOR, request)[0].outcomes is None  # The radio may yet prove them.
+    driver.now += 3
+    (answer,) = driver.deliver(AGGREGATOR, replace(request, tasks=[]))
+    assert answer.outcomes == {4: Outcome.MIXED, 5: Outcome.UNPROVEN, 6: Outcome.UNPROVEN}
+    task = replace(request.tasks[0], accepts_unproven=True)
+    assert list(driver.deliver(AGGREGATOR, replace(request, tasks=[task]))[0].payloads) == [5]
+
+
+def test_task_for_an_early_measurement_awaits_the_corrected_radio():
+    driver, frame = Driver(), CLOCK_FRAME + 100
+    driver.send_frames(frame)
+    driver.report_saved(0)
+    driver.now += 1.01
+    driver.send_frames(frame - 1)
+    (answer,) = driver.deliver(AGGREGATOR, create_request([frame], clock_frame=frame + 1))
+    assert answer.outcomes[frame] in PROVISIONAL_OUTCOMES
+    driver.deliver(RADIO, create_measurement(frame, seed=1))
+    assert list(driver.take_answers()[0].payloads) == [frame]
 
 
 def test_radio_is_read_without_delay_while_no_requests_arrive():

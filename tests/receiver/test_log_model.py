@@ -10,7 +10,6 @@ from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import slot_allocator
-from spectrum_watch.receiver.absences import Absences, StoredAbsences
 from spectrum_watch.receiver.commit import GroupCommit
 from spectrum_watch.receiver.data_files import GENERATION_FILES, LOG_FILE
 from spectrum_watch.receiver.measurement_store import MeasurementStore
@@ -44,7 +43,6 @@ class LogModel:
         self.commit = GroupCommit(
             configuration,
             self.store,
-            Absences(StoredAbsences()),
             self.handle_acknowledgement,
             self.handle_refusal,
             Counter(),

@@ -50,16 +50,17 @@ def capture_uplink(tmp_path_factory):
     def capture(matrix, measurements):
         """Return the uplink's bytes, its first `Health` without the time, and the answers."""
         cluster = create_tiny_cluster(tmp_path_factory.mktemp("privacy"))
-        with connect_receiver(cluster, matrix) as (radio, aggregator, _):
-            health = replace(aggregator.receive(Health), unix_time=None)
-            answers = list(ask_queries(radio, aggregator, measurements))
+        frame = BAND.get_frame(time.time())
+        with connect_receiver(cluster, matrix, frame + len(measurements)) as (radio, aggregator, _):
+            health = replace(aggregator.health, unix_time=None)
+            answers = list(ask_queries(radio, aggregator, measurements, frame))
             return aggregator.received_bytes, health, answers
 
     return capture
 
 
-def ask_queries(radio, aggregator, measurements):
-    for frame, values in enumerate(measurements, BAND.get_frame(time.time())):
+def ask_queries(radio, aggregator, measurements, first_frame):
+    for frame, values in enumerate(measurements, first_frame):
         radio.send(Measurement(frame, values.tobytes()))
         for query in QUERIES:
             aggregator.send(create_request([frame], clock_frame=frame + 1, query=query))

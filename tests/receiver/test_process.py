@@ -99,7 +99,9 @@ def test_process_equals_the_state_machine(tmp_path, tls):
         expected = collect_results(request, driver.deliver(AGGREGATOR, request).pop)
         assert collect_results(request, lambda: aggregator.receive(Answer, Health)) == expected
 
-    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, _):
+    clock_frame = first_frame + 10 * TICK_COUNT
+    driver.deliver(AGGREGATOR, create_request([], clock_frame=clock_frame))
+    with connect_receiver(cluster, generate_matrix(), clock_frame) as (radio, aggregator, _):
         for measurements, request in generate_ticks(random, first_frame):
             send_irregularly(random, radio, measurements)
             expected_replies += driver.deliver(RADIO, *measurements)
@@ -109,9 +111,8 @@ def test_process_equals_the_state_machine(tmp_path, tls):
             replies.append(radio.receive(Acknowledgement | Refusal))
         assert flatten_replies(replies) == expected
 
-    clock_frame = first_frame + 10 * TICK_COUNT
     driver.restart()
-    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, _):
+    with connect_receiver(cluster, generate_matrix(), clock_frame) as (radio, aggregator, _):
         unsaved = range(request.progress.saved_end_frame, request.tasks[-1].id + 1)
         check_answers(aggregator, create_request(unsaved[-1:], clock_frame=clock_frame))
         measurement = create_measurement(unsaved.stop)
@@ -123,7 +124,11 @@ def test_process_equals_the_state_machine(tmp_path, tls):
 def test_sigterm_during_the_compiled_loop_is_a_clean_exit(tmp_path):
     cluster = create_tiny_cluster(tmp_path)
     first_frame = cluster.configuration.first_frame
-    with connect_receiver(cluster, generate_matrix()) as (radio, aggregator, process):
+    with connect_receiver(cluster, generate_matrix(), first_frame + 100) as (
+        radio,
+        aggregator,
+        process,
+    ):
         for frame in range(first_frame, first_frame + 20):
             radio.send(create_measurement(frame))
             aggregator.send(request := create_request([frame], frame, clock_frame=frame + 100))

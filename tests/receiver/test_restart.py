@@ -149,7 +149,6 @@ def test_radio_whose_frames_are_saved_changes_its_matrix_after_a_restart_without
     driver.send_frames(5)
     driver.commit()
     driver.observe_cluster(closed_end_frame=6)
-    driver.ingest.absences.expected = range(6, 200)
     driver.commit()
     driver.restart()
     driver.send_messages(MATRICES[1])

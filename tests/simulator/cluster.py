@@ -136,8 +136,8 @@ class SimulatedCluster:
         world, configuration = self.world, self.configuration
 
         def create_receiver(process):
-            number = process.node.number
-            return Receiver(configuration, number, process.files, process.read_wall_clock)
+            number, boot_id = process.node.number, str(process.boot_count)
+            return Receiver(configuration, number, process.files, process.read_wall_clock, boot_id)
 
         def create_radio(process):
             number, clock = process.node.number, process.read_wall_clock

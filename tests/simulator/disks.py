@@ -126,7 +126,19 @@ class ReceiverProcess(Process):
         self.files = {}
         self.is_full = False
         self.sync_s = 0.02
+        self.boot_count = 0
+        self._stopped_s = 0.0
+        """How far the monotonic clock is behind `World.now`, through reboots and suspensions."""
         self._writes = []
+
+    def start(self):
+        super().start()
+        self.machine.slew_s = self._stopped_s
+
+    def suspend(self, duration_s):
+        """Like `pause`, but the clock that times the measurements stands still too."""
+        self.pause(duration_s)
+        self.machine.slew_s = self._stopped_s = self._stopped_s + duration_s
 
     def finish_step(self, deadline):
         machine = self.machine
@@ -138,6 +150,8 @@ class ReceiverProcess(Process):
 
     def stop(self, *, is_power_loss=False):
         self._apply_writes(is_torn=is_power_loss)
+        if is_power_loss:
+            self.boot_count, self._stopped_s = self.boot_count + 1, self.world.now
         super().stop(is_power_loss=is_power_loss)
 
     def _finish_commit(self, machine):

@@ -132,11 +132,10 @@ def test_receiver_state(cluster, expected):
     node = NodeId(Role.RECEIVER, 1)
     owner = f"{node} of cluster {cluster.configuration.cluster_id}"
     state = StateFile(read_receiver_files(cluster, node), owner, "another boot")
-    runs = state.read_wall_runs()
+    runs = state.read_runs()
     frames = [frame for run in runs for frame in range(run.first_frame, run.end_frame)]
     assert frames == expected["unconfirmed_frames"]
     assert state.saved_end_frame >= expected["to_frame"]
-    assert state.absences.live
 
 
 def test_receiver_matrix_and_measurement_log(cluster, expected):

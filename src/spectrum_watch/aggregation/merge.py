@@ -34,8 +34,13 @@ class Replies:
 
     @property
     def holding(self) -> int:
-        """The receivers that have a valid measurement, or may have one within a range."""
+        """The receivers that have a proven measurement, or may have one within a range."""
         return self.contributors | self.outcomes[Outcome.STORED] | self.outcomes[Outcome.MIXED]
+
+    @property
+    def unproven(self) -> int:
+        """The receivers whose measurements only a marked, recovered map can use."""
+        return self.outcomes[Outcome.UNPROVEN]
 
     @property
     def lacking(self) -> int:

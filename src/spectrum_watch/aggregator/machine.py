@@ -140,8 +140,6 @@ class Aggregator(StateMachine):
                 self._contention.add_sample(*times_s, now, is_leader=False)
             self._report_membership(peer, message.sent_at, now)
             self._update_pacing()
-        elif type(message) is OpenFrames and message.is_requested:
-            self._send_requested_page(message)
         elif type(message) is OpenFrames:
             self._open_frames = message
             self._send_open_frames(self._assigned & self._links.keys())
@@ -226,13 +224,6 @@ class Aggregator(StateMachine):
     def _send_open_frames(self, receivers: set[int]) -> None:
         if self._open_frames:
             self.outbox += [(self._links[key].node, self._open_frames) for key in receivers]
-
-    def _send_requested_page(self, page: OpenFrames) -> None:
-        for receiver_id in self._assigned & self._links.keys():
-            link = self._links[receiver_id]
-            frame, end_frame = link.health.requested_frames
-            if frame < page.end_frame and page.start_frame < end_frame:
-                self.send(link.node, page)
 
     def _forward_tasks(self, progress: Progress, now: float) -> None:
         """Send a request on each link that is due. One with no task still carries the progress."""

@@ -40,7 +40,8 @@ class OpenTask:
     outcomes: dict[Outcome, int] = field(default_factory=dict)
 
     def forward(self, saved_end_frame: int) -> Task:
-        return Task(self.id, self.frame - saved_end_frame, self.task.query, self.task.frame_count)
+        task, frame_offset = self.task, self.frame - saved_end_frame
+        return Task(self.id, frame_offset, task.query, task.frame_count, task.accepts_unproven)
 
 
 class TaskTable:

@@ -4,6 +4,7 @@
 reasons `late` and `offline`.
 """
 
+import math
 from collections.abc import Iterator
 from enum import StrEnum
 from typing import Any, NamedTuple
@@ -23,13 +24,16 @@ from spectrum_watch.chaos.history import (
     expand_ranges,
 )
 
-REASONS = ("offline", "late", "no_measurement", "invalid", "quarantined")
+UNUSABLE_REASONS = ("no_measurement", "radio_silent", "invalid")
+REASONS = (*UNUSABLE_REASONS, "offline", "late", "quarantined", "unproven_time")
 
 CLOCK_SKEW_S = 0.01
 """How far the recording machine's clock may be behind the cluster's."""
 ACKNOWLEDGEMENT_SLACK_S = 0.3
 """An acknowledgement takes up to two group commits and this. A later one means that the receiver
 or its link was down or paused meanwhile."""
+RESUMPTION_S = 0.05
+"""How long after a punctual measurement was sent its receiver may still call the radio silent."""
 
 
 class Promise(StrEnum):
@@ -40,6 +44,7 @@ class Promise(StrEnum):
     QUORUM = "a map is insufficient exactly when under 60% contribute"
     CONTRIBUTORS = "every contributor's radio sent a valid measurement"
     REASONS = "an excluded measurement has a true reason"
+    PROVEN = "only a reboot or a suspension leaves a time label unproven"
     ACKNOWLEDGEMENTS = "only a correctly stamped measurement is acknowledged"
     RECOVERED = "a frame with 60% of its measurements acknowledged gets a map"
     VERIFIABLE = "the recorded radios show that a frame without a map was due none"
@@ -77,6 +82,9 @@ def _check_map(item: SavedMap, history: History) -> Iterator[Violation]:
     else:
         yield from _check_quorum(item, len(history.roster.members))
         yield from _check_measurements(item, history)
+    unproven = item.excluded.get("unproven_time") or item.unproven_contributors
+    if unproven and history.outages is not None:  # No injected fault stops or restarts a clock.
+        yield Violation(Promise.PROVEN, item.frame, f"receivers {unproven[:8]} are unproven")
 
 
 def _check_recovery(item: SavedMap, history: History) -> Iterator[Violation]:
@@ -100,9 +108,7 @@ def _check_missing_map(item: SavedMap, history: History) -> Iterator[Violation]:
     roster, radios = history.roster, history.radios
     acknowledged = set(radios.list_acknowledged_receivers(item.frame))
     unrecorded = roster.enabled.difference(radios.receiver_ids)
-    unusable = expand_ranges(
-        item.excluded.get("no_measurement", ()) + item.excluded.get("invalid", ())
-    )
+    unusable = expand_ranges(sum((item.excluded.get(name, ()) for name in UNUSABLE_REASONS), ()))
     if acknowledged.isdisjoint(unusable):
         unrecorded = unrecorded.difference(unusable)
     if roster.has_quorum(acknowledged):
@@ -165,6 +171,15 @@ def _check_quorum(item: SavedMap, roster_size: int) -> Iterator[Violation]:
         yield Violation(Promise.QUORUM, item.frame, detail)
 
 
+def _find_timely(history: History, row: int) -> NDArray[np.bool_]:
+    """Return which radios' measurements cannot have been delayed on the way to their receivers."""
+    radios, required = history.radios, VALID | PUNCTUAL | ACKNOWLEDGED
+    limit_s = 2 * history.group_commit_s + ACKNOWLEDGEMENT_SLACK_S
+    is_timely: NDArray[np.bool_] = radios.acknowledgement_delays[row] * DELAY_UNIT_S <= limit_s
+    is_timely &= radios.flags[row] & required == required
+    return is_timely
+
+
 def _check_measurements(item: SavedMap, history: History) -> Iterator[Violation]:
     radios = history.radios
     row = item.frame - radios.base_frame
@@ -181,11 +196,13 @@ def _check_measurements(item: SavedMap, history: History) -> Iterator[Violation]
         if reason == "invalid":
             is_false = flags & (SENT | VALID) != SENT
         elif reason == "no_measurement":
-            # Any other measurement may have reached its receiver after the map was decided.
-            required = VALID | PUNCTUAL | ACKNOWLEDGED
-            delays_s = radios.acknowledgement_delays[row] * DELAY_UNIT_S
-            limit_s = 2 * history.group_commit_s + ACKNOWLEDGEMENT_SLACK_S
-            is_false = (flags & required == required) & (delays_s <= limit_s)
+            is_false = flags & ACKNOWLEDGED != 0
+        elif reason == "radio_silent":
+            # A radio's first measurements after a silence can arrive just after the task.
+            earlier_row = max(row - math.ceil(RESUMPTION_S / history.frame_period_s), 0)
+            is_false = _find_timely(history, row) & _find_timely(history, earlier_row)
+        elif reason == "unproven_time":
+            is_false = flags & VALID == 0
         elif reason == "quarantined":
             is_false = ~np.isin(radios.receiver_ids, list(history.roster.quarantined))
         else:

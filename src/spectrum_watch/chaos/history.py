@@ -39,6 +39,7 @@ class SavedMap(msgspec.Struct, array_like=True, gc=False):
     scores: list[float] | None
     contributors: tuple[tuple[int, int], ...]
     excluded: dict[str, tuple[tuple[int, int], ...]]
+    unproven_contributors: tuple[tuple[int, int], ...] = ()
 
     def list_contributors(self) -> list[int]:
         return expand_ranges(self.contributors)

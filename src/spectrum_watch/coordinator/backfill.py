@@ -10,20 +10,18 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container
 
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId
-from spectrum_watch.coordinator.announcement import Announcement
 from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers, BlockedRanges
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
-from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.frame_set import FrameSet
-from spectrum_watch.protocol.fusion import OpenFrames
+from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
 from spectrum_watch.protocol.reads import Read, Segment
 from spectrum_watch.protocol.records import (
     MAX_RECOVERED_COUNT,
@@ -88,10 +86,11 @@ class Backfill:
         """The frames that can get no map, until a record says so."""
         self._closed_end_frame = 0
         self._unsaved: deque[MapRecord] = deque([record] if record and not self._unlisted else [])
-        self._announcement: Announcement | None = None
+        self._announcement: tuple[int, OpenFrames] | None = None
+        """The next one, after the frame up to which the log must be saved first."""
         self._announcement_time = -math.inf
         self._is_announcement_due = False
-        self._unannounced_frame = self._saved_end_frame = 0
+        self._unannounced_frame = 0
 
     @property
     def can_annotate(self) -> bool:
@@ -173,9 +172,7 @@ class Backfill:
         else:
             self.add_map(record)
 
-    def annotate_record(
-        self, record: MapRecord, is_recoverable: bool, recovery_jobs: Sequence[Job] = ()
-    ) -> MapRecord:
+    def annotate_record(self, record: MapRecord, is_recoverable: bool) -> MapRecord:
         """Return the next record of the log, with the maps and the state of recovery."""
         if (distrusted := (record.retired_quarantined, record.discarded)) != self._distrusted:
             self._distrusted = distrusted
@@ -202,28 +199,17 @@ class Backfill:
             record = self._list_unrecovered_frames(replace(record, closed=closed))
         self._unsaved.append(record)
         if self._is_announcement_due and record.unrecovered and self._announcement is None:
-            self._announcement = self._create_announcement(record.end_frame, recovery_jobs)
+            self._announcement = record.end_frame, self._create_page(record.end_frame)
         return record
 
-    def take_announcement(
-        self, saved_end_frame: int, now: float, get_requested: Callable[[], FrameSet] = FrameSet
-    ) -> list[OpenFrames]:
-        """Return the receivers' messages, periodically while any frame is unrecovered.
-
-        The first is for every receiver, and cycles through the ranges if it cannot hold them all.
-        """
-        pages, announcement, self._saved_end_frame = [], self._announcement, saved_end_frame
-        if announcement and announcement.end_frame <= saved_end_frame:
+    def take_announcement(self, saved_end_frame: int, now: float) -> OpenFrames | None:
+        """Return the receivers' message, periodically while any frame is unrecovered."""
+        page = None
+        if self._announcement and self._announcement[0] <= saved_end_frame:
+            page = self._announcement[1]
             self._announcement, self._announcement_time = None, now + ANNOUNCEMENT_PERIOD_S
-            page = announcement.create_page(self._unannounced_frame, announcement.end_frame)
-            self._unannounced_frame = (
-                page.end_frame if page.end_frame < announcement.end_frame else 0
-            )
-            pages.append(page)
-            if page.start_frame or self._unannounced_frame:
-                pages += announcement.list_requested_pages(get_requested())
         self._is_announcement_due = now >= self._announcement_time
-        return pages
+        return page
 
     def get_closed_end_frame(self, saved_end_frame: int) -> int:
         """Return the frame before which receivers may discard. Only saved records count."""
@@ -281,16 +267,14 @@ class Backfill:
             if not frames.range_count:
                 del self._by_roster[roster]
 
-    def _create_announcement(self, end_frame: int, recovery_jobs: Sequence[Job]) -> Announcement:
-        frames = self._unrecovered.intersect_range(0, end_frame)
-        if self._merged_frame is not None:  # Some of `frames` may have maps.
-            return Announcement(frames, end_frame)
-        pending: list[Job | MapRecord] = [*recovery_jobs, *self._maps]
-        recovering = (
-            min((item.frame for item in pending), default=0),
-            max((item.end_frame for item in pending), default=0),
-        )
-        return Announcement(frames, end_frame, self._saved_end_frame, recovering)
+    def _create_page(self, end_frame: int) -> OpenFrames:
+        """Successive pages cycle through the ranges if one message cannot hold them all."""
+        start_frame, self._unannounced_frame = self._unannounced_frame, 0
+        count = MAX_OPEN_RANGE_COUNT
+        ranges = self._unrecovered.list_ranges_within(start_frame, end_frame, count + 1)
+        if len(ranges) > count:
+            end_frame = self._unannounced_frame = ranges[count - 1][1]
+        return OpenFrames(start_frame, end_frame, ranges[:count])
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
         ranges = self._unrecovered.list_ranges(MAX_LISTED_RANGE_COUNT)

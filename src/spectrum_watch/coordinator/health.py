@@ -11,7 +11,6 @@ from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_fault
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
-from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.versions import VersionGroups, group_versions
@@ -150,13 +149,6 @@ class FleetHealth:
         """Return `sending`, and the radios that have sent or skipped frames since the last call."""
         advanced, self._advanced = self._advanced, 0
         return self.sending | advanced
-
-    def get_requested_frames(self, connected: int) -> FrameSet:
-        frames = FrameSet()
-        for receiver_id, health in self._receivers.items():
-            if health.requested_frames[1] and connected >> receiver_id & 1:
-                frames.add_range(*health.requested_frames)
-        return frames
 
     def count_late_receivers(self, records: list[MapRecord]) -> None:
         for record in records:

@@ -75,6 +75,8 @@ class Job:
     """Receivers that this attempt does not ask, because a lower id has their present matrix."""
     proven_duplicates: int = 0
     """Receivers that measured this frame with the matrix with which a lower id measured it."""
+    proven: int | None = None
+    """Set if this attempt accepts unproven measurements: the receivers known to have none."""
     waiting_tick: int | None = None
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
     is_restarted: bool = False
@@ -131,7 +133,8 @@ class Job:
         size = 1
         while size * PART_COUNT < self.end_frame - self.frame:
             size *= PART_COUNT
-        is_stored = self.is_recovery and self.is_quorum(self.replies.outcomes[Outcome.STORED])
+        stored = self.replies.outcomes[Outcome.STORED] | self.replies.unproven
+        is_stored = self.is_recovery and self.is_quorum(stored)
         if is_stored and size <= PART_COUNT**2:  # Its parts need no range query.
             size = 1
         starts = range(self.frame, self.end_frame, size)
@@ -151,6 +154,7 @@ class Job:
 
     def create_map(self, occupancy: Occupancy, contributors: int, connected: int) -> MapRecord:
         limit_db = occupancy.detection_limit_db
+        unproven = 0 if self.proven is None else contributors & ~self.proven
         return MapRecord(
             self.frame,
             1,
@@ -163,6 +167,7 @@ class Job:
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
             detection_limit_tenths_db=None if limit_db is None else round(10 * limit_db),
             iterations=len(self.exchanges),
+            unproven_contributors=convert_to_ranges(unproven) if unproven else (),
             discarded=self.roster.discarded_ranges,
             retired_quarantined=self.roster.retired_quarantined_ranges,
         )
@@ -171,17 +176,20 @@ class Job:
         self, contributors: int, connected: int
     ) -> tuple[tuple[Exclusion, Ranges], ...]:
         remaining = self.roster.members & ~contributors
-        invalid = skipped = without_radio = 0
+        invalid = skipped = unproven = without_radio = 0
         for replies in [exchange.replies for exchange in self.exchanges]:
             invalid |= replies.outcomes[Outcome.INVALID]
             skipped |= replies.outcomes[Outcome.SKIPPED]
+            unproven |= replies.unproven
             without_radio &= ~replies.asked
             without_radio |= replies.outcomes[Outcome.WAITING] & ~replies.contributors
         excluded = []
         for reason, receivers in (
             (Exclusion.QUARANTINED, self.roster.quarantined),
             (Exclusion.INVALID, invalid | self.duplicates),
-            (Exclusion.NO_MEASUREMENT, skipped | without_radio),
+            (Exclusion.NO_MEASUREMENT, skipped),
+            (Exclusion.UNPROVEN_TIME, unproven),
+            (Exclusion.RADIO_SILENT, without_radio),
             (Exclusion.LATE, connected),
             (Exclusion.OFFLINE, remaining),
         ):

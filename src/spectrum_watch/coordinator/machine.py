@@ -6,7 +6,6 @@ from the end of the log that it adopted, and appends the finished maps through i
 
 import math
 from collections.abc import Callable
-from functools import partial
 from random import Random
 
 from spectrum_watch.aggregation.clocks import ClockMedian
@@ -227,8 +226,7 @@ class Coordinator(StateMachine):
         phase_time = cluster_time - self._configuration.timing.ingest_delay_ms / 1000 + margin_s
         self._tick_time = now + period_s - phase_time % period_s + margin_s
         saved_end_frame = self._proposer.saved_end_frame
-        get_requested = partial(self._health.get_requested_frames, routing.connected)
-        for page in scheduler.backfill.take_announcement(saved_end_frame, now, get_requested):
+        if page := scheduler.backfill.take_announcement(saved_end_frame, now):
             self.outbox += [(aggregator, page) for aggregator in routing.assignments]
         tasks: list[tuple[Task, bytes]] = []
         if not self._health.is_starting:

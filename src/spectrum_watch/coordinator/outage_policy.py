@@ -17,6 +17,8 @@ class Shortfall(Enum):
     """Some frames of the range may have a quorum."""
     RESTART = auto()
     """Receivers that were not asked could complete a quorum."""
+    UNPROVEN = auto()
+    """A frame in recovery has a quorum only with unproven measurements."""
     UNDECIDED = auto()
 
 
@@ -24,24 +26,26 @@ def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
     replies = job.replies
     if not job.is_quorum(job.roster.possible & ~replies.lacking & ~job.proven_duplicates):
         return Shortfall.PROVEN
-    if job.is_range and job.is_quorum(replies.holding):
+    stored = replies.holding | (replies.unproven if job.is_recovery else 0)
+    if job.is_range and job.is_quorum(stored):
         return Shortfall.SPLIT
     possible = replies.holding | (replies.pending & ~replies.outcomes[Outcome.WAITING] & ~stalled)
     unasked = usable & ~replies.asked & ~stalled
     if not job.is_quorum(possible) and job.is_quorum(possible | unasked):
         return Shortfall.RESTART
-    return Shortfall.UNDECIDED
+    return Shortfall.UNPROVEN if job.is_quorum(stored) else Shortfall.UNDECIDED
 
 
 def find_awaited_receivers(job: Job, connected: int, sending: int) -> AwaitedReceivers | None:
     """Return the absent receivers, unless the others' answers could still decide `job`."""
     replies = job.replies
     possible = job.roster.possible & ~replies.lacking & ~job.proven_duplicates
-    undecided = possible & ~replies.holding
+    stored = replies.holding | replies.unproven
+    undecided = possible & ~stored
     without_radio = undecided & connected & replies.outcomes[Outcome.WAITING] & ~sending
     disconnected = undecided & ~connected & job.roster.enabled
     absent = disconnected | without_radio | job.roster.releasable
-    if job.is_quorum(possible & ~absent) or not job.is_quorum(replies.holding | absent):
+    if job.is_quorum(possible & ~absent) or not job.is_quorum(stored | absent):
         return None
     return AwaitedReceivers(disconnected, without_radio)
 
@@ -107,7 +111,7 @@ class OutageTimer:
         limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
-        if not job.is_quorum(replies.holding | (expected & ~replies.lacking)):
+        if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
         if not is_outage and job.is_quorum(replies.holding | (replies.silent & available)):
             return False  # Their answers queue behind those for earlier frames.

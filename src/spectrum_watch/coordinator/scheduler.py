@@ -163,7 +163,7 @@ class Scheduler:
             changes = self._changes.list_changes(record.frame)
             record = self.quiet_levels.process_record(record, jobs[0].levels, changes)
             is_recoverable = jobs.pop(0).is_recoverable
-            record = self.backfill.annotate_record(record, is_recoverable, self._recovery_jobs)
+            record = self.backfill.annotate_record(record, is_recoverable)
             records.append(self._changes.annotate_record(record))
         return records
 
@@ -300,7 +300,8 @@ class Scheduler:
             if job.is_recovery or now >= deadline or not solver.get_awaited_receivers(job):
                 self._close_job(job, is_recoverable=False)
         elif job.is_recovery:
-            self._wait_for_recovery_quorum(job, now >= deadline + 2 * self._link_timeout_s, now)
+            is_timed_out = now >= deadline + 2 * self._link_timeout_s
+            self._wait_for_recovery_quorum(job, shortfall, is_timed_out, now)
         elif not routing.assignments:
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
         elif is_oldest and now >= deadline:
@@ -315,13 +316,21 @@ class Scheduler:
             return deadlines.get_backlog_time(*times)
         return deadlines.get_limit_time(job.end_time, *times)
 
-    def _wait_for_recovery_quorum(self, job: Job, is_timed_out: bool, now: float) -> None:
+    def _wait_for_recovery_quorum(
+        self, job: Job, shortfall: Shortfall, is_timed_out: bool, now: float
+    ) -> None:
         budget, replies = self.solver.wait_budget, job.replies
         if is_timed_out:
             budget.stragglers |= replies.pending
         pending = replies.pending & ~(budget.stragglers & self._routing.stalled)
+        if shortfall is Shortfall.UNPROVEN and (is_timed_out or not pending):
+            resending = self.solver.get_awaited_receivers(job) & ~replies.pending
+            if not job.is_quorum(replies.contributors | resending):
+                job.proven = replies.contributors
+                self.solver.abandon_attempt(job)
+                return
         possible = job.roster.possible & ~replies.lacking & ~job.proven_duplicates
-        may_reach_quorum = job.is_quorum(replies.holding | pending)
+        may_reach_quorum = job.is_quorum(replies.holding | replies.unproven | pending)
         may_be_proven = not job.is_quorum(possible & ~pending)
         if is_timed_out or not (may_reach_quorum or may_be_proven):
             awaited = find_awaited_receivers(job, self._routing.connected, self._health.sending)

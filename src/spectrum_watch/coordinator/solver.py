@@ -91,6 +91,7 @@ class Solver:
             job.frame - saved_end_frame,
             query.encoded if query else b"",
             job.end_frame - job.frame,
+            accepts_unproven=job.proven is not None,
         )
         self._next_task_id += 1
         asked_at = max(now, job.end_time or now)

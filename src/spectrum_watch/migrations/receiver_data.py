@@ -16,6 +16,7 @@ from contextlib import closing
 from pathlib import Path
 
 from spectrum_watch.configuration import Configuration
+from spectrum_watch.migrations.receiver_state import convert_disputed_runs
 from spectrum_watch.receiver.data_files import (
     FORMAT_VERSION,
     GENERATION_FILES,
@@ -70,6 +71,8 @@ def iterate_steps(
         yield [Write(names.matrix, 0, encode_matrix_header(owner, matrix.values))]
         if is_copied:
             yield [Write(name, 0, b"") for name in VERSION_1_LOG_FILES]
+    if writes := convert_disputed_runs(files):
+        yield writes
 
 
 def read_version_1_log(files: Files, measurement_bytes: int) -> dict[int, bytes]:

@@ -27,19 +27,21 @@ class Outcome(IntEnum):
     """Why a receiver has no score terms for a task."""
 
     INVALID = 0
-    """The measurement is non-finite, all zero or a repetition."""
+    """The measurement is non-finite, all zero or a repetition, or arrived before its frame."""
     SKIPPED = 1
     """The receiver will never have a measurement."""
     WAITING = 2
-    """No measurement yet, and the radio is absent."""
+    """No measurement yet, and the radio is silent."""
     STORED = 3
-    """Every frame of a range has a valid measurement."""
+    """Every frame of a range has a valid, proven measurement."""
     MIXED = 4
     """The frames of a range differ."""
     DELAYED = 5
     """No measurement yet, and the radio is reconnecting or far behind."""
     IMMINENT = 6
     """No measurement yet, but the radio is near enough to this frame to be waited for."""
+    UNPROVEN = 7
+    """Every frame has a valid measurement, which may have arrived before the frame began."""
 
 
 PROVISIONAL_OUTCOMES = frozenset({Outcome.WAITING, Outcome.DELAYED, Outcome.IMMINENT})
@@ -53,6 +55,8 @@ class Task(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     query: bytes
     """Empty for a range query, which only asks for an `Outcome`."""
     frame_count: Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)] = 1
+    accepts_unproven: bool = False
+    """Whether `query` is to be answered where the outcome would be `UNPROVEN`."""
 
     @property
     def is_live(self) -> bool:
@@ -140,8 +144,6 @@ class Health(Message, frozen=True, tag=24):
     unix_time: Seconds | None = None
     """The later of the wall clock and the newest measurement's end. Aggregators remove it."""
     is_radio_connected: bool = False
-    requested_frames: tuple[Frame, Frame] = (0, 0)
-    """A half-open range for which the receiver needs every page of `OpenFrames`."""
     is_radio_invalid: bool = False
     """None of the measurements in the latest group commit that had any was valid."""
     idle_radio_end_frame: int = 0
@@ -188,13 +190,6 @@ class OpenFrames(Message, frozen=True, tag=27):
     start_frame: Frame
     end_frame: Frame
     ranges: Annotated[FrameRanges, Meta(max_length=MAX_OPEN_RANGE_COUNT)]
-    obsolete_end_frame: Frame = 0
-    """No map of `ranges`, outside `recovering`, will use the answer to a task whose
-    `Progress.saved_end_frame` was lower than this."""
-    recovering: tuple[Frame, Frame] = (0, 0)
-    """A half-open range that covers the recovery jobs and results which were pending."""
-    is_requested: bool = False
-    """Whether it is meant only for the receivers whose `Health.requested_frames` overlap it."""
 
 
 class ClockProbe(Message, frozen=True, tag=28):

@@ -1,25 +1,22 @@
-"""Which stored measurements may have arrived before their frames began. No I/O.
+"""The stored measurements whose time labels are not proven, and the evidence about them. No I/O.
 
-Until it knows the cluster's time, a receiver cannot tell a radio that is ahead from a local clock
-that is behind. So it stores the measurements with their monotonic arrival times, and checks those
-later. An "offset" here is a frame's start in Unix time minus its monotonic arrival time.
+A label is proven if its frame had begun when the measurement arrived, and early if it had not. An
+"offset" here is a frame's start in Unix time minus its monotonic arrival time. The monotonic clock
+stops during a suspension and restarts at a boot, so a later reading of the cluster's time bounds an
+arrival time only from above. That can show that a label is early, but proves none by itself.
 """
 
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
 from spectrum_watch.protocol.frame_set import FrameSet
-from spectrum_watch.protocol.records import FrameRanges
-from spectrum_watch.receiver.clock import MAX_DRIFT
+from spectrum_watch.receiver.clock import MAX_DRIFT, OffsetBounds
 
 RESOLUTION_S = 0.02
 MAX_RUN_COUNT = 256
 MAX_BURST_PAUSE_S = 1.0
 MAX_BURST_GAP_S = 0.1
-MAX_CLOCK_JUMP_S = 60.0
-"""A wall clock that differs from the radio's by more may never have been set."""
-REBOOT_ERROR_S = 2.0
-"""A hardware clock carries the wall clock across a reboot in whole seconds."""
 
 
 class Run(NamedTuple):
@@ -27,145 +24,140 @@ class Run(NamedTuple):
 
     first_frame: int
     end_frame: int
-    offset_s: float | None
-    measured_at: float
+    offset_s: float | None = None
+    """None if unknown, as after a reboot. Such a run can never be proven."""
+    measured_at: float = 0.0
     """The arrival time of the frame that `offset_s` is from."""
     is_early: bool = False
-    """The last result of `check_runs`."""
+    step_frame: int = 0
+    """A gap in the backlog precedes this frame, so the radio's clock may have stepped there."""
+    steady_count: int = 1
+    """How many frames have arrived at `offset_s`."""
+
+
+def is_contiguous(end_frame: int, next_frame: int, frame_period_s: float) -> bool:
+    """Return whether the radio's clock cannot have stepped ahead between the two frames."""
+    return 0 <= (next_frame - end_frame) * frame_period_s <= MAX_BURST_GAP_S
 
 
 class Arrivals:
-    def __init__(
-        self, frame_period_s: float, runs: list[Run], wall_runs: list[Run], disputed: FrameRanges
-    ) -> None:
-        """`wall_runs` are those of `runs` that are from another boot, timed by the wall clock."""
-        self.runs = runs
-        """Disjoint, in order of arrival. A run is removed once the cluster's clock confirms it."""
-        self.early = FrameSet()
-        """The frames of the early runs."""
-        self.disputed = FrameSet(disputed)
-        """Frames of another boot in which the radio's clock led the wall clock. Either was wrong,
-        so these are early only until `resolve_disputed_runs` has seen the radio's clock again."""
-        self._radio_offset_s = -math.inf
-        self.is_checked = not runs
-        """Whether every run has been compared with an upper bound of the cluster's time."""
-        self._frame_period_s, self._wall_runs = frame_period_s, wall_runs
-        self._is_link_new = True
-        self._resend: Run | None = None
-        """The backlog with which the radio's link began, until it has caught up."""
-        self._index_early_frames()
-
-    def start_link(self) -> None:
-        self._is_link_new = True
-
-    def track_resend(self, first_frame: int, end_frame: int, offset_s: float) -> int:
-        """Return the first frame of the link's backlog if these continue it, else `first_frame`."""
-        run, time = self._resend, (end_frame - 1) * self._frame_period_s - offset_s
-        if self._is_link_new:
-            run = Run(first_frame, end_frame, offset_s, time)
-        elif run is None or not self._is_backlog(run, first_frame, time):
-            run = None
-        elif run.offset_s is None or offset_s > run.offset_s + RESOLUTION_S:
-            run = Run(run.first_frame, end_frame, offset_s, time)
-        else:
-            run = run._replace(end_frame=end_frame)
-        self._is_link_new, self._resend = False, run
-        return run.first_frame if run else first_frame
+    def __init__(self, frame_period_s: float, runs: list[Run]) -> None:
+        self._frame_period_s = frame_period_s
+        self._max_burst_count = 2 * (math.floor(2 * RESOLUTION_S / frame_period_s) + 1)
+        """A backlog passes an offset twice if it stalls there, with at most this many frames."""
+        self._set_runs(runs)
 
     def add_frames(self, first_frame: int, end_frame: int, now: float) -> None:
-        """Record unconfirmed frames, of which the last had arrived by `now`."""
+        """Record unproven frames, of which the last had arrived by `now`."""
         self.remove_frames(first_frame, end_frame)
-        period_s, runs = self._frame_period_s, self.runs
-        offset_s, measured_at = (end_frame - 1) * period_s - now, now
-        while runs and (last := runs[-1]).end_frame <= first_frame and not last.is_early:
-            if last.offset_s is None:
+        runs, offset_s = self.runs, (end_frame - 1) * self._frame_period_s - now
+        run = Run(first_frame, end_frame, offset_s, now)
+        while runs and (last := runs[-1]).end_frame <= run.first_frame and not last.is_early:
+            if last.offset_s is not None and abs(offset_s - last.offset_s) <= RESOLUTION_S:
+                run = last._replace(end_frame=end_frame, steady_count=last.steady_count + 1)
+            elif self._is_backlog(last, offset_s, now):
+                is_whole = is_contiguous(last.end_frame, run.first_frame, self._frame_period_s)
+                step_frame = max(run.step_frame, last.step_frame if is_whole else run.first_frame)
+                run = run._replace(first_frame=last.first_frame, step_frame=step_frame)
+            else:
                 break
-            if abs(offset_s - last.offset_s) <= RESOLUTION_S:
-                offset_s, measured_at = last.offset_s, last.measured_at
-            elif offset_s < last.offset_s or not self._is_backlog(last, first_frame, now):
-                break
-            first_frame = runs.pop().first_frame
-        runs.append(Run(first_frame, end_frame, offset_s, measured_at))
-        if len(runs) > MAX_RUN_COUNT:
-            runs.remove(min(runs, key=lambda run: run.offset_s or math.inf))
-        self.is_checked = False
+            runs.pop()
+        self._set_runs([*runs, run])
+
+    def continue_backlog(self, offset_s: float, now: float) -> bool:
+        """Give the last run the offset of a proven frame, if that is of the same burst."""
+        if is_backlog := bool(self.runs) and self._is_backlog(self.runs[-1], offset_s, now):
+            self.runs[-1] = self.runs[-1]._replace(offset_s=offset_s, measured_at=now)
+        return is_backlog
 
     def remove_frames(self, first_frame: int, end_frame: int) -> None:
-        self.disputed.remove_range(first_frame, end_frame)
-        if any(run.first_frame < end_frame and first_frame < run.end_frame for run in self.runs):
-            self.runs = [
-                part
-                for run in self.runs
-                for part in (
-                    run._replace(end_frame=min(run.end_frame, first_frame)),
-                    run._replace(first_frame=max(run.first_frame, end_frame)),
-                )
-                if part.first_frame < part.end_frame
-            ]
-            self._index_early_frames()
+        if self.unproven.intersect_range(first_frame, end_frame).range_count:
+            parts = (_split_run(run, first_frame, end_frame) for run in self.runs)
+            self._set_runs([part for pair in parts for part in pair])
 
-    def bound_unknown_offsets(self, wall_offset_s: float, now: float) -> None:
-        """Estimate the offsets of an earlier boot's runs. Early ones stay early.
+    def prove_runs(self, bounds: OffsetBounds, now: float) -> None:
+        """Call when the radio is steadily within `bounds`, those of the cluster's clock.
 
-        Their frames had arrived by `now`, and the wall clock tells how long before.
+        A suspension raises both offsets. So there was none since the first run that is within
+        `bounds` too, and every arrival time from then on can be compared with the cluster's.
         """
-        for index, run in enumerate(self.runs):
-            if run.offset_s is not None or run.is_early:
-                continue
-            min_offset_s = (run.end_frame - 1) * self._frame_period_s - now
-            bounds = [(min_offset_s, now)]
-            for first_frame, end_frame, lead_s, wall_time, _ in self._wall_runs:
-                is_same_run = first_frame <= run.first_frame < end_frame
-                if is_same_run and lead_s is not None and lead_s <= MAX_CLOCK_JUMP_S:
-                    offset_s = lead_s + wall_offset_s - REBOOT_ERROR_S
-                    bounds.append((offset_s, min(wall_time - wall_offset_s, now)))
-                    if lead_s > REBOOT_ERROR_S and min_offset_s <= wall_offset_s:
-                        self.disputed.add_range(run.first_frame, run.end_frame)
-            offset_s, measured_at = max(bounds, key=lambda item: item[0] + MAX_DRIFT * item[1])
-            self.runs[index] = run._replace(offset_s=offset_s, measured_at=measured_at)
-        self._wall_runs = []
+        kept, is_comparable = [], False
+        for run in self.runs:
+            is_proven = False
+            if run.offset_s is not None:
+                min_offset_s, max_offset_s = bounds.widen(now - run.measured_at)
+                is_comparable |= min_offset_s <= run.offset_s <= max_offset_s
+                is_proven = is_comparable and run.offset_s <= max_offset_s
+            if not is_proven:
+                kept.append(run)
+        if len(kept) < len(self.runs):
+            self._set_runs(kept)
 
-    def resolve_disputed_runs(self, radio_offset_s: float) -> bool:
-        """Limit their offsets by the radio's, once that is steady. Return whether it did.
+    def has_leading_run(self, max_offset_s: float, now: float) -> bool:
+        """Return whether a probe could show a run to be early."""
+        return any(self._is_leading(run, max_offset_s, now) for run in self.runs)
 
-        `radio_offset_s` is the largest since the last call. It grows during a resend.
+    def mark_early_runs(self, max_offset_s: float, probed_at: float, now: float) -> bool:
+        """Return whether any is new. A probe that was sent at `probed_at` gave `max_offset_s`.
+
+        `prove_runs` still proves such a run if the cluster's clock was behind, and is corrected.
         """
-        if not self.disputed.range_count or radio_offset_s == -math.inf:
+        runs: list[Run] = []
+        future_frame = math.floor((now + max_offset_s) / self._frame_period_s) + 1
+        for run in self.runs:
+            if run.measured_at <= probed_at and self._is_leading(run, max_offset_s, now):
+                frame = min(run.step_frame, future_frame)
+                head, tail = _split_run(run, frame, frame)
+                runs += Run(head.first_frame, head.end_frame), tail._replace(is_early=True)
+            else:
+                runs.append(run)
+        if is_changed := runs != self.runs:
+            self._set_runs(runs)
+        return is_changed
+
+    def _is_leading(self, run: Run, max_offset_s: float, now: float) -> bool:
+        if run.is_early:
             return False
-        previous_offset_s, self._radio_offset_s = self._radio_offset_s, radio_offset_s
-        if abs(radio_offset_s - previous_offset_s) > MAX_BURST_GAP_S:
-            return False
-        for index, run in enumerate(self.runs):
-            if run.first_frame in self.disputed:
-                offset_s = math.inf if run.offset_s is None else run.offset_s
-                self.runs[index] = run._replace(offset_s=min(offset_s, radio_offset_s))
-        self.disputed = FrameSet()
-        return True
+        if run.offset_s is None:
+            return (run.end_frame - 1) * self._frame_period_s - now > max_offset_s
+        return run.offset_s > max_offset_s + MAX_DRIFT * (now - run.measured_at)
 
-    def check_runs(self, max_offset_s: float, is_upper_bound: bool, now: float) -> None:
-        """Confirm the runs up to `max_offset_s`. If `is_upper_bound`, the others are early.
+    def _is_backlog(self, run: Run, offset_s: float, now: float) -> bool:
+        """Return whether `run` is a burst, faster than real time, that reaches `offset_s` next."""
+        return (
+            run.offset_s is not None
+            and run.offset_s + RESOLUTION_S < offset_s
+            and not run.is_early
+            and run.steady_count <= self._max_burst_count
+            and now - run.measured_at <= MAX_BURST_PAUSE_S
+        )
 
-        An early run is still confirmed later if the cluster's clock was behind, and is corrected.
-        """
-        self.runs = [
-            run._replace(is_early=run.is_early or is_upper_bound)
-            for run in self.runs
-            if run.offset_s is None
-            or run.offset_s > max_offset_s + MAX_DRIFT * (now - run.measured_at)
-        ]
-        self.is_checked = all(run.is_early for run in self.runs)
-        self._index_early_frames()
-
-    def _is_backlog(self, run: Run, next_frame: int, now: float) -> bool:
-        """Return whether `run` is part of a burst that `next_frame` continues.
-
-        The same clock labelled both, so the later frame's offset also holds for the delayed ones.
-        """
-        gap_s = (next_frame - run.end_frame) * self._frame_period_s
-        return 0 <= gap_s <= MAX_BURST_GAP_S and now - run.measured_at <= MAX_BURST_PAUSE_S
-
-    def _index_early_frames(self) -> None:
+    def _set_runs(self, runs: list[Run]) -> None:
+        self.runs = limit_runs([run for run in runs if run.first_frame < run.end_frame])
+        """In order of arrival."""
+        self.unproven = FrameSet()
+        """The frames of all runs. These sets can include frames without a measurement."""
         self.early = FrameSet()
         for run in self.runs:
+            self.unproven.add_range(run.first_frame, run.end_frame)
             if run.is_early:
                 self.early.add_range(run.first_frame, run.end_frame)
+
+
+def limit_runs(runs: list[Run]) -> list[Run]:
+    """Merge the runs with the nearest frames, and drop their evidence, if there are too many."""
+    while len(runs) > MAX_RUN_COUNT:
+        ordered = sorted(runs, key=lambda run: run.first_frame)
+        pair = min(pairwise(ordered), key=lambda item: item[1].end_frame - item[0].first_frame)
+        end_frame = max(run.end_frame for run in pair)
+        merged = Run(pair[0].first_frame, end_frame, step_frame=end_frame)
+        runs = [merged, *(run for run in runs if run not in pair)]
+    return runs
+
+
+def _split_run(run: Run, first_frame: int, end_frame: int) -> tuple[Run, Run]:
+    """Return the parts before `first_frame` and from `end_frame` on. Either can be empty."""
+    return (
+        run._replace(end_frame=min(run.end_frame, first_frame)),
+        run._replace(first_frame=max(run.first_frame, end_frame)),
+    )

@@ -6,6 +6,7 @@ An "offset" here is Unix time minus the local monotonic time `now`, which NTP do
 import math
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 MAX_ASSUMED_DELAY_S = 0.2
 """The longest delay of the fastest request that is assumed without a measured round trip."""
@@ -20,21 +21,44 @@ MIN_PROBE_PERIOD_S, MAX_PROBE_PERIOD_S = 0.5, 10.0
 REPORT_RESOLUTION_MS = 10
 
 
+class OffsetBounds(NamedTuple):
+    min_offset_s: float
+    max_offset_s: float
+
+    def widen(self, age_s: float) -> "OffsetBounds":
+        """Return the bounds that held `age_s` ago, if this machine was not suspended since."""
+        drift_s = MAX_DRIFT * age_s
+        return OffsetBounds(self.min_offset_s - drift_s, self.max_offset_s + drift_s)
+
+
+class OffsetLimit(NamedTuple):
+    """A result of `ReceiverClock.get_max_offset`. It holds for every later process of its boot."""
+
+    offset_s: float
+    measured_at: float
+
+    def extrapolate(self, now: float) -> float:
+        age_s = now - self.measured_at
+        return self.offset_s + MAX_DRIFT * age_s if age_s >= 0 else -math.inf
+
+
 class ReceiverClock:
     """A request's timestamp is a lower bound of the cluster's time, so the largest offset is best.
 
-    A probe's round trip to the coordinator bounds it from above. The local wall clock may be wrong,
-    so it can only widen what is accepted. The local monotonic clock stops while the machine is
-    suspended, so only a probe sent after a frame's arrival proves that the frame was early.
+    A probe's round trip to the coordinator bounds it from above. The local monotonic clock stops
+    while the machine is suspended. The lower bound survives that, but only a probe sent after a
+    frame's arrival shows that the frame was early.
     """
 
-    def __init__(self, read_wall_clock: Callable[[], float]) -> None:
+    def __init__(
+        self, read_wall_clock: Callable[[], float], stored_limit: OffsetLimit | None = None
+    ) -> None:
+        """The wall clock serves only `radio_offset_ms`, until the first request."""
         self.round_trip_s: float | None = None
         """The shortest of the recent probes. None until the first reply."""
         self.radio_offset_ms: int | None = None
         """How long before its frame's end a measurement arrives, at best. Negative if after it."""
-        self.recheck_started_at: float | None = None
-        """Set from `start_recheck` until a probe that was sent since then is answered."""
+        self._stored_limit = stored_limit
         self._read_wall_clock = read_wall_clock
         self._probe_offset_s = -math.inf
         """The last reply's timestamp minus its probe's `sent_at`, which delay cannot lower."""
@@ -47,19 +71,11 @@ class ReceiverClock:
 
     @property
     def has_upper_bound(self) -> bool:
-        return self.round_trip_s is not None and self.recheck_started_at is None
+        return self.round_trip_s is not None
 
-    def start_recheck(self, now: float) -> None:
-        """Suspend the upper bound, and make a probe due."""
-        self.recheck_started_at = now
-        self._probed_at, self._probe_period_s = -math.inf, MIN_PROBE_PERIOD_S
-
-    def cancel_recheck(self, *, is_bound_valid: bool) -> None:
-        """Restore the upper bound if `is_bound_valid`. Otherwise the next reply does."""
-        self.recheck_started_at = None
-        if not is_bound_valid:
-            self.round_trip_s = None
-            self._round_trips_s.clear()
+    def request_probe(self) -> None:
+        """Make a probe due `MIN_PROBE_PERIOD_S` after the previous one."""
+        self._probe_period_s = MIN_PROBE_PERIOD_S
 
     def start_probe(self, now: float) -> bool:
         """Return whether a probe is due. The caller then sends one."""
@@ -69,16 +85,13 @@ class ReceiverClock:
         return True
 
     def observe_reply(self, unix_time: float, sent_at: float, now: float) -> None:
-        if sent_at <= now:  # Otherwise the probe is from before a reboot.
-            self.observe_request(unix_time, now)
-            if self.recheck_started_at is not None and sent_at >= self.recheck_started_at:
-                self.recheck_started_at = None
-            if self._offset_s > self._probe_offset_s + STEP_TOLERANCE_S:
-                self._round_trips_s.clear()  # They bound the offset from before a clock step.
-            self._probe_offset_s = unix_time - sent_at
-            self._round_trips_s.append(now - sent_at)
-            self.round_trip_s = min(self._round_trips_s)
-            self._probe_period_s = min(2 * self._probe_period_s, MAX_PROBE_PERIOD_S)
+        self.observe_request(unix_time, now)
+        if self._offset_s > self._probe_offset_s + STEP_TOLERANCE_S:
+            self._round_trips_s.clear()  # They bound the offset from before a clock step.
+        self._probe_offset_s, self._stored_limit = unix_time - sent_at, None
+        self._round_trips_s.append(now - sent_at)
+        self.round_trip_s = min(self._round_trips_s)
+        self._probe_period_s = min(2 * self._probe_period_s, MAX_PROBE_PERIOD_S)
 
     def observe_request(self, unix_time: float, now: float) -> None:
         if unix_time - now > self._window_offset_s:
@@ -88,43 +101,36 @@ class ReceiverClock:
 
     def get_request_age(self, now: float) -> float:
         """Return the seconds since the last observed request was sent."""
-        return now + self._get_offset(now) - self._request_time
-
-    def get_wall_offset(self, now: float) -> float:
-        return self._read_wall_clock() - now
+        return now + self._offset_s - self._request_time if self._offset_s > -math.inf else math.inf
 
     def get_max_offset(self, now: float) -> float:
-        """Return the largest offset that the cluster has confirmed, which is -inf at first.
+        """Return the largest offset that the cluster has confirmed in this boot, or -inf.
 
-        If `has_upper_bound`, the offset of the cluster's clock is no larger.
+        If `has_upper_bound`, the offset of the cluster's clock was no larger at the last probe.
         """
+        stored_s = self._stored_limit.extrapolate(now) if self._stored_limit else -math.inf
         if self._offset_s == -math.inf:
-            return -math.inf
-        wall_offset_s = self.get_wall_offset(now)
-        delay_s = max(
-            MAX_ASSUMED_DELAY_S if self.round_trip_s is None else self.round_trip_s,
-            min(wall_offset_s - self._offset_s, MAX_ASSUMED_DELAY_S),
-        )
-        return self._offset_s + delay_s + MAX_DRIFT * self.get_request_age(now)
+            return stored_s
+        delay_s = MAX_ASSUMED_DELAY_S if self.round_trip_s is None else self.round_trip_s
+        return max(stored_s, self._offset_s + delay_s + MAX_DRIFT * self.get_request_age(now))
 
-    def get_min_offset(self, age_s: float) -> float:
-        """Return the lowest offset of a prompt message that arrived `age_s` ago.
-
-        It holds only if this machine has not been suspended since.
-        """
-        return self._offset_s - MAX_ASSUMED_DELAY_S - MAX_DRIFT * age_s
+    def get_min_offset(self, now: float) -> float:
+        """Return the lowest offset of a punctual message, which is inf before the first request."""
+        if self._offset_s == -math.inf:
+            return math.inf
+        return self._offset_s - MAX_ASSUMED_DELAY_S - MAX_DRIFT * self.get_request_age(now)
 
     def update_estimates(self, radio_offset_s: float, now: float) -> None:
         """Call periodically. `radio_offset_s` is the largest frame end minus arrival since then."""
         self._update_count += self._request_time != self._updated_request_time
         self._updated_request_time = self._request_time
         if self._update_count >= WINDOW_UPDATE_COUNT:
-            # Delay also lowers a window's offset, so a probe and the wall clock must confirm it.
+            # Delay also lowers a window's offset, so a probe must confirm it.
             upper_offset_s = max(
                 self._probe_offset_s, self._window_offset_s + max(self._round_trips_s, default=0)
             )
-            confirmed_offset_s = min(self._offset_s, max(self.get_wall_offset(now), upper_offset_s))
-            self._offset_s = max(self._window_offset_s, confirmed_offset_s)
+            if self.has_upper_bound:
+                self._offset_s = max(self._window_offset_s, min(self._offset_s, upper_offset_s))
             self._window_offset_s, self._update_count = -math.inf, 0
         cluster_offset_s = self._get_offset(now) + (self.round_trip_s or 0) / 2
         self._radio_leads_s.append(radio_offset_s - cluster_offset_s)
@@ -135,4 +141,4 @@ class ReceiverClock:
             self.radio_offset_ms = round(lead_ms)
 
     def _get_offset(self, now: float) -> float:
-        return self._offset_s if self._offset_s > -math.inf else self.get_wall_offset(now)
+        return self._offset_s if self._offset_s > -math.inf else self._read_wall_clock() - now

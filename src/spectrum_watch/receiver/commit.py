@@ -3,12 +3,11 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
-from spectrum_watch.receiver.absences import Absences
 from spectrum_watch.receiver.data_files import Write
 from spectrum_watch.receiver.measurement_store import (
     OVERFLOW_FRAME_COUNT,
@@ -24,13 +23,12 @@ class GroupCommit:
         self,
         configuration: Configuration,
         store: MeasurementStore,
-        absences: Absences,
         reply: Callable[[Acknowledgement], None],
         refuse_frame: Callable[[int, RefusalReason], None],
         counters: Counter[str],
     ) -> None:
         self.is_log_full = False
-        self._store, self._absences, self._counters = store, absences, counters
+        self._store, self._counters = store, counters
         self._reply, self._refuse_frame = reply, refuse_frame
         band = configuration.band
         self._capacity = configuration.measurement_log_frames
@@ -41,7 +39,7 @@ class GroupCommit:
         self._deferred_frames: set[int] = set()
         """Those that the last commit left unanswered. The next one answers them."""
         self._previous_link_frames: set[int] = set()
-        """Unwritten frames that the radio's current link has not sent, or had answered already."""
+        """Unwritten frames that the radio's current link has not sent."""
 
     @property
     def is_batch_full(self) -> bool:
@@ -51,17 +49,9 @@ class GroupCommit:
         generations = self._store.generations
         self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
 
-    def suppress_answer(self, frame: int) -> None:
-        self._previous_link_frames.add(frame)
-
     def get_free_count(self, current: Generation) -> int:
         free_count = max(self._capacity - self._store.written_count, 0)
         return free_count + self._buffer_capacity - len(current.unwritten)
-
-    def list_late_frames(self, generation: Generation) -> list[int]:
-        """Return the unwritten frames that arrived after the radio had been reported absent."""
-        frames = generation.unwritten if self._absences.end_frame else ()
-        return [frame for frame in frames if frame in self._absences]
 
     def accept_resend(self, generation: Generation, frame: int) -> None:
         self._previous_link_frames.discard(frame)
@@ -113,8 +103,8 @@ class GroupCommit:
         overdue, self._deferred_frames = self._deferred_frames, set()
         for generation in self._committing:
             batch = {}
-            candidates = self._iterate_decided(generation, closed)
-            for frame, values in itertools.islice(candidates, MAX_COMMIT_FRAME_COUNT):
+            candidates = itertools.islice(generation.unwritten.items(), MAX_COMMIT_FRAME_COUNT)
+            for frame, values in list(candidates):
                 if frame in closed or (
                     frame in generation.revisions and self._store.has_superseded_slot(frame)
                 ):
@@ -128,16 +118,6 @@ class GroupCommit:
                     self._deferred_frames.add(frame)
                     self.is_log_full = True
             generation.writing = batch
-
-    def _iterate_decided(
-        self, generation: Generation, closed: FrameSet
-    ) -> Iterator[tuple[int, bytes]]:
-        """Yield the unwritten measurements that no map can list as `no_measurement`."""
-        for frame in self.list_late_frames(generation):
-            if frame in closed:
-                self._drop_unwritten(generation, frame, RefusalReason.FRAME_CLOSED)
-        late = set(self.list_late_frames(generation))
-        return (item for item in list(generation.unwritten.items()) if item[0] not in late)
 
     def _take_awaited_frame(self, frame: int) -> bool:
         """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""

@@ -54,6 +54,7 @@ State = Any
 IDLE, WAITING_FOR_RADIO, INTERRUPTED = range(3)
 """The last needs the state machine: for the unconsumed input, or for a task."""
 
+_FALSE = 0xC2
 _DELAYED = int(Outcome.DELAYED)
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
     cast(int, kind.__struct_config__.tag) for kind in (Measurement, Request, Answer)
@@ -194,11 +195,12 @@ def _accept_request(state: State, data: Bytes, now: float) -> int:
     unclosed_frame_count, offset = framing.read_integer(body, offset, FRAME_LIMIT)
     task_count, offset = framing.read_array_length(body, offset)
     for index in range(state.task_count, state.task_count + task_count):
-        offset = framing.expect_byte(body, offset, framing.FIXED_ARRAY + 4)
+        offset = framing.expect_byte(body, offset, framing.FIXED_ARRAY + 5)
         task_id, offset = framing.read_integer(body, offset, NUMBER_LIMIT)
         frame_offset, offset = framing.read_signed_integer(body, offset, FRAME_LIMIT)
         query, offset = framing.read_binary(body, offset)
         offset = framing.expect_byte(body, offset, 1)
+        offset = framing.expect_byte(body, offset, _FALSE)  # `Task.accepts_unproven`
         frame = saved_end_frame + frame_offset
         if not _keep_task(state, index, task_id, frame, query, frame_offset >= 0):
             return 0

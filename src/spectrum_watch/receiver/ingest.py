@@ -6,7 +6,6 @@ until its frame is closed: it has a map, live or recovered, or can have none.
 
 import hashlib
 import itertools
-import math
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -26,10 +25,9 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver.absences import Absences
-from spectrum_watch.receiver.arrivals import Arrivals
-from spectrum_watch.receiver.clock import ReceiverClock
-from spectrum_watch.receiver.clock_check import Arrival, ClockCheck
+from spectrum_watch.receiver.arrivals import Arrivals, Run, limit_runs
+from spectrum_watch.receiver.clock import OffsetLimit, ReceiverClock
+from spectrum_watch.receiver.clock_check import Arrival, ClockCheck, Label
 from spectrum_watch.receiver.commit import GroupCommit
 from spectrum_watch.receiver.data_files import Files, Write, format_owner
 from spectrum_watch.receiver.diagnostics import RadioDiagnostics
@@ -68,7 +66,6 @@ class Ingest:
         boot_id: str = "",
     ) -> None:
         """`boot_id` identifies the origin of the monotonic time `now`."""
-        self.clock = ReceiverClock(read_wall_clock)
         self._first_frame = self.saved_end_frame = configuration.first_frame
         self.closed_end_frame = 0
         self.newest_frame = -1
@@ -86,23 +83,22 @@ class Ingest:
         owner = format_owner(receiver_id, configuration.cluster_id)
         self._state_file = state = StateFile(files, owner, boot_id)
         self._store = MeasurementStore(band, files, owner, state.exists)
-        self._arrivals = Arrivals(
-            band.frame_period_ms / 1000, state.read_runs(), state.read_wall_runs(), state.disputed
-        )
+        self.clock = ReceiverClock(read_wall_clock, state.limit)
+        self._arrivals = Arrivals(band.frame_period_ms / 1000, state.read_runs())
+        self._replaced = FrameSet()
+        """Frames whose measurement on disk may still be an unproven or early one."""
         self._clock_check = ClockCheck(configuration, self.clock, self._arrivals)
         self._valid = valid = ValidMeasurements(band, self._store, self._arrivals)
         self.find_measurement, self.get_measurement = valid.find_measurement, valid.get_measurement
         self.join_measurements = valid.join_measurements
-        self.may_become_valid = valid.may_become_valid
-        self.absences, self.is_absence_stored = Absences(state.absences), state.has_absence
-        self._commit = GroupCommit(
-            configuration, self._store, self.absences, reply, self._refuse_frame, counters
-        )
+        self._commit = GroupCommit(configuration, self._store, reply, self._refuse_frame, counters)
         self._restart_frame = FRAME_LIMIT
         """No earlier process can have stored a valid measurement of this frame or a later one."""
         self._is_matrix_assumed = True
         """Until the radio sends anything, its matrix may be any of the stored ones."""
         self._sequence = RadioSequence(self._store)
+        self._committed_frame = -1
+        """The radio's last frame at the previous commit."""
         self._uninspected: dict[int, bytes] = {}
         self._skipped_end_frame = 0
         self._reported_skip_end_frame = 0
@@ -136,9 +132,13 @@ class Ingest:
         return self._disk_error is not None
 
     @property
-    def is_clock_checked(self) -> bool:
-        """Whether it is known which measurements came before their frames. Tasks wait for this."""
-        return self._arrivals.is_checked
+    def has_leading_run(self) -> bool:
+        """Whether the next probe may show measurements to be early. Tasks wait for that."""
+        return self._clock_check.has_leading_run
+
+    @property
+    def is_probe_awaited(self) -> bool:
+        return self._clock_check.is_probe_awaited
 
     @property
     def has_commit_backlog(self) -> bool:
@@ -191,10 +191,7 @@ class Ingest:
             self._closed.add_range(0, closed_end_frame)
         if saved_end_frame > self.saved_end_frame:
             self.saved_end_frame = saved_end_frame
-        if self._clock_check.retained:
-            self._store_confirmed_refusals(now, -math.inf)
-        if self._arrivals.runs or not self.clock.has_upper_bound:
-            self._process_deferred(now)
+        if self._clock_check.is_undecided or not self.clock.has_upper_bound:
             self._check_arrivals(now)
 
     def observe_open_frames(self, message: OpenFrames) -> None:
@@ -202,15 +199,15 @@ class Ingest:
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
             self._closed.add_range(start, end)
-        self.absences.observe_open_frames(message, self._restart_frame)
         self.saved_end_frame = max(self.saved_end_frame, message.end_frame)
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:
-        self._clock_check.observe_reply(reply, now)
-        if self._restart_frame == FRAME_LIMIT:
+        if self._clock_check.observe_reply(reply, now):
+            # Frame numbers from a clock that was ahead do not show what the radio has skipped.
+            self.newest_frame, self._skipped_end_frame = -1, 0
+            self.invalidation_count += 1
+        if self._restart_frame == FRAME_LIMIT and self.clock.has_upper_bound:
             self._restart_frame = self._clock_check.get_future_frame(now)
-        self._store_confirmed_refusals(now, reply.probe.sent_at)
-        self._process_deferred(now)
         self._check_arrivals(now)
 
     def start_link(self) -> None:
@@ -238,29 +235,14 @@ class Ingest:
         for arrival in self._clock_check.take_decided_arrivals(now):
             self._process_arrival(arrival, now)
 
-    def _store_confirmed_refusals(self, now: float, probe_sent_at: float) -> None:
-        for item in self._clock_check.take_confirmed_refusals(now, probe_sent_at):
-            frame, current = item.frame, self._store.current
-            is_open = frame not in self._closed and frame >= self._reported_skip_end_frame
-            is_new = not self._store.find_measurement(frame, valid_only=False)
-            if is_open and is_new and current and self._commit.get_free_count(current) > 0:
-                self._arrivals.remove_frames(frame, frame + 1)
-                self._store_measurements(frame, [item.values])
-                self._commit.suppress_answer(frame)
-
     def _process_arrival(self, arrival: Arrival, now: float) -> None:
-        measurement, arrived_at, backlog_frame, is_confirmed = arrival
-        frame, values = measurement.frame, measurement.values
+        frame, values = arrival.measurement.frame, arrival.measurement.values
         if self._admit_measurement(arrival, now):
-            if is_confirmed:
+            if arrival.label is Label.PROVEN:
                 self._arrivals.remove_frames(frame, frame + 1)
             else:
-                self._arrivals.add_frames(frame, frame + 1, arrived_at)
+                self._clock_check.add_unproven_frames(frame, frame + 1, arrival.arrived_at)
             self._store_measurements(frame, [values])
-        elif not is_confirmed and self.clock.has_upper_bound and backlog_frame < frame:
-            # The backlog of a clock that is ahead seems punctual, until it reaches the future.
-            self._arrivals.add_frames(backlog_frame, frame + 1, arrived_at)
-            self._check_arrivals(now)
         self._sequence.previous = frame, values
 
     def reload_unreadable_files(self) -> None:
@@ -275,10 +257,10 @@ class Ingest:
         if (
             current is None
             or self.newest_frame not in current.valid
-            or first_frame < max(self.saved_end_frame, self.absences.end_frame)
+            or first_frame < self.saved_end_frame
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
-            or not self.is_clock_checked
-            or self._commit.list_late_frames(current)
+            or self._clock_check.has_leading_run
+            or self._clock_check.is_awaiting_proof
         ):
             return None
         end_frame = first_frame + self._commit.get_free_count(current)
@@ -294,22 +276,34 @@ class Ingest:
         """Store the first frames of the last `get_window`. No other call came in between."""
         first_frame = self.newest_frame + 1
         end_frame = first_frame + len(measurements)
-        self._clock_check.observe_frames(first_frame, end_frame, radio_offset_s)
+        self._clock_check.observe_proven_frames(first_frame, end_frame, radio_offset_s)
         self._store_measurements(first_frame, measurements)
 
     def may_be_unindexed(self, frame: int) -> bool:
         """Return whether the frame may be in a log that cannot be read, or lacks its matrix."""
         return frame < self._restart_frame and self._store.has_unindexed_log
 
+    def is_proof_awaited(self, start: int, end: int) -> bool:
+        """Return whether the radio's next measurements may prove any of these frames."""
+        unproven = self._arrivals.unproven.intersect_range(start, end)
+        return self._clock_check.is_awaiting_proof and unproven.range_count > 0
+
+    def may_be_replaced(self, start: int, end: int) -> bool:
+        """Return whether a corrected radio has yet to reach an early one of these frames."""
+        early = self._arrivals.early.intersect_range(max(start, self.end_frame), end)
+        return early.range_count > 0 and not self.is_radio_ahead
+
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
         if self._closed.intersect_range(start, end).count_frames() == end - start:
             return Outcome.SKIPPED
-        stored_count, valid_count = self._valid.count_frames(max(start, self.closed_end_frame), end)
-        if valid_count == end - start:
+        counts = self._valid.count_frames(max(start, self.closed_end_frame), end)
+        if counts.proven == end - start:
             return Outcome.STORED
-        if stored_count:
-            is_invalid = stored_count == end - start and not valid_count
+        if counts.valid == end - start and not counts.proven:
+            return Outcome.UNPROVEN
+        if counts.stored:
+            is_invalid = counts.stored == end - start and not counts.valid
             return Outcome.INVALID if is_invalid else Outcome.MIXED
         if self.pursuit is None or self.may_be_unindexed(start):
             return Outcome.WAITING
@@ -329,6 +323,9 @@ class Ingest:
 
     def start_commit(self, now: float) -> list[Write]:
         """Return the writes of one group commit. If there are any, `finish_commit` must follow."""
+        # Once an idle radio's last frame is saved, a later process may accept another matrix.
+        frame, self._committed_frame = self._committed_frame, self._sequence.previous[0]
+        idle_frame = frame if frame == self._committed_frame else -1
         self.inspect_radio(now)
         if self._is_configuration_confirmed:
             self._arrivals.remove_frames(0, self.closed_end_frame)
@@ -338,13 +335,13 @@ class Ingest:
         if self._store.current:
             writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
         log_writes = self._commit.prepare_writes(self._closed, self._arrivals.early)
-        self.absences.remove_closed_frames(self._closed)
-        absences = self.absences.list_stored(self._closed)
-        if self._store.current or absences != self._state_file.absences:
-            # The arrival times must be on disk before their measurements.
-            wall_offset_s = self.clock.get_wall_offset(now)
+        if self._store.current:  # The labels must be on disk before their measurements.
+            replaced = [Run(*bounds) for bounds in self._replaced.list_ranges()]
             writes += self._state_file.prepare_writes(
-                self._arrivals, wall_offset_s, absences, self.saved_end_frame
+                limit_runs(replaced + self._arrivals.runs),
+                OffsetLimit(self.clock.get_max_offset(now), now),
+                self.saved_end_frame,
+                idle_frame,
             )
         return writes + log_writes
 
@@ -356,6 +353,8 @@ class Ingest:
         else:
             self._counters["disk_errors"] += 1
         self._commit.finish_writes(self.saved_end_frame, is_written=error is None)
+        if not self._store.has_unwritten_replacements:
+            self._replaced = FrameSet()
 
     def _confirm_configuration(self) -> None:
         """Close the frames before `first_frame`, which may have been mistyped until now."""
@@ -364,31 +363,34 @@ class Ingest:
             self._closed.add_range(0, self._first_frame)
 
     def _admit_measurement(self, arrival: Arrival, now: float) -> bool:
-        """Return whether the measurement is new and is to be stored. Otherwise answer it."""
-        measurement, _, _, is_confirmed = arrival
-        frame, values = measurement.frame, measurement.values
+        """Return whether the measurement is to be stored. Otherwise answer it."""
+        frame, values, label = arrival.measurement.frame, arrival.measurement.values, arrival.label
         if (current := self._store.current) is None:
             raise ProtocolError("a measurement arrived before the matrix")
+        found = self._store.find_measurement(frame, valid_only=False)
+        replaceable = self._arrivals.unproven if label is Label.PROVEN else self._arrivals.early
         if frame in self._closed:
             reason = RefusalReason.FRAME_CLOSED
-        elif found := self._store.find_measurement(frame, valid_only=False):
-            if found[1] == values:
-                self._commit.accept_resend(found[0], frame)
-                return False
+        elif found and found[1] == values:
+            self._commit.accept_resend(found[0], frame)
+            return False
+        elif found and frame not in replaceable:
             reason = RefusalReason.CONFLICT
-        elif frame < self._reported_skip_end_frame:
+        elif not found and frame < self._reported_skip_end_frame:
             reason = RefusalReason.FRAME_CLOSED
-        elif not is_confirmed and self._clock_check.is_future_frame(frame, self.newest_frame, now):
+        elif label is Label.EARLY:
             reason = RefusalReason.FUTURE_FRAME
-            self._clock_check.note_future_refusal(arrival, now)
             self._diagnostics.record_event(RadioCondition.CLOCK_AHEAD, now)
         elif self._commit.get_free_count(current) <= 0:
             reason = RefusalReason.LOG_FULL
         else:
             for generation in self._store.generations:
                 generation.valid.pop(frame, None)  # It is still cached if its slot was damaged.
+            if found:
+                self._replaced.add_range(frame, frame + 1)
+                self._commit.accept_replacement(frame, values, is_valid=False)
             return True
-        if is_confirmed and reason is not RefusalReason.CONFLICT:
+        if label is Label.PROVEN and reason is not RefusalReason.CONFLICT:
             self._skipped_end_frame = max(self._skipped_end_frame, frame)
         self._refuse_frame(frame, reason)
         return False
@@ -417,26 +419,20 @@ class Ingest:
         self._skipped_end_frame = min(self._skipped_end_frame, future_frame)
 
     def _check_arrivals(self, now: float) -> None:
+        """Act on a new reading of the cluster's time."""
+        self._process_deferred(now)
         self._limit_skipped_frames(now)
-        if self._clock_check.check_stored_frames(now):
-            # Frame numbers from a clock that was ahead do not show what the radio has skipped.
-            self.newest_frame, self._skipped_end_frame = -1, 0
-            self.invalidation_count += 1
+        self._clock_check.update_state(now)
 
     def _update_clock(self, now: float) -> None:
-        if self._clock_check.update_estimates(now):
-            self._check_arrivals(now)
-        if self._clock_check.expire_recheck(self._sequence.previous[0], now):
-            self._process_deferred(now)
+        self._clock_check.update_estimates(now)
+        self._process_deferred(now)
         if not self.clock.has_upper_bound:
             return
-        future_frame = self._clock_check.get_future_frame(now)
-        self.absences.remove_frames(future_frame, FRAME_LIMIT)
-        span = self._store.find_span(future_frame, FRAME_LIMIT)
-        if span and span.start not in self._arrivals.early:
-            # The cluster's clock was ahead when it confirmed them, and has been corrected.
-            self._arrivals.add_frames(span.start, span.stop, now)
-            self._check_arrivals(now)
+        span = self._store.find_span(self._clock_check.get_future_frame(now), FRAME_LIMIT)
+        if span and span.start not in self._arrivals.unproven:
+            # The cluster's clock was ahead when it proved them, and has been corrected.
+            self._clock_check.add_unproven_frames(span.start, span.stop, now)
 
     def _accept_matrix(self, values: bytes) -> None:
         current, digest = self._store.current, hashlib.sha256(values).digest()
@@ -447,14 +443,13 @@ class Ingest:
             raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
         is_unchanged = self._is_matrix_assumed and self._store.has_matrix(digest)
         saved_end_frame = max(self.saved_end_frame, self._state_file.saved_end_frame)
-        if not is_unchanged and self._valid.count_frames(saved_end_frame, FRAME_LIMIT)[1]:
+        if not is_unchanged and self._valid.count_frames(saved_end_frame, FRAME_LIMIT).valid:
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
             self._store.select_matrix(values)
         except InputError as error:
             raise ProtocolError(str(error)) from None
         self._uninspected = {}
-        self._clock_check.retained.clear()
         if self._is_matrix_assumed:  # A log cannot be read while its matrix's file is damaged.
             self._sequence = RadioSequence(self._store)
         self._is_matrix_assumed = False

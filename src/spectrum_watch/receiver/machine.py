@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
@@ -50,11 +49,6 @@ MAX_REQUEST_AGE_S = 0.2
 CLOCK_REPORT_PERIOD_S = 10.0
 STALLED_WRITE_S = 5.0
 """A write that delays the next commit by this long is reported."""
-
-EXPECTED_COMMIT_COUNT = 2
-"""How many commit periods ahead the state file lists a silent radio's frames as absent."""
-EXPECTED_RECOVERY_SPEED = 3
-"""It lists this many times as many after a frame in recovery, which is faster than real time."""
 
 READ_AHEAD_COUNT = 128
 """Old frames are asked for in order. A receiver reads once to twice this many, by its phase."""
@@ -125,9 +119,6 @@ class Receiver(StateMachine):
         self._read_wall_clock = read_wall_clock
         self._clock_report_time = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
-        self._expected_frame_count = math.ceil(
-            EXPECTED_COMMIT_COUNT * configuration.timing.group_commit_ms / period_ms
-        )
         self.phase = receiver_id * _GOLDEN_RATIO % 1
         """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
@@ -135,7 +126,7 @@ class Receiver(StateMachine):
         self.is_committing = self._is_write_stalled = False
         self._maintained_at = 0.0
         self._tasks: list[_OpenTask] = []
-        """New tasks, and those of frames that had not ended."""
+        """New tasks, and those of frames that had not ended or whose labels await a proof."""
         self._held: list[_OpenTask] = []
         """Tasks that have had a provisional outcome."""
         self._answers: dict[NodeId, tuple[dict[int, bytes], dict[int, Outcome]]] = {}
@@ -143,8 +134,7 @@ class Receiver(StateMachine):
         self._has_radio_data = False
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._radio_active_at: float | None = None
-        self._are_absences_reported = False
-        """Whether the held tasks were reconsidered since the radio's absence or the last commit."""
+        self._was_radio_silent = False
         self._newest_frame = -1
         self._sending_until = -math.inf
         self._is_radio_connected = self._is_radio_sending = False
@@ -272,7 +262,7 @@ class Receiver(StateMachine):
         self._tasks = [(aggregator, frame, task) for frame, task in express.list_tasks()]
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
-        self.is_committing = self._is_write_stalled = self._are_absences_reported = False
+        self.is_committing = self._is_write_stalled = False
         self.ingest.finish_commit(writes, error)
 
     def has_latest_frame(self) -> bool:
@@ -296,7 +286,7 @@ class Receiver(StateMachine):
                 self._answer_tasks(
                     [item for item in held if item[1] < end_frame], now, were_held=True
                 )
-        self._report_absences(now)
+        self._report_silence(now)
         self._answer_tasks(tasks, now, were_held=False)
         for aggregator, (payloads, outcomes) in self._answers.items():
             for answer in _create_answers(self._sequences[aggregator], payloads, outcomes):
@@ -321,9 +311,6 @@ class Receiver(StateMachine):
             elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
             self.commit_time = now + period - elapsed_s
             self._run_maintenance(now)
-            self.ingest.absences.expected = self._predict_absences(now)
-            if self._is_radio_sending:
-                self.ingest.absences.expected_recovery = FrameSet()
             self.writes = self.ingest.start_commit(now - self.slew_s)
             self.is_committing = bool(self.writes)
             if self.ingest.has_commit_backlog:
@@ -343,28 +330,18 @@ class Receiver(StateMachine):
             self._aggregators = dict.fromkeys(self._aggregators)
         self._report_health(now)
 
-    def _predict_absences(self, now: float) -> range:
-        """A radio stops sending a commit period or more before it is reported absent."""
-        request_age_s = self.ingest.clock.get_request_age(now - self.slew_s)
-        if self._is_radio_sending or not self._requester or request_age_s > self._link_timeout_s:
-            return range(0)
-        first_frame = max(self.ingest.saved_end_frame, self.ingest.newest_frame + 1)
-        return range(first_frame, self._clock_frame + self._expected_frame_count + 1)
-
-    def _is_radio_absent(self, now: float) -> bool:
+    def _is_radio_silent(self, now: float) -> bool:
         """A radio's first message is its matrix, so one without a matrix is not resending."""
         active_at = now if self._radio_active_at is None else self._radio_active_at
         timeout_s = max(self._link_timeout_s, self._sending_timeout_s)
         return self.ingest.pursuit is None or now >= active_at + timeout_s
 
-    def _report_absences(self, now: float) -> None:
-        """Answer the held tasks again whose frames are awaited although the radio is absent."""
-        is_absent, absences = self._is_radio_absent(now), self.ingest.absences
-        was_reported, self._are_absences_reported = self._are_absences_reported, is_absent
-        if is_absent and not was_reported:
-            unreported = [item for item in self._held if item[1] not in absences]
-            self._held = [item for item in self._held if item[1] in absences]
-            self._answer_tasks(unreported, now, were_held=True)
+    def _report_silence(self, now: float) -> None:
+        """Answer the held tasks again when the radio times out, so that no frame awaits it."""
+        was_silent, self._was_radio_silent = self._was_radio_silent, self._is_radio_silent(now)
+        if self._was_radio_silent and not was_silent:
+            held, self._held = self._held, []
+            self._answer_tasks(held, now, were_held=True)
 
     def _add_level_sample(self, frame: int) -> None:
         if values := self.ingest.get_measurement(frame):
@@ -390,16 +367,15 @@ class Receiver(StateMachine):
     def _answer_tasks(self, tasks: list[_OpenTask], now: float, *, were_held: bool) -> None:
         """Answer in the order asked, so that votes never follow the same frame's later terms."""
         ingest = self.ingest
-        if not ingest.is_clock_checked:
+        if ingest.has_leading_run:
             self._tasks = (self._tasks + tasks)[-MAX_HELD_COUNT:]
             return
         for item in tasks:
             aggregator, frame, task = item
             if frame < ingest.saved_end_frame and task.frame_offset >= 0:
                 continue
-            if not were_held:  # The answer to this task replaces those to earlier ones.
-                ingest.absences.remove_frames(frame, frame + task.frame_count)
-            if task.query and ingest.pursuit and (found := ingest.find_measurement(frame)):
+            found = task.query and ingest.find_measurement(frame, task.accepts_unproven)
+            if found and ingest.pursuit:
                 generation, measurement = found
                 if not task.is_live or frame <= ingest.newest_frame - CACHED_FRAME_COUNT:
                     self._old_frame = frame
@@ -411,46 +387,28 @@ class Receiver(StateMachine):
                 else:
                     self._answers.setdefault(aggregator, ({}, {}))[0][task.id] = payload
                 continue
-            if 0 <= frame - self._clock_frame <= self._imminent_frame_count and task.query:
+            end_frame = frame + task.frame_count
+            is_unended = 0 <= frame - self._clock_frame <= self._imminent_frame_count
+            if (is_unended and task.query) or ingest.is_proof_awaited(frame, end_frame):
                 self._tasks.append(item)
                 continue
-            outcome = ingest.classify_span(frame, frame + task.frame_count)
-            if outcome is Outcome.WAITING:
-                outcome = self._classify_wait(frame, now)
-            elif outcome is Outcome.INVALID and ingest.may_become_valid(
-                frame, frame + task.frame_count
+            outcome = ingest.classify_span(frame, end_frame)
+            if outcome is Outcome.WAITING or (
+                outcome is Outcome.INVALID
+                and ingest.may_be_replaced(frame, end_frame)
+                and not self._is_radio_silent(now)
             ):
-                outcome = Outcome.DELAYED
-            if outcome is Outcome.WAITING and task.query:
-                if not task.is_live:
-                    end_frame = frame + EXPECTED_RECOVERY_SPEED * self._expected_frame_count
-                    ingest.absences.expected_recovery.add_range(frame, end_frame)
-                if ingest.is_absence_stored(frame, is_live=task.is_live):
-                    ingest.absences.add_frame(frame, ingest.saved_end_frame, is_live=task.is_live)
-                elif self._request_commit(frame, task, now) and not task.is_live:
-                    self._tasks.append(item)  # It can be answered only once.
-                    continue
-                else:
-                    outcome = Outcome.DELAYED
+                outcome = self._classify_wait(frame, now)
             if outcome in PROVISIONAL_OUTCOMES and task.is_live:
                 self._held.append(item)
                 if were_held and outcome is not Outcome.WAITING:
                     continue
             self._answers.setdefault(aggregator, ({}, {}))[1][task.id] = outcome
 
-    def _request_commit(self, frame: int, task: Task, now: float) -> bool:
-        """Make a commit due and return True, if it can be expected to store `frame` as absent."""
-        if self.ingest.has_disk_error or self._is_write_stalled:
-            return False
-        if self._is_radio_sending or (task.is_live and frame not in self._predict_absences(now)):
-            return False
-        self.commit_time = min(self.commit_time, now)
-        return True
-
     def _classify_wait(self, frame: int, now: float) -> Outcome:
         if self.ingest.may_be_unindexed(frame):
             return Outcome.DELAYED
-        if self._is_radio_absent(now):
+        if self._is_radio_silent(now):
             return Outcome.WAITING
         is_near = frame - self._newest_frame <= self._imminent_frame_count
         return Outcome.IMMINENT if is_near else Outcome.DELAYED
@@ -468,8 +426,6 @@ class Receiver(StateMachine):
             ingest.radio_condition,
             previous_fingerprints=ingest.list_previous_fingerprints(),
             is_radio_connected=self._is_radio_connected,
-            # The radio's measurements of these frames get no answers until they are announced.
-            requested_frames=(0, 0) if self._is_radio_absent(now) else ingest.absences.bounds,
             is_radio_invalid=ingest.is_radio_invalid,
             idle_radio_end_frame=0 if self._is_radio_sending else ingest.end_frame,
         )

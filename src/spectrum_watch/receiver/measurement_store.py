@@ -10,7 +10,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import FingerprintRanges
-from spectrum_watch.protocol.records import FRAME_LIMIT, FrameRanges
+from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import data_files
 from spectrum_watch.receiver.data_files import GENERATION_FILES, Files, GenerationFiles, Write
 from spectrum_watch.receiver.measurement_log import MeasurementLog
@@ -232,14 +232,6 @@ class MeasurementStore:
         self.current.revisions[frame] = min(revision + 1, MAX_REVISION)
         if is_valid:
             self.current.valid[frame] = values
-
-    def list_replaced_ranges(self) -> FrameRanges:
-        """Return the frames whose revision is above 0. This visits every extent."""
-        frames = FrameSet()
-        for generation in self.generations:
-            for start, end in generation.iterate_replaced_ranges():
-                frames.add_range(start, end)
-        return frames.list_ranges()
 
     def has_superseded_slot(self, frame: int) -> bool:
         return any(frame in generation.log.superseded for generation in self.generations)

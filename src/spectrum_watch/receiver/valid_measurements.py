@@ -1,10 +1,19 @@
-"""Reads the stored measurements that maps may use, which excludes the early ones. No I/O."""
+"""Reads the stored measurements that maps may use, by their time labels. No I/O."""
 
 import itertools
+from typing import NamedTuple
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.receiver.arrivals import Arrivals
 from spectrum_watch.receiver.measurement_store import Generation, MeasurementStore
+
+
+class FrameCounts(NamedTuple):
+    """Each is a subset of the previous one."""
+
+    stored: int
+    valid: int
+    proven: int
 
 
 class ValidMeasurements:
@@ -13,32 +22,35 @@ class ValidMeasurements:
         self._store, self._arrivals = store, arrivals
 
     def join_measurements(self, start: int, end: int) -> bytes:
-        """Return the frames from `start` up to `end`, with zeros if not valid or not in memory."""
+        """Return the frames from `start` up to `end`. Any but a usable, cached one is zeros."""
         assert self._store.current is not None
-        valid, early = self._store.current.valid, self._arrivals.early
-        if early.range_count:
-            valid = {frame: values for frame, values in valid.items() if frame not in early}
+        valid, unproven = self._store.current.valid, self._arrivals.unproven
+        if unproven.intersect_range(start, end).range_count:
+            valid = {frame: values for frame, values in valid.items() if frame not in unproven}
         missing = itertools.repeat(bytes(self._measurement_bytes))
         return b"".join(map(valid.get, range(start, end), missing))
 
-    def find_measurement(self, frame: int) -> tuple[Generation, bytes] | None:
-        """Return the frame's matrix and measurement, if that is stored and valid."""
-        if frame in self._arrivals.early:
+    def find_measurement(
+        self, frame: int, accepts_unproven: bool = False
+    ) -> tuple[Generation, bytes] | None:
+        """Return the frame's matrix and measurement, if that is stored, valid and not early."""
+        if frame in (self._arrivals.early if accepts_unproven else self._arrivals.unproven):
             return None
         return self._store.find_measurement(frame, valid_only=True)
 
     def get_measurement(self, frame: int) -> bytes | None:
-        """Return the frame's measurement if it is stored, valid and of the current matrix."""
+        """Return the frame's measurement if it is proven, valid and of the current matrix."""
         found = self.find_measurement(frame)
         return found[1] if found and found[0] is self._store.current else None
 
-    def may_become_valid(self, start: int, end: int) -> bool:
-        """Return whether the radio's clock has yet to show if any of these frames was early."""
-        return bool(self._arrivals.disputed.intersect_range(start, end).range_count)
-
-    def count_frames(self, start: int, end: int) -> tuple[int, int]:
-        """Return how many frames from `start` up to `end` are stored, and how many are valid."""
+    def count_frames(self, start: int, end: int) -> FrameCounts:
+        """Count the frames from `start` up to `end`."""
         stored_count, valid_count = self._store.count_frames(start, end)
-        for frames in self._arrivals.early.intersect_range(start, end).list_ranges():
-            valid_count -= self._store.count_frames(*frames)[1]
-        return stored_count, valid_count
+        early_count, unproven_count = (
+            sum(self._store.count_frames(*bounds)[1] for bounds in frames.list_ranges())
+            for frames in (
+                self._arrivals.early.intersect_range(start, end),
+                self._arrivals.unproven.intersect_range(start, end),
+            )
+        )
+        return FrameCounts(stored_count, valid_count - early_count, valid_count - unproven_count)

@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.fusion import Answer, Outcome, Request
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.records import Exclusion, Status
 from tests.simulator.world import ViolationError
 
 
@@ -14,6 +16,11 @@ class MeasurementChecker:
         self._acknowledged = defaultdict(set)
         self._task_frames, self._newest_measurements = {}, {}
         self._repeated = defaultdict(set)
+        self._skipped, self._silent = defaultdict(set), defaultdict(set)
+        """The frames whose maps list a receiver as `no_measurement`, and may as `radio_silent`."""
+        self._unprovable, self._timed_boots = defaultdict(set), {}
+        """The frames that arrived before the first request of a boot."""
+        self._processes = cluster.world.processes
         self._mapped_frames = set()
         self._roster = (1 << cluster.workload.receiver_count) - 1
         world = cluster.world
@@ -25,9 +32,19 @@ class MeasurementChecker:
 
     def _observe_acknowledgement(self, receiver, radio, acknowledgement):
         self._acknowledged[receiver].update(acknowledgement.frames)
+        self._check_skipped_frames(receiver, acknowledgement.frames)
+
+    def _check_skipped_frames(self, receiver, frames):
+        for frame in frames:
+            if frame in self._skipped[receiver] and frame in self._acknowledged[receiver]:
+                raise ViolationError(
+                    f"promise 4: {receiver} acknowledged frame {frame} and is `no_measurement`"
+                )
 
     def _observe_measurement(self, radio, receiver, measurement):
         """A radio that skips one whole period of the workload repeats its previous buffer."""
+        if self._timed_boots.get(receiver) != self._processes[receiver].boot_count:
+            self._unprovable[receiver].add(measurement.frame)
         newest = self._newest_measurements.setdefault(receiver, measurement)
         if measurement.frame > newest.frame:
             self._newest_measurements[receiver] = measurement
@@ -35,6 +52,7 @@ class MeasurementChecker:
                 self._repeated[receiver].add(measurement.frame)
 
     def _observe_request(self, aggregator, receiver, request):
+        self._timed_boots[receiver] = self._processes[receiver].boot_count
         for task in request.tasks:
             frame = request.progress.saved_end_frame + task.frame_offset
             self._task_frames[receiver, aggregator, task.id] = range(
@@ -48,6 +66,10 @@ class MeasurementChecker:
             frames = self._task_frames[receiver, aggregator, task_id]
             if outcome is Outcome.INVALID and self._repeated[receiver].issuperset(frames):
                 continue
+            if outcome is Outcome.UNPROVEN and self._unprovable[receiver].issuperset(frames):
+                continue
+            if outcome is Outcome.WAITING:
+                self._silent[receiver].update(frames)
             for frame in filter(self._is_open, self._acknowledged[receiver].intersection(frames)):
                 raise ViolationError(
                     f"promise 4: {receiver} acknowledged frame {frame} and answers {outcome.name}"
@@ -67,3 +89,14 @@ class MeasurementChecker:
         for item in (record, *record.recovered):
             if item.status is not Status.INSUFFICIENT:
                 self._mapped_frames.add(item.frame)
+            frames = range(item.frame, item.end_frame)
+            for receiver in _list_excluded(item, Exclusion.NO_MEASUREMENT):
+                self._skipped[receiver].update(frames)
+                self._check_skipped_frames(receiver, frames)
+            for receiver in _list_excluded(item, Exclusion.RADIO_SILENT):
+                if not self._silent[receiver].issuperset(frames):
+                    raise ViolationError(f"promise 4: the radio of {receiver} was not silent")
+
+
+def _list_excluded(record, reason):
+    return [NodeId(Role.RECEIVER, number) for number in iterate_bits(record.get_excluded(reason))]
