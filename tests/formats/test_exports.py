@@ -69,6 +69,7 @@ def test_csv_has_one_row_per_frame_of_the_range():
         "log_frame": str(FIRST + 9),
         "single_receiver_channels": "",
         "detection_limit_db": "",
+        "unproven_contributors": "",
     }
     assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
 

@@ -1,5 +1,7 @@
 # An answer to a late measurement waits while maps are stalled
 
+**Fixed in 0.7.0**, which [replaced the mechanism](../../decisions/receiver/radio-silent.md) and the tests below.
+
 **Found by** the developers (models), as the cost of `acknowledged-after-map.md`. **Open.** If a radio was reported absent for a
 frame and then sends it, the answer takes over two commit periods while maps are stalled or the cluster is unreachable.
 

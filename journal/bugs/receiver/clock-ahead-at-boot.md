@@ -1,5 +1,7 @@
 # A machine that booted with its clock ahead put false channels into maps
 
+**Fixed in 0.7.0**, which [replaced the mechanism](../../decisions/receiver/time-labels.md) and the tests below.
+
 **Found by.** An independent tester (a model). With six radios and their receivers 4 s ahead, 114 of
 400 live maps listed a false channel.
 

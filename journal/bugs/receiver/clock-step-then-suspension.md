@@ -1,5 +1,7 @@
 # A suspension confirmed the frames of a radio whose clock had stepped
 
+**Fixed in 0.7.0**, which [replaced the mechanism](../../decisions/receiver/time-labels.md) and the tests below.
+
 **Found by** two testers (models): one by reading, one on real processes. During an outage, 4 of 32 radios stepped 1 s ahead, and
 their receivers were then suspended for 2 s. The mislabelled frames entered all 170 recovered maps, and 5 listed a false channel.
 

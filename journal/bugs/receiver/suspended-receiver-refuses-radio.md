@@ -1,5 +1,7 @@
 # A suspended receiver refused its radio's backlog
 
+**Fixed in 0.7.0**, which [replaced the mechanism](../../decisions/receiver/time-labels.md) and the tests below.
+
 **Found by.** An independent tester (a model). After an 8 s pause that stopped the clocks of 14 of 32
 receivers, they refused about 2,600 measurements as `future_frame`, and 192 frames got no map.
 

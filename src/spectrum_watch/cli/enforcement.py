@@ -76,6 +76,7 @@ def _format_alert(alert: Alert) -> str:
     centre = tables.format_megahertz((alert.low_hz + alert.high_hz) / 2)
     width = f"{(alert.high_hz - alert.low_hz) / 1e3:.1f} kHz wide"
     suffix = "  recovered" if alert.recovered else ""
+    suffix += "  from unproven time labels" if alert.unproven_time else ""
     suffix += "  outside its licence area" if alert.outside_licence_area else ""
     suffix += "  rests on one receiver" if alert.single_receiver else ""
     suffix += f"  position {format_origin(alert.origin)}" if alert.origin else ""

@@ -13,7 +13,7 @@ from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 HEADER = (
     b"frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
     b"contributor_count,roster_size,contributors,excluded,hash,log_frame,"
-    b"single_receiver_channels,detection_limit_db\r\n"
+    b"single_receiver_channels,detection_limit_db,unproven_contributors\r\n"
 )
 
 
@@ -38,7 +38,8 @@ def _format_rows(band: Band, rows: Iterable[Row]) -> Iterator[bytes]:
             f"{' '.join(map(_format_score, record.score_tenths))},"
             f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()},"
             f"{log_frame or ''},{' '.join(map(str, list_single_receiver_channels(record)))},"
-            f"{'' if record.detection_limit_db is None else record.detection_limit_db}"
+            f"{'' if record.detection_limit_db is None else record.detection_limit_db},"
+            f"{_format_ranges(record.unproven_contributors)}"
         )
         for frame in range(record.frame, record.end_frame):
             yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()
