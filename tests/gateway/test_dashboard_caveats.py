@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from spectrum_watch.protocol.records import Status
+from tests.gateway.dashboard_steps import load_licence
 from tests.gateway.mock_cluster import BAND, MockCluster, create_record
 
 FIRST_FRAME = BAND.get_frame(time.time() - 600)
@@ -52,3 +53,16 @@ def mock(tmp_path_factory):
 def test_answer_states_its_caveat(page, fragment, expected):
     page.goto(f"/#{fragment}")
     expect(page.locator("main")).to_contain_text(expected)
+
+
+def test_incident_whose_end_no_map_shows_may_end_later(page, mock):
+    load_licence(mock)
+    mock.log.append([40])
+    mock.log.append([40, 50])
+    mock.log.append([40])
+    mock.log.append(status=Status.SATURATED)
+    for _ in range(1200):  # Longer than the hold time.
+        mock.log.append(detection_limit_tenths_db=50)
+    page.goto("/#incidents")
+    expect(page.get_by_role("row", name="140.500")).to_contain_text("may end later")
+    expect(page.get_by_role("row", name="150.500")).not_to_contain_text("may end later")

@@ -80,10 +80,11 @@ def test_resting_pointer_does_not_hold_the_alert_feed(page, mock):
     expect(rows.first).to_contain_text("142.500")
 
 
-def test_alert_links_to_its_incident(page, mock):
-    record = mock.log.append([20])
+def test_later_alert_links_to_its_incident(page, mock):
+    first_record, _, record = (mock.log.append(channels) for channels in ([20], [], [20]))
     page.goto("/#alerts")
     page.get_by_role("row", name=f"{record.frame}-20").get_by_role("link", name="Open").click()
     expect(page.locator("section", has_text="Show in the waterfall")).to_contain_text("120.500")
+    expect(page).to_have_url(re.compile(f"id={first_record.frame}-20$"))
     page.go_back()
     expect(page.get_by_text("New alerts, latest")).to_be_visible()
