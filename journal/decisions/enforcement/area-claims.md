@@ -25,6 +25,17 @@ A new burst still alerts.
 **Wrong guess.** That the frame after the last claimed one decides whether the end is certain. Between two slots it is idle, although the call
 goes on. The frames of a slot gap decide.
 
+**Measured** in one run of a real cluster with 40 ms frames. The extents are in frames:
+
+| Violator | Transmitted | Incident | `end_uncertain` |
+|---|---|---|---|
+| Alone: three carriers, one of them three channels wide | 0–208, 10–342, 25–80 | The same | No |
+| Alone, in slots | 5–427 | The same | No |
+| 20 dB over its licensee's carrier | 100–400 | 161–311 | Yes |
+| Its licensee starts as it stops | 0–225 | 0–186 | Yes |
+
+Each had one alert, and a licensee alone had none.
+
 **Cost.** An ongoing incident is up to 7.5 s behind the maps. A masked violator's frames are in no incident, and it alerts again after 15 s.
 Recovered frames count only between two outside reports.
 
