@@ -5,12 +5,13 @@ for raw values cannot rule out an encoding, so they also show that the uplink is
 measurements and other matrices produce the same bytes, hence no decoder can recover either.
 
 This is data minimization, not secrecy. The uplink reveals the residual's power in dB, the squared
-cosine between the residual and each queried or proposed column, and a hash of the matrix's signs.
-So it shows what one receiver hears, and how strongly. An aggregator that also knew the matrix could
-estimate the measurement, up to its sign, from enough terms.
+cosine between the residual and each queried or proposed column, the matrix's scale and a hash of
+its signs. So it shows what one receiver hears, and how strongly. An aggregator that also knew the
+matrix could estimate the measurement, up to its sign, from enough terms.
 """
 
 import time
+from itertools import cycle
 
 import numpy as np
 import pytest
@@ -92,9 +93,18 @@ def test_negated_measurements_give_the_same_uplink(baseline, capture_uplink):
     assert capture_uplink(MATRIX, -MEASUREMENTS)[1:] == baseline[1:]
 
 
+def remove_scales(answers):
+    """Clear the 12 bits with the matrix's overall scale, which a detection limit in dBm needs."""
+    for answer, query in zip(map(bytearray, answers), cycle(QUERIES)):
+        end = query.layout.coarse_count + 2 * query.layout.level_count
+        answer[end - 2 : end] = answer[end - 2] & 15, 0
+        yield answer
+
+
 def test_matrix_with_rescaled_columns_gives_the_same_uplink(baseline, capture_uplink):
     scales = np.float32(2) ** np.random.default_rng(0).integers(1, 9, BAND.channel_count, np.int8)
-    assert capture_uplink(MATRIX * scales, MEASUREMENTS)[1:] == baseline[1:]
+    _, health, answers = capture_uplink(MATRIX * scales, MEASUREMENTS)
+    assert (health, *remove_scales(answers)) == (baseline[1], *remove_scales(baseline[2]))
 
 
 def test_rotated_matrix_and_measurements_give_the_same_score_terms(baseline, capture_uplink):

@@ -56,7 +56,7 @@ def show_activity(
     print(f"{answer.verdict.upper()}: {_VERDICT_REASONS[answer.verdict]}.")
     if answer.emissions and all(item.single_receiver for item in answer.emissions):
         print("Each emission below rests on one receiver, so it can be a spur of that radio.")
-    if answer.verdict != "active":
+    if answer.verdict == "idle":
         print(tables.describe_detection_limit(answer.observation.detection_limit_db))
     for caveat in tables.list_caveats(answer.observation):
         print(caveat)
