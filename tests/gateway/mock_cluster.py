@@ -56,8 +56,9 @@ BAND = Band(start_hz=100e6, width_hz=64e6, channel_count=64, projection_count=16
 READ_TOKEN, ADMIN_TOKEN = "read-token-0123456789abc", "admin-token-0123456789abc"
 GATEWAY_PROGRAM = """
 import sys, pathlib
+from spectrum_watch.cluster.nodes import load_role
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.gateway.server import run_gateway
+run_gateway = load_role(Role.GATEWAY)
 run_gateway(Cluster.load(pathlib.Path(sys.argv[1])), NodeId(Role.GATEWAY, int(sys.argv[2])))
 """
 

@@ -23,9 +23,10 @@ from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
 from spectrum_watch.gateway.history.database import compress, open_writer
 from spectrum_watch.gateway.history.incidents import find_incident, list_undelivered
 from spectrum_watch.migrations.issued_ids.migration import FILE_NAME, read_facts
-from spectrum_watch.protocol.records import decode_record, extend_hash
-from tests.gateway.mock_cluster import MemoryLog, create_configuration
+from spectrum_watch.protocol.records import Status, decode_record, extend_hash
+from tests.gateway.mock_cluster import MemoryLog, MockCluster, create_configuration, create_record
 from tests.gateway.test_history import build_index, create_reader
+from tests.gateway.test_http import ADMIN, create_client, get_when_available
 from tests.gateway.test_licence_areas import LOCAL, add_window
 from tests.gateway.test_origins import LICENSED_SITE, OTHER_SITE, locate_receivers
 from tests.gateway.test_recovery_order import list_alerts, list_incidents
@@ -177,6 +178,22 @@ def test_action_of_release_0_2_0_survives_other_sites(tmp_path, site):
     assert [item["state"] for item in list_incidents(reader)] == ["acknowledged"]
     assert find_incident(reader, incident_id, log.end_frame).state == "acknowledged"
     assert list_alerts(reader)[-1]["id"] == incident_id
+
+
+def test_gateway_serves_the_ids_of_release_0_2_0(tmp_path):
+    """That release numbered an alert by its recovered map."""
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        mock.log.append(attachments=[encode_old_attachment(1, licences=[])])
+        outage = mock.log.append(status=Status.INSUFFICIENT)
+        frame = mock.log.append(recovered=(create_record(outage.frame, [20]),)).frame
+        mock.start_gateways(0)
+        path = f"/v1/incidents/{frame}-100020"
+        assert get_when_available(client, path)["id"] == f"{frame}-100020"
+        response = client.post(f"{path}/actions", json={"action": "acknowledge"}, headers=ADMIN)
+        assert response.json()["state"] == "acknowledged"
+        assert [item["id"] for item in client.get("/v1/alerts").json()["alerts"]] == [
+            f"{frame}-100020"
+        ]
 
 
 @pytest.mark.parametrize("loses_file", [False, True])

@@ -122,6 +122,10 @@ def print_list(
         print(describe_empty(first_page))
     if limit and next(items, None):
         print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
+    if isinstance(first_page, api.IncidentPage) and first_page.regrouping:
+        print(
+            "Recovered maps or positions are still being grouped; this can change.", file=sys.stderr
+        )
     print_caveats(observation)
 
 
