@@ -12,6 +12,7 @@ from typing import Annotated, Any, Concatenate, Literal, TypeVar
 import msgspec
 import typer
 
+from spectrum_watch import api
 from spectrum_watch.api import (
     MAX_LIST_SIZE,
     AlertPage,
