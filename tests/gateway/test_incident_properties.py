@@ -15,6 +15,7 @@ from spectrum_watch.gateway.history.incidents import (
     blocks,
     find_incident,
     list_undelivered,
+    parts,
     read_incidents,
 )
 from tests.gateway.test_history import build_index
@@ -171,7 +172,8 @@ def remove_annotations(incidents):
 
 @pytest.mark.parametrize("period_ms", [10, 100])
 @pytest.mark.parametrize("seed", range(6))
-def test_incidents_are_a_function_of_the_final_maps(tmp_path_factory, seed, period_ms):
+def test_incidents_are_a_function_of_the_final_maps(tmp_path_factory, monkeypatch, seed, period_ms):
+    monkeypatch.setattr(parts, "PREFIX_PART_COUNT", 1 + seed % 2)
     twins = Twins(seed, period_ms, False, tmp_path_factory.mktemp)
     expected = build_index(twins.twin, twins.twin_directory)
     assert summarize_incidents(remove_annotations(twins.incidents)) == summarize_incidents(

@@ -12,7 +12,6 @@ from typing import Annotated, Any, Concatenate, Literal, TypeVar
 import msgspec
 import typer
 
-from spectrum_watch import api
 from spectrum_watch.api import (
     MAX_LIST_SIZE,
     AlertPage,
@@ -123,7 +122,7 @@ def print_list(
         print(describe_empty(first_page))
     if limit and next(items, None):
         print(f"Only the first {limit:,} are shown; --limit 0 shows all.", file=sys.stderr)
-    if isinstance(first_page, api.IncidentPage) and first_page.regrouping:
+    if isinstance(first_page, IncidentPage) and first_page.regrouping:
         print(
             "Recovered maps or positions are still being grouped; this can change.", file=sys.stderr
         )

@@ -80,6 +80,9 @@ CREATE TABLE incident_parts (
     PRIMARY KEY (block_frame, slot)
 ) WITHOUT ROWID;
 CREATE INDEX incident_parts_by_label ON incident_parts (label, block_frame);
+CREATE TABLE incident_prefix_sums (
+    label INTEGER, block_frame INTEGER, data BLOB, PRIMARY KEY (label, block_frame)
+) WITHOUT ROWID;
 CREATE TABLE incident_channels (
     channel INTEGER, frame INTEGER, block_frame INTEGER, slot INTEGER,
     PRIMARY KEY (channel, frame, block_frame, slot)

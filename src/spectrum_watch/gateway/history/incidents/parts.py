@@ -7,6 +7,9 @@ from collections.abc import Iterable
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.incidents.totals import Part, Totals, sum_totals
 
+PREFIX_PART_COUNT = 64
+"""`sum_parts` caches a sum after this many parts, so its cost grows with the age of a change."""
+
 Parts = dict[tuple[int, int], Part]
 """By block frame and slot."""
 
@@ -27,6 +30,9 @@ def read_labels(database: sqlite3.Connection, block_frame: int, count: int) -> l
 
 
 def replace_parts(database: sqlite3.Connection, old: Parts, new: Parts) -> None:
+    _delete_prefix_sums(
+        database, {(item.label, key[0]) for key, item in [*old.items(), *new.items()]}
+    )
     old_rows, new_rows = _list_assignments(old), _list_assignments(new)
     statement = (
         "DELETE FROM incident_channels WHERE (channel, frame, block_frame, slot) = (?,?,?,?)"
@@ -43,6 +49,7 @@ def replace_parts(database: sqlite3.Connection, old: Parts, new: Parts) -> None:
 
 def relabel_parts(database: sqlite3.Connection, from_frame: int, labels: dict[int, int]) -> None:
     """Map the labels of all blocks from `from_frame` on at once, since two can be swapped."""
+    _delete_prefix_sums(database, {(label, from_frame) for label in [*labels, *labels.values()]})
     query = "SELECT ?, block_frame, slot FROM incident_parts WHERE label = ? AND block_frame >= ?"
     rows = [
         row
@@ -51,6 +58,30 @@ def relabel_parts(database: sqlite3.Connection, from_frame: int, labels: dict[in
     ]
     statement = "UPDATE incident_parts SET label = ? WHERE block_frame = ? AND slot = ?"
     database.executemany(statement, rows)
+
+
+def sum_parts(database: sqlite3.Connection, label: int) -> Part | None:
+    """Return the sum of an incident's parts, or None if it has none."""
+    block_frame, data = database.execute(
+        "SELECT max(block_frame), data FROM incident_prefix_sums WHERE label = ?", (label,)
+    ).fetchone()
+    total = decode_blob(data, Part) if data else None
+    parts = read_parts(
+        database, "label = ? AND block_frame > ?", label, block_frame if data else -1
+    )
+    for count, key in enumerate(sorted(parts), 1):
+        total = total or Part(label, Totals(), parts[key].is_hopping)
+        total.totals.add_totals(parts[key].totals)
+        if count % PREFIX_PART_COUNT == 0:
+            row = label, key[0], encode_blob(total)
+            database.execute("INSERT INTO incident_prefix_sums VALUES (?, ?, ?)", row)
+    return total
+
+
+def _delete_prefix_sums(database: sqlite3.Connection, starts: set[tuple[int, int]]) -> None:
+    """`starts` has labels, each with a block in which its parts have changed."""
+    statement = "DELETE FROM incident_prefix_sums WHERE label = ? AND block_frame >= ?"
+    database.executemany(statement, starts)
 
 
 def sum_by_label(parts: Iterable[Part]) -> defaultdict[int, Totals]:

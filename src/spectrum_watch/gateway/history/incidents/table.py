@@ -11,13 +11,13 @@ from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.incidents import actions, ids
 from spectrum_watch.gateway.history.incidents.parts import (
     Parts,
-    read_parts,
     relabel_parts,
     replace_parts,
     sum_by_label,
+    sum_parts,
 )
 from spectrum_watch.gateway.history.incidents.settings import Settings
-from spectrum_watch.gateway.history.incidents.totals import Part, Totals, split_label, sum_totals
+from spectrum_watch.gateway.history.incidents.totals import Part, Totals, split_label
 
 
 class Revision(NamedTuple):
@@ -121,7 +121,9 @@ class IncidentTable:
     def _read_sums(self, labels: Iterable[int]) -> dict[int, Part | None]:
         rows = {label: read_incident(self._database, label) for label in labels}
         return {
-            label: Part(label, row.totals, row.is_hopping) if row else self._sum_parts(label)
+            label: Part(label, row.totals, row.is_hopping)
+            if row
+            else sum_parts(self._database, label)
             for label, row in rows.items()
         }
 
@@ -136,13 +138,10 @@ class IncidentTable:
             is_continued = label in kinds and label not in relabelled
             row = read_incident(self._database, label) if is_continued else None
             totals = row and row.totals.replace_term(old_sums[label], new_sums[label])
-            sums[label] = Part(label, totals, kinds[label]) if totals else self._sum_parts(label)
+            sums[label] = (
+                Part(label, totals, kinds[label]) if totals else sum_parts(self._database, label)
+            )
         return sums
-
-    def _sum_parts(self, label: int) -> Part | None:
-        parts = list(read_parts(self._database, "label = ?", label).values())
-        totals = sum_totals(part.totals for part in parts)
-        return Part(label, totals, parts[0].is_hopping) if parts else None
 
     def _write_rows(self, sums: dict[int, Part | None], *, must_revise: bool) -> None:
         database, previous_rows, end_frames = self._database, {}, []
