@@ -206,3 +206,30 @@ def test_superseded_measurement_does_not_return_if_its_replacement_is_damaged():
     model.allowed[5] = {None}
     model.restart()
     assert model.find_measurement(5) is None
+
+
+@pytest.mark.parametrize("replacement_count", [1, 2, 3])
+@pytest.mark.parametrize("has_new_matrix", [False, True])
+def test_start_finds_an_acknowledged_replacement_in_any_slot(replacement_count, has_new_matrix):
+    model = LogModel(0, capacity=10)
+    for index in range(1 + replacement_count):
+        model.store.select_matrix(MATRICES[index % 2 * has_new_matrix])
+        model.send_frames([5])
+        model.run_commit()
+    expected = model.stored[5]
+    model.restart()
+    assert model.find_measurement(5) == expected
+
+
+def test_refused_measurement_of_a_failed_write_never_hides_an_acknowledged_one():
+    model = LogModel(0, capacity=10)
+    model.send_frames([4, 5])
+    model.start_commit()
+    model.apply_writes(is_torn=False)
+    model.commit.finish_writes(FRAME_LIMIT, is_written=False)
+    assert model.stored == {}
+    model.send_frames([5])
+    model.run_commit()
+    expected = model.stored[5]
+    model.restart()
+    assert model.find_measurement(5) == expected
