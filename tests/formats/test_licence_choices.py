@@ -249,6 +249,43 @@ def test_value_for_no_expiry_needs_a_choice_in_another_date_column(name, text):
     assert list_problems(f"id,f MHz,{name}\nA,1,{text}\n") == [("placeholder", text)]
 
 
+def test_status_in_two_columns_needs_a_choice_for_each():
+    register = "id,f MHz,Erteilt,Widerrufen\nA,1,ja,ja\nB,2,ja,\n"
+    columns = {"Erteilt": "status", "Widerrufen": "status"}
+    statuses = {"Erteilt: ja": "active", "Widerrufen: ja": "revoked"}
+    expected = [("status", text) for text in statuses]
+    assert list_problems(register, columns, statuses={"ja": "active"}) == expected
+    assert [item.id for item in parse_licences(register, columns, statuses=statuses)] == ["B"]
+
+
+def test_saved_status_is_not_reused_in_another_column():
+    header, columns = b"id,f MHz,Erteilt,Widerrufen\n", {"Widerrufen": "status"}
+    choices = RegisterChoices({"Erteilt": "status"}, {"ja": "active"})
+    layouts = [parse_register(header + b"A,1,ja,\n", choices).layout]
+    register = header + b"A,1,active,ja\nB,2,active,\n"
+    assert list_problems(register, columns, layouts) == [("status", "Widerrufen: ja")]
+    choices = RegisterChoices(columns, {"Widerrufen: ja": "revoked"})
+    layouts = [parse_register(register, choices, "", layouts).layout]
+    licences = parse_register(header + b"A,1,ja,ja\nB,2,ja,\n", layouts=layouts).licences
+    assert [item.id for item in licences] == ["B"]
+
+
+def test_saved_placeholder_is_not_reused_in_another_column():
+    header = b"id,f MHz,valid from,valid until\n"
+    choices = RegisterChoices(placeholders={"offen": "empty"})
+    layouts = [parse_register(header + b"A,1,2020-01-01,offen\n", choices).layout]
+    register = header + b"A,1,2020-01-01,offen\nB,2,offen,offen\n"
+    assert list_problems(register, layouts=layouts) == [("placeholder", "valid from: offen")]
+
+
+def test_empty_cell_beside_a_chosen_active_status_needs_a_choice():
+    register, columns = "id,f MHz,Gültig\nA,1,x\nB,2,\n", {"Gültig": "status"}
+    statuses = {"x": "active"}
+    assert list_problems(register, columns, statuses=statuses) == [("status", "(empty)")]
+    statuses["(empty)"] = "expired"
+    assert [item.id for item in parse_licences(register, columns, statuses=statuses)] == ["A"]
+
+
 def test_choices_keep_their_authors_and_apply_only_to_the_same_header():
     data = b"id,f MHz,Ort,Zustand\nA,1,Bonn,aktiv\n"
     choices = RegisterChoices({"Ort": "ignore", "Zustand": "status"}, {"aktiv": "active"})
@@ -257,7 +294,7 @@ def test_choices_keep_their_authors_and_apply_only_to_the_same_header():
     assert second.layout.choices == [
         SavedChoice("column", "Ort", "holder", "second"),
         SavedChoice("column", "Zustand", "status", "first"),
-        SavedChoice("status", "aktiv", "active", "first"),
+        SavedChoice("status", "aktiv", "active", "first", ("zustand",)),
     ]
     assert [term.text for term in second.terms if term.is_reused] == ["Zustand", "aktiv"]
     assert parse_register(data, layouts=[second.layout, first]).licences[0].holder == "Bonn"

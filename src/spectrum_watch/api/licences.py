@@ -34,17 +34,19 @@ class RegisterChoices(Struct, forbid_unknown_fields=True):
     columns: dict[str, str] = {}
     """A recognized column name such as `valid until` or `low (MHz)`, or `ignore`."""
     statuses: dict[str, str] = {}
-    """A recognized status such as `active` or `cancelled`."""
+    """A recognized status such as `active`. The text `COLUMN: TEXT` is a value in one column."""
     placeholders: dict[str, Literal["empty", "date"]] = {}
 
 
-class SavedChoice(Struct, frozen=True):
+class SavedChoice(Struct, frozen=True, omit_defaults=True):
     """`author` is the name of the admin token that stated `meaning`."""
 
     kind: TermKind
     text: str
     meaning: str
     author: str
+    columns: tuple[str, ...] = ()
+    """The lower-case names of the columns in which a status or placeholder has had `meaning`."""
 
 
 class RegisterLayout(Struct):

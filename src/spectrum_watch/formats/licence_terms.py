@@ -2,10 +2,16 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from spectrum_watch.api import RegisterChoices, RegisterTerm, SavedChoice, TermKind
 from spectrum_watch.errors import InputError
 
 MAX_TEXT_LENGTH = 256
+
+
+def qualify_value(column_name: str, text: str) -> str:
+    return f"{column_name}: {text}"
 
 
 class RegisterError(InputError):
@@ -62,6 +68,25 @@ class Glossary:
             elif recognized is None:
                 term.problem = problem
         return self._terms[key]
+
+    def bind_value(self, kind: TermKind, text: str, column_name: str, is_ambiguous: bool) -> str:
+        """Return the term text of a value in a column, and record that column in its choice.
+
+        The text is qualified by `column_name` if a choice names that column, if the value's saved
+        choice was made for other columns, or if it has none and `is_ambiguous`.
+        """
+        key, column = (kind, text.lower()), column_name.lower()
+        qualified = qualify_value(column_name, text)
+        if (kind, qualified.lower()) in self.choices:
+            return qualified
+        choice = self.choices.get(key)
+        if choice and choice.columns and key not in self._stated_keys:
+            return text if column in choice.columns else qualified
+        if is_ambiguous:
+            return qualified
+        if choice and column not in choice.columns:
+            self.choices[key] = replace(choice, columns=(*choice.columns, column))
+        return text
 
     def list_terms(self) -> list[RegisterTerm]:
         return list(self._terms.values())

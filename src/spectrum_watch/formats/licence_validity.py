@@ -1,17 +1,20 @@
 """Reads when each row of a licence register is in force, from its statuses and dates."""
 
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Container, Iterator
 from datetime import UTC, datetime
 
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats import cells
 from spectrum_watch.formats.licence_columns import DATE_FIELDS, Column
 from spectrum_watch.formats.licence_rows import RegisterTable
-from spectrum_watch.formats.licence_terms import Glossary
+from spectrum_watch.formats.licence_terms import Glossary, qualify_value
 
 MAX_UNKNOWN_VALUE_COUNT = 50
 """A column with more unknown values than this is more likely to have another field."""
+EMPTY_STATUS = "(empty)"
+"""The text by which a choice refers to the empty cells of a status column."""
 USUAL_STATUSES = ["active", "cancelled", "expired", "suspended", "pending"]
 
 _IN_FORCE = re.compile(
@@ -37,26 +40,49 @@ def resolve_values(table: RegisterTable, glossary: Glossary) -> None:
                 f"{meaning!r}, chosen for status {text!r}, is not a status; choose one of "
                 + ", ".join(map(repr, USUAL_STATUSES))
             )
-    for column in table.columns.limits["status"]:
-        _resolve_statuses(table, column, glossary)
+    _resolve_statuses(table, glossary)
     for field in DATE_FIELDS:
         for column in table.columns.limits[field]:
             _resolve_placeholders(table, column, glossary)
 
 
-def _resolve_statuses(table: RegisterTable, column: Column, glossary: Glossary) -> None:
-    texts = table.texts[column] = list(map(str.lower, table.texts[column]))
-    first_lines = dict(zip(reversed(texts), reversed(table.lines), strict=True))
-    statuses = [text for text in dict.fromkeys(texts) if text]
-    _check_value_count(column, [text for text in statuses if not _is_status(text)])
-    meanings = {}
-    for text in statuses:
+def _resolve_statuses(table: RegisterTable, glossary: Glossary) -> None:
+    """An unknown value, such as "yes", can have opposite meanings in two columns."""
+    columns = table.columns.limits["status"]
+    first_lines = {}
+    for column in columns:
+        texts = table.texts[column] = [text.lower() or EMPTY_STATUS for text in table.texts[column]]
+        lines = dict(zip(reversed(texts), reversed(table.lines), strict=True))
+        first_lines[column] = {text: lines[text] for text in dict.fromkeys(texts)}
+    column_counts = Counter(text for lines in first_lines.values() for text in lines)
+
+    def resolve_status(column: Column, text: str) -> str:
         recognized = text if _is_status(text) else None
+        is_ambiguous = not recognized and column_counts[text] > 1
+        term_text = glossary.bind_value("status", text, column.name, is_ambiguous)
         problem = "does not show whether a licence is in force"
-        term = glossary.add_term("status", text, first_lines[text], recognized, problem)
+        line = first_lines[column][text]
+        term = glossary.add_term("status", term_text, line, recognized, problem)
         term.samples.append(column.name)
-        meanings[text] = term.meaning or ""
-    texts[:] = map(meanings.get, texts, texts)
+        return term.meaning or ""
+
+    chosen = glossary.get_meanings("status")
+    for column in columns:
+        statuses = [text for text in first_lines[column] if text != EMPTY_STATUS]
+        unknown = [text for text in statuses if not _is_status(text)]
+        _check_value_count(column, unknown)
+        meanings = {text: resolve_status(column, text) for text in statuses}
+        # Beside a mark such as "x" for a licence in force, an empty cell can be its negation.
+        if EMPTY_STATUS in first_lines[column] and (
+            any(_IN_FORCE.fullmatch(meanings[text]) for text in unknown)
+            or _has_choice(chosen, column, EMPTY_STATUS)
+        ):
+            meanings[EMPTY_STATUS] = resolve_status(column, EMPTY_STATUS)
+        table.texts[column] = [meanings.get(text, "") for text in table.texts[column]]
+
+
+def _has_choice(chosen: Container[str], column: Column, text: str) -> bool:
+    return text.lower() in chosen or qualify_value(column.name, text).lower() in chosen
 
 
 def _resolve_placeholders(table: RegisterTable, column: Column, glossary: Glossary) -> None:
@@ -65,14 +91,15 @@ def _resolve_placeholders(table: RegisterTable, column: Column, glossary: Glossa
     for cell in table.list_cells(column):
         if no_date and no_date.fullmatch(cell.text):
             meanings[cell.text] = ""
-        elif cell.text.lower() in chosen or cells.is_placeholder(
+        elif _has_choice(chosen, column, cell.text) or cells.is_placeholder(
             cell, is_expiry=column.field == "valid_until"
         ):
             placeholders.append(cell)
     _check_value_count(column, [cell.text for cell in placeholders])
     for cell in placeholders:
         problem = "may stand for an empty cell"
-        term = glossary.add_term("placeholder", cell.text, cell.line, None, problem)
+        text = glossary.bind_value("placeholder", cell.text, column.name, is_ambiguous=False)
+        term = glossary.add_term("placeholder", text, cell.line, None, problem)
         term.samples.append(column.name)
         meanings[cell.text] = "" if term.meaning == "empty" else cell.text
     table.texts[column] = list(map(meanings.get, table.texts[column], table.texts[column]))
