@@ -178,9 +178,21 @@ def test_command_is_attributed_and_changes_no_earlier_frame(mock, subscriber):
     assert subscriber.get_sites(before.frame) == before
     assert "-1.5" in run_command(mock, "sites", "list")
     assert "-1.5" not in run_command(mock, "sites", "list", "--at", f"frame:{before.frame}")
-    change = subscriber.get_object("/v1/changes", ChangeList).changes[-1]
+    change = subscriber.get_object("/v1/changes", ChangeList, {"all_kinds": True}).changes[-1]
     assert (change.author, change.site_change.reason) == ("note", "new mast")
     assert "new mast" in run_command(mock, "roster", "log")
+
+
+def test_change_list_has_only_roster_and_licence_changes_by_default(mock, subscriber):
+    """Its readers take an item without `roster_change` for a licence load."""
+    run_command(mock, "roster", "retire", 9)
+    run_command(mock, "roster", "discard", 9, "--max-frames", 10**9)
+    run_command(mock, "quiet-level", "learn")
+    subscriber.change_sites([SiteEntry(7, latitude=1, longitude=2)])
+    listed = subscriber.get_object("/v1/changes", ChangeList).changes
+    assert [item.roster_change and item.roster_change.action for item in listed] == ["retire"]
+    output = run_command(mock, "roster", "log")
+    assert all(text in output for text in ("discard 9", "learn quiet level", "set sites 7"))
 
 
 def test_status_reports_a_differing_file_until_it_is_loaded_or_synchronized(mock, subscriber):

@@ -125,7 +125,8 @@ def show_receiver(
 @inject_subscriber()
 def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     """List the latest changes of the roster, licences, sites and quiet level."""
-    report = subscriber.get_object("/v1/changes", ChangeList, timeout_s=QUERY_TIMEOUT_S)
+    query = {"all_kinds": True}
+    report = subscriber.get_object("/v1/changes", ChangeList, query, timeout_s=QUERY_TIMEOUT_S)
     if as_json:
         print_json(report)
     elif report.changes:

@@ -101,11 +101,20 @@ def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[A
     return added
 
 
-def read_changes(reader: LogReader, end_frame: int) -> bytes:
+def read_changes(reader: LogReader, end_frame: int, all_kinds: bool = False) -> bytes:
     with open_snapshot(reader, end_frame) as database:
         newest_first = _iterate_changes(database, reader.configuration.band)
+        if not all_kinds:
+            newest_first = filter(_is_listed_by_default, newest_first)
         changes = list(islice(newest_first, MAX_LISTED_CHANGE_COUNT))
     return encode_json(api.ChangeList(changes[::-1]))
+
+
+def _is_listed_by_default(change: api.SavedChange) -> bool:
+    """Return whether `change` loads licences, or changes the roster's members or their states."""
+    if change.roster_change:
+        return change.roster_change.action != "discard"
+    return change.licence_count is not None
 
 
 def _iterate_changes(database: sqlite3.Connection, band: Band) -> Iterator[api.SavedChange]:

@@ -67,6 +67,10 @@ class ActivityParameters(Parameters):
     tolerance_s: float = Field(0, ge=0, le=1e8, description="Also look this far to each side.")
 
 
+class ChangeParameters(Parameters):
+    all_kinds: bool = Field(False, description="Also discards, site and quiet level changes.")
+
+
 class OccupancyParameters(SpectrumParameters):
     period_minutes: int = Field(15, description=f"One of {PERIODS_MINUTES}.")
 
@@ -271,16 +275,14 @@ async def stream_recovered_maps(
     return await open_feed(gateway, request, gateway.recovered_maps, query, last_event_id)
 
 
-@router.get(
-    "/v1/changes",
-    responses=describe_responses(api.ChangeList),
-    dependencies=[Depends(refuse_parameters)],
-)
-async def get_changes(gateway: CurrentGateway) -> Response:
+@router.get("/v1/changes", responses=describe_responses(api.ChangeList))
+async def get_changes(
+    gateway: CurrentGateway, query: Annotated[ChangeParameters, Query()]
+) -> Response:
     """List the latest 1,000 roster and licence changes."""
     gateway.log.require_holder()
     end_frame = gateway.log.follower.saved_end_frame
-    return await run_query(gateway, end_frame, changes.read_changes, end_frame)
+    return await run_query(gateway, end_frame, changes.read_changes, end_frame, query.all_kinds)
 
 
 @router.get(
