@@ -73,5 +73,6 @@ def test_seed_replays_identically_in_another_process(mode):
     run_seed(mode, 5, Transcript(lines.append, includes_messages=True))
     command = [sys.executable, "-m", "tests.simulator", mode, "--replay", "5", "--messages"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-    assert [line for line in output.splitlines()[:-1] if " log: " not in line] == lines
+    printed = output.splitlines()[:-1]
+    assert [line for line in printed if not line.lstrip().startswith("log: ")] == lines
     assert any("FAULT" in line for line in lines)
