@@ -66,3 +66,17 @@ def test_incident_whose_end_no_map_shows_may_end_later(page, mock):
     page.goto("/#incidents")
     expect(page.get_by_role("row", name="140.500")).to_contain_text("may end later")
     expect(page.get_by_role("row", name="150.500")).not_to_contain_text("may end later")
+
+
+@pytest.mark.parametrize("width", [1280, 1400, 1600, 1920])
+def test_live_alerts_view_clips_no_caveat(page, mock, width):
+    load_licence(mock)
+    mock.log.append([60], supporter_counts=(1,))
+    page.set_viewport_size({"width": width, "height": 900})
+    page.goto("/#alerts")
+    panels = page.locator(".columns .panel")
+    expect(panels).to_contain_text(["rests on one receiver"] * 2)
+    assert panels.evaluate_all("(items) => items.map((x) => x.scrollWidth - x.clientWidth)") == [
+        0,
+        0,
+    ]

@@ -122,3 +122,24 @@ def test_harmful_quarantine_needs_a_confirmation(page, mock, offline_count, rece
     click_button(page, "Quarantine anyway")
     expect(page.locator("output")).to_contain_text("Saved.")
     assert len(mock.coordinator.changes) == change_count + 1
+
+
+def test_quarantine_of_a_momentarily_late_receiver_at_margin_0_needs_a_confirmation(page, mock):
+    """If receivers are late in turns, another one is missing from the next map."""
+    excluded = (Exclusion.OFFLINE, ((0, 14),)), (Exclusion.LATE, ((15, 15),))
+    record = mock.log.append(contributors=((16, 39),), excluded=excluded)
+    wait_until(lambda: page.request.get("/v1/fleet").json()["frame"] == record.frame)
+    page.goto("/#fleet?receiver=15")
+    click_button(page, "Quarantine")
+    expect(page.get_by_role("alertdialog")).to_contain_text("low margin")
+
+
+def test_origin_shows_a_moved_receiver_where_it_heard_the_emission(page):
+    """The fleet has only the current sites."""
+    heard = {"id": 5, "level_db": 9, "calibrated": False, "region": "former"}
+    receivers = [heard | {"latitude": -40, "longitude": -70}]
+    origin = {"receivers": receivers, "position": None, "unknown_reason": "too_few_receivers"}
+    page.route("**/v1/origin?*", lambda route: route.fulfill(json=origin))
+    page.goto("/#locate?low=130MHz")
+    expect(page.locator("svg.locations")).to_contain_text("Receiver 5, former: strongest")
+    expect(page.locator("svg.locations")).to_contain_text("-40°")

@@ -11,7 +11,7 @@ import pytest
 import tomlkit
 
 from benchmarks.history_writer import write_history
-from spectrum_watch.api import RosterChange
+from spectrum_watch.api import QuietLevelChange, RosterChange, SiteChange, SiteEntry
 from spectrum_watch.cli import backup, backup_source
 from spectrum_watch.cli.backup import back_up_log, replace_holder, restore_log
 from spectrum_watch.cluster.files import lock_directory
@@ -315,6 +315,24 @@ def test_restore_names_the_changes_that_it_discards(directory, capsys):
     restore_log(directory, directory / "maps.backup", 1)
     (line,) = (line for line in capsys.readouterr().out.splitlines() if "Discarded:" in line)
     assert line.endswith("roster quarantine 7")
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"site_change": SiteChange([SiteEntry(7, region="island")])}, "set sites 7"),
+        ({"quiet_level_change": QuietLevelChange(None)}, "learn quiet level"),
+    ],
+)
+def test_restore_names_a_discarded_site_or_quiet_level_change(directory, capsys, fields, expected):
+    back_up_offline(directory, directory / "maps.backup", 0)
+    (directory / "data/gateway-1").mkdir()
+    with open_writer(directory / "data/gateway-1") as database, database:
+        (record,) = generate_records(1, GENESIS.frame + 1600)
+        attachments = (encode_attachment(**fields),)
+        index_attachments(database, msgspec.structs.replace(record, attachments=attachments))
+    restore_log(directory, directory / "maps.backup", 1)
+    assert expected in capsys.readouterr().out
 
 
 def test_holder_with_a_map_log_is_not_replaced(directory):

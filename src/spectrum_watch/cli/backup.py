@@ -11,6 +11,7 @@ import typer
 from msgspec.structs import asdict
 
 from spectrum_watch.cli.cluster import check_hosts
+from spectrum_watch.cli.fleet import describe_change
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, show_progress
 from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.cluster.files import lock_configuration, lock_directory, write_file
@@ -124,15 +125,15 @@ def _report_undone_changes(cluster: Cluster, log_end: "LogEnd") -> None:
     for frame, description in sorted(changes):
         print(f"Discarded: {cluster.configuration.band.format_time(frame)} {description}")
     if not changes:
-        print("No readable gateway index here has a later change; check /v1/changes elsewhere.")
+        print("No readable gateway index here has a later change; run `roster log` elsewhere.")
 
 
 def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int, str]]:
     """Return (frame, description) of the changes in this machine's gateway indexes."""
-    from spectrum_watch.gateway.history.changes import decode_attachment
+    from spectrum_watch.gateway.history.changes import decode_attachment, summarize_change
     from spectrum_watch.gateway.history.database import FILE_NAME
 
-    changes = set()
+    changes, band = set(), cluster.configuration.band
     query = "SELECT frame, licence_count, attachment FROM changes WHERE frame >= ?"
     for node in cluster.configuration.list_nodes(Role.GATEWAY):
         uri = f"{(cluster.get_data_directory(node) / FILE_NAME).resolve().as_uri()}?mode=ro"
@@ -141,12 +142,11 @@ def _describe_later_changes(cluster: Cluster, from_frame: int) -> set[tuple[int,
                 attachment = decode_attachment(data)
                 if attachment.part:
                     continue
-                if licence_count is not None:
-                    description = f"load of {licence_count:,} licences"
-                elif change := attachment.roster_change:
-                    description = f"roster {change.action} {format_ids(change.receiver_ids)}"
-                else:
-                    description = "change to incidents"
+                description = "change to incidents"
+                if change := summarize_change(band, frame, licence_count, attachment):
+                    description = ("roster " if change.roster_change else "") + describe_change(
+                        change
+                    )[2]
                 changes.add((frame, description))
     return changes
 

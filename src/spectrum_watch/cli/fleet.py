@@ -131,7 +131,7 @@ def list_changes(subscriber: Subscriber, as_json: JsonOption = False) -> None:
         print_json(report)
     elif report.changes:
         print_table(
-            ("Time", "Frame", "Change", "Token", "Reason"), map(_describe_change, report.changes)
+            ("Time", "Frame", "Change", "Token", "Reason"), map(describe_change, report.changes)
         )
     else:
         print("No change has been made.")
@@ -147,7 +147,7 @@ def parse_receiver_ids(texts: list[str]) -> list[int]:
     return sorted(ids)
 
 
-def _describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
+def describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
     if item := change.roster_change:
         description, reason = f"{item.action} {format_ids(item.receiver_ids)}", item.reason
     elif sites := change.site_change:
@@ -165,7 +165,7 @@ def print_change(change: SavedChange, as_json: bool) -> None:
     if as_json:
         print_json(change)
     else:
-        print(f"Saved at frame {change.frame} ({change.time}): {_describe_change(change)[2]}")
+        print(f"Saved at frame {change.frame} ({change.time}): {describe_change(change)[2]}")
 
 
 def _create_roster_command(action: RosterActionName) -> queries.Command:

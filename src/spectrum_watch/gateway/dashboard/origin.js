@@ -42,11 +42,13 @@ export function showOrigin(context) {
 
 export async function renderOrigin(origin) {
   const fleet = await getJson("v1/fleet");
+  // `origin.receivers` have the sites of the emission's time, and `fleet` has the current ones.
   const heardIds = new Set(origin.receivers.map((item) => item.id));
-  const markers = selectNeighbourhood(fleet.receivers, origin.receivers).map((item) => ({
-    ...item,
-    state: heardIds.has(item.id) ? "strongest" : "other",
-  }));
+  const others = fleet.receivers.filter((item) => !heardIds.has(item.id));
+  const markers = [
+    ...selectNeighbourhood(others, origin.receivers).map((item) => ({ ...item, state: "other" })),
+    ...origin.receivers.map((item) => ({ ...item, state: "strongest" })),
+  ];
   const columns = {
     ">Receiver": ({ id }) => createLink("fleet", { receiver: id }, id),
     Region: (item) => item.region,

@@ -23,13 +23,13 @@ function listQuarantineWarnings({ state, region }, fleet) {
   if (fleet.quorum_margin < 0) {
     return [`No maps are being made, and this can delay their return: ${counts}`];
   }
-  if (!isContributing) return [];
+  if (state === "offline") return []; // In another state, it can contribute to the next map.
   if (count < fleet.quorum) return [`This stops all maps: ${counts}`];
   const { contributor_count, roster_size } = fleet.regions.find((item) => item.region === region);
   return [
     isMarginLow(count - fleet.quorum, fleet.roster_size) &&
       `This leaves a low margin, so a few late receivers can stop all maps: ${counts}`,
-    2 * (contributor_count - 1) < roster_size &&
+    2 * (contributor_count - Number(isContributing)) < roster_size &&
       `Under half of region ${region} would contribute, so emitters there can be missed.`,
   ];
 }

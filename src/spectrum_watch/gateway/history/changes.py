@@ -120,9 +120,17 @@ def _is_listed_by_default(change: api.SavedChange) -> bool:
 def _iterate_changes(database: sqlite3.Connection, band: Band) -> Iterator[api.SavedChange]:
     query = "SELECT frame, licence_count, attachment FROM changes ORDER BY rowid DESC"
     for frame, count, data in database.execute(query):
-        attachment, time = decode_attachment(data), band.format_time(frame)
-        roster_change, author = attachment.roster_change, attachment.author
-        sites = attachment.site_change.summarize_entries() if attachment.site_change else None
-        quiet_level = attachment.quiet_level_change
-        if count is not None or roster_change or sites or quiet_level:
-            yield api.SavedChange(frame, time, roster_change, count, author, sites, quiet_level)
+        if change := summarize_change(band, frame, count, decode_attachment(data)):
+            yield change
+
+
+def summarize_change(
+    band: Band, frame: int, licence_count: int | None, attachment: Attachment
+) -> api.SavedChange | None:
+    """Return None for an attachment about incidents, and for a part of a licence table."""
+    roster_change, quiet_level = attachment.roster_change, attachment.quiet_level_change
+    sites = attachment.site_change.summarize_entries() if attachment.site_change else None
+    if licence_count is None and not (roster_change or sites or quiet_level):
+        return None
+    time, author = band.format_time(frame), attachment.author
+    return api.SavedChange(frame, time, roster_change, licence_count, author, sites, quiet_level)
