@@ -170,3 +170,10 @@ def test_every_new_file_and_directory_entry_is_synced(tmp_path, monkeypatch):
 def test_default_aggregator_count_grows_more_slowly_beyond_1000_receivers():
     counts = map(provisioning.choose_aggregator_count, (32, 800, 1000, 4000, 10_000))
     assert list(counts) == [2, 8, 10, 20, 32]
+
+
+def test_added_receiver_cannot_respell_a_region(tmp_path):
+    cluster = create_cluster(tmp_path, Layout([(0, 0, "north-east")] * 32))
+    with pytest.raises(InputError, match="'North East' is spelled 'north-east'"):
+        add_receiver(cluster, "127.0.0.1", (0, 0, "North East"))
+    assert len(Cluster.load(tmp_path).configuration.receivers) == 32

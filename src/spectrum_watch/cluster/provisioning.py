@@ -31,6 +31,7 @@ from spectrum_watch.configuration import (
 )
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
+from spectrum_watch.formats.sites import check_new_regions
 from spectrum_watch.recovery.statistics import Shape, compute_minimum_initial_roster_size
 
 LOOPBACK = ("127.0.0.1",)
@@ -89,6 +90,8 @@ def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster
     configuration = cluster.configuration
     endpoints = [configuration.get_endpoint(node) for node in configuration.list_nodes()]
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
+    regions = {item.region for item in configuration.receivers}
+    check_new_regions(regions | {site.region}, regions)
     configuration = _validate(replace(configuration, receivers=(*configuration.receivers, site)))
     extended = Cluster(cluster.directory, configuration)
     document = _read_document(cluster)

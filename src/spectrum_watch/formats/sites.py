@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from spectrum_watch.api import SiteEntry
 from spectrum_watch.configuration import ReceiverSite
+from spectrum_watch.errors import InputError
 
 
 class Site(NamedTuple):
@@ -40,6 +41,14 @@ def apply_entries(sites: Sequence[Site], entries: Iterable[SiteEntry]) -> dict[i
             if site != sites[entry.id]:
                 changed[entry.id] = site
     return changed
+
+
+def check_new_regions(regions: set[str], previous_regions: set[str]) -> None:
+    """Refuse one of `regions` that is not in `previous_regions`, and respells another one."""
+    spellings = {normalize_region(region): region for region in regions & previous_regions}
+    for region in sorted(regions - previous_regions):
+        if (spelling := spellings.setdefault(normalize_region(region), region)) != region:
+            raise InputError(f"region {region!r} is spelled {spelling!r} at other receivers")
 
 
 def normalize_region(region: str) -> str:

@@ -44,7 +44,7 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
         dict.fromkeys(
             gateway.sites.list_differing_ids(),
             f"the site in the cluster.toml of {node} differs from the map log's, which applies; "
-            "`sites sync` updates the file, and `sites load` the log",
+            "an administrator can synchronize the file, or load its sites",
         )
     )
     if gateway.webhook.problem:

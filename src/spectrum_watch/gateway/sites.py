@@ -7,7 +7,7 @@ from contextlib import suppress
 from spectrum_watch.api import SiteChange
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.sites import Site, apply_entries, describe_sites, normalize_region
+from spectrum_watch.formats.sites import Site, apply_entries, check_new_regions, describe_sites
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.sites import decode_current_sites
@@ -45,11 +45,7 @@ class SiteRegistry:
             raise InputError(f"no receiver {highest_id}: the cluster has {len(sites)} receivers")
         changed = apply_entries(sites, change.sites)
         regions = {site.region for site in (dict(enumerate(sites)) | changed).values()}
-        new_regions = regions - {site.region for site in sites}
-        spellings = {normalize_region(region): region for region in regions - new_regions}
-        for region in sorted(new_regions):
-            if (spelling := spellings.setdefault(normalize_region(region), region)) != region:
-                raise InputError(f"region {region!r} is spelled {spelling!r} at other receivers")
+        check_new_regions(regions, {site.region for site in sites})
 
     async def seed_sites(self) -> None:
         """Return once the log has a site for each receiver in `cluster.toml`."""
