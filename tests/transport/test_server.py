@@ -8,6 +8,7 @@ import ssl
 import sys
 import termios
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from random import Random
@@ -160,24 +161,43 @@ def test_nodes_that_disagree_on_a_fixed_key_refuse_each_other(cluster, start_ser
     assert listener.events == dialer.events == []
 
 
-@pytest.mark.parametrize(
-    "name", ["coordinators", "holders", "gateways", "aggregators", "receivers"]
-)
+@pytest.mark.parametrize("name", ["coordinators", "gateways", "aggregators", "receivers"])
 @pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
-def test_other_node_list_is_reported_while_the_link_is_open(cluster, start_server, node, name):
-    *endpoints, last = getattr(cluster.configuration, name)
-    edit = {name: (*endpoints, replace(last, host="127.0.0.9"))}
+def test_longer_node_list_is_reported_while_the_link_is_open(cluster, start_server, node, name):
+    endpoints = getattr(cluster.configuration, name)
+    edit = {name: (*endpoints, replace(endpoints[-1], host="127.0.0.9"))}
     edited = Cluster(cluster.directory, replace(cluster.configuration, **edit))
-    listener = start_server(cluster).machine
+    server = start_server(cluster)
+    listener = server.machine
     dialer = Server(edited, node, Recorder(), dial=[AGGREGATOR])
+    is_compared = name == "aggregators" if node == RECEIVER else name != "receivers"
     with run_in_thread(dialer):
         wait_until(lambda: listener.events and dialer.machine.events)
+        wait_until(lambda: min(dialer.maintenance_time, server.maintenance_time) > time.monotonic())
         problems = listener.node_list_problems + dialer.machine.node_list_problems
-    is_compared = name == "aggregators" if node == RECEIVER else name != "receivers"
     assert len(problems) == is_compared
     for text in problems:
         assert f"list of {name}" in text and str(node) in text and str(AGGREGATOR) in text
     wait_until(lambda: not listener.node_list_problems)
+
+
+@pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
+def test_other_address_is_reported_only_while_it_leads_to_no_server(cluster, start_server, node):
+    first, second, *others = cluster.configuration.aggregators
+    aggregators = first, replace(second, host="127.0.0.9"), *others
+    edited = Cluster(cluster.directory, replace(cluster.configuration, aggregators=aggregators))
+    other_aggregator = NodeId(Role.AGGREGATOR, 1)
+    listener = start_server(cluster).machine
+    dialer = start_server(edited, node, dial=[AGGREGATOR, other_aggregator])
+
+    def list_problems():
+        return listener.node_list_problems + dialer.machine.node_list_problems
+
+    (text,) = wait_until(list_problems)
+    assert "list of aggregators" in text and str(node) in text and str(AGGREGATOR) in text
+    with run_in_thread(Server(edited, other_aggregator, Recorder(), listen=True)):
+        wait_until(lambda: len(dialer.peers) == 2 and not list_problems())
+    wait_until(list_problems)
 
 
 @pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])

@@ -12,7 +12,7 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
-from spectrum_watch.protocol.node_lists import compute_list_checksums
+from spectrum_watch.protocol.node_lists import ListSummary, MissingLinks, summarize_lists
 
 INGEST_PROTOCOL_VERSION = 1
 NODE_PROTOCOL_VERSION = 7
@@ -56,7 +56,7 @@ class Hello(IngestHello, frozen=True, tag=0):
     """Absent on a radio's link, and from nodes of version 0.1.0."""
     fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
     """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
-    list_checksums: dict[Role, int] = msgspec.field(default_factory=dict)
+    list_summaries: dict[Role, ListSummary] = msgspec.field(default_factory=dict)
     """Of the lists of servers with which the sender started."""
 
 
@@ -102,8 +102,8 @@ def create_hello(
     if Role.AGGREGATOR in (node.role, peer_role):
         # Other holders can elect a second leader, whose records would close the receivers' frames.
         fixed_keys["the number of holders"] = len(configuration.holders)
-    checksums = compute_list_checksums(configuration, node.role)
-    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, checksums)
+    summaries = summarize_lists(configuration, node.role)
+    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, summaries)
 
 
 def create_reader() -> MessageReader:
@@ -137,7 +137,8 @@ def accept_hello(
         raise ProtocolError(f"{peer} may not connect to {NodeId(own.role, own.number)}")
     if isinstance(own, Hello):
         _compare_fixed_keys(peer, hello, own)
-    reader.decode, reader.limit_bytes = _get_decoder(channel[0]), channel[1]
+    message_types = channel[0] | MissingLinks if isinstance(own, Hello) else channel[0]
+    reader.decode, reader.limit_bytes = _get_decoder(message_types), channel[1]
     reader.is_opening = False
     return peer
 

@@ -20,7 +20,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.node_lists import NodeListComparison
+from spectrum_watch.protocol.node_lists import MissingLinks, NodeListComparison
 from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
@@ -150,10 +150,14 @@ class Server:
                 for message in messages:
                     if type(message) is Goodbye:
                         raise PeerRefusedError(f"refused by the peer: {message.reason}")
-                    if link.peer is not None:
+                    if link.peer is None:
+                        if type(message) is Hello:
+                            self._open(link, message, now)
+                    elif type(message) is MissingLinks:
+                        self._node_lists.handle_missing_links(link.peer, message)
+                        self.maintenance_time = now
+                    else:
                         self.machine.handle_message(link.peer, message, now)
-                    elif type(message) is Hello:
-                        self._open(link, message, now)
                 if not link.reader.buffer:
                     break
                 data = b""  # A `Hello` comes alone, because it decides how the rest is decoded.
@@ -280,7 +284,9 @@ class Server:
         self.peers[peer] = link
         self.machine.peer_versions[peer] = hello.package_version
         self.machine.peer_instances[peer] = hello.instance
-        self._node_lists.add_peer(peer, hello.list_checksums)
+        self._node_lists.add_peer(peer, hello.list_summaries)
+        if self._node_lists.has_differences:
+            self.maintenance_time = now
         self.handle_open(peer, now)
 
     def close_link(self, link: Link, error: Exception, now: float) -> None:
@@ -339,6 +345,9 @@ class Server:
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
+        missing_roles = frozenset(peer.role for peer in self.dialers if peer not in self.peers)
+        for peer, message in self._node_lists.update_problems(missing_roles):
+            self._send(self.peers[peer], encode_message(message), now)
 
     def _record_traffic(self, link: Link) -> None:
         if link.peer is not None:
