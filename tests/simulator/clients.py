@@ -84,14 +84,19 @@ class LogReader(StateMachine):
         self.audit_frames = dict.fromkeys(self._holders, self._first_frame)
 
     def submit_change(self, coordinators):
-        action = self._random.choice(list(RosterAction))
-        receiver_ids = (self._random.randrange(self._receiver_count),)
+        """A random discard would nearly always be refused; see `test_retired_receivers.py`."""
+        action = self._random.choice(
+            [item for item in RosterAction if item is not RosterAction.DISCARD]
+        )
+        self.submit_action(coordinators, action, self._random.randrange(self._receiver_count))
+
+    def submit_action(self, coordinators, action, receiver_id):
         change = Change(
             self._end_frame,
             b"change",
             self._end_frame,
             action,
-            receiver_ids,
+            (receiver_id,),
             max_frame_count=FRAME_LIMIT,
         )
         self.outbox += [(coordinator, change) for coordinator in coordinators]

@@ -25,7 +25,7 @@ class Outage:
         self.world, self.band = cluster.world, cluster.configuration.band
         self.receivers = cluster.list_processes(Role.RECEIVER)
         self.radios = cluster.list_processes(Role.RADIO)
-        self._saved_maps = saved_maps = SavedMapChecker(cluster)
+        self.saved_maps = saved_maps = SavedMapChecker(cluster)
         saved_maps.record_observers.append(partial(check_contributors, cluster.workload))
         self._recovery = RecoveryChecker(cluster, saved_maps)
         cluster.start_processes()
@@ -51,7 +51,7 @@ class Outage:
         self.cluster.start_processes()
         self.world.run_for(6)
         self._recovery.wait_for_recovered_maps(unavailable)
-        records = [item.record for item in self._saved_maps.saved[1:]]
+        records = [item.record for item in self.saved_maps.saved[1:]]
         maps = [item for record in records for item in (record, *record.recovered)]
         self.recovered_frames = {item.frame for record in records for item in record.recovered}
         return {item.frame: item for item in maps if item.status is not Status.INSUFFICIENT}
