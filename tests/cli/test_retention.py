@@ -94,7 +94,7 @@ def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
     unreachable = tuple(replace(item, host=UNUSED_HOST) for item in configuration.aggregators)
     with run_cluster(cluster) as subscriber:
         wait_until(lambda: subscriber.get_status().last_saved_frame > frames.stop)
-        # Cut off from their start: one that was reported absent would withhold its answer.
+        # Cut off from their start, they can never prove their radios' time labels.
         with run_host(
             tmp_path / "site", replace(configuration, aggregators=unreachable), SITE_HOST
         ):
@@ -113,3 +113,5 @@ def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
         interval = {"from_frame": frames.start, "to_frame": frames.stop}
         maps = subscriber.get_object("/v1/recovered-maps", RecoveredMapPage, interval).maps
         assert sorted((item.frame, item.status) for item in maps) == [(n, "ok") for n in frames]
+        unproven = {item.unproven_contributors for item in maps if item.frame == frames[-1]}
+        assert unproven == {((CUT_OFF_IDS[0], CUT_OFF_IDS[-1]),)}
