@@ -324,3 +324,32 @@ def test_wrong_choice_names_the_cause(choices, message):
     rows = "".join(f"L{number},1,Site {number}\n" for number in range(60))
     with pytest.raises(InputError, match=message):
         parse_register(f"id,f MHz,Ort\n{rows}".encode(), choices)
+
+
+HEADER = "id,low (MHz),high (MHz),valid from,status\n"
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("A,1,2,,\n# Revoked licences\nB,3,4,,\n", "line 3 could be a heading"),
+        ("A,1,2,,active\nA,1,2,,revoked\n", "line 3.*delete the outdated row"),
+        ("A,1,2,2020-01-01,suspended\nA,1,2,2020-01-01,active\n", "line 2.*outdated row"),
+    ],
+)
+def test_row_that_another_line_may_revoke_is_refused(rows, message):
+    with pytest.raises(InputError, match=message):
+        parse_register((HEADER + rows).encode())
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "# Exported today\nA,1,2,,\n# End of the list\n",
+        "A,1,2,,expired\nA,1,2,,active\nA,1,2,,pending\nA,3,4,,revoked\n",
+        "A,1,2,2010-01-01,revoked\nA,1,2,2020-01-01,active\n",
+    ],
+)
+def test_comments_around_the_rows_and_other_terms_of_a_licence_are_skipped(rows):
+    (licence,) = parse_register((HEADER + rows).encode()).licences
+    assert (licence.id, licence.low_hz) == ("A", 1e6)

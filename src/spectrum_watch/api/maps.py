@@ -44,9 +44,9 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     hash: str
     supporter_counts: list[int] | None
     residual_level_db: float | None
-    method: Literal["somp"] | None
-    detection_limit_db: float | None
-    single_receiver_channels: list[int] | None
+    method: Literal["somp"] | None = None
+    detection_limit_db: float | None = None
+    single_receiver_channels: list[int] | None = None
 
     @property
     def contributor_count(self) -> int:
@@ -84,7 +84,7 @@ class MapPage(Struct):
     next_frame: int
 
 
-class RecoveredMap(OccupancyMap, frozen=True, gc=False):
+class RecoveredMap(OccupancyMap, frozen=True, gc=False, kw_only=True):
     """The map of an `insufficient` frame. The record at `log_frame` holds it, and has `hash`."""
 
     log_frame: int

@@ -32,7 +32,7 @@ if TYPE_CHECKING:
 MIN_MATCH_RATE = 0.95
 
 
-class _ReplayedMap(OccupancyMap, frozen=True):
+class _ReplayedMap(OccupancyMap, frozen=True, kw_only=True):
     dataset_index: Annotated[int, msgspec.Meta(ge=0)]
     latency_ms: float
 

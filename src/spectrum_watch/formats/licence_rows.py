@@ -105,7 +105,7 @@ class RegisterTable:
         self, text: str, header_line: int, header: list[str]
     ) -> Iterator[tuple[int, list[str]]]:
         """Yield each licence's line number, and at least as many cells as `header` has."""
-        comment_line = 0
+        comment_line = heading_line = licence_line = 0
         # A comment mark is no comment only if it starts a serial number in every row.
         is_numbered = not (_COMMENT_MARK.match(header[0]) and classify_column(header[0]))
         line, is_incomplete = 0, False
@@ -136,7 +136,15 @@ class RegisterTable:
                 first = _normalize_text(row[0])
                 is_numbered = is_numbered and bool(_SERIAL_NUMBER.fullmatch(first))
                 comment_line = comment_line or (line if _COMMENT_MARK.match(first) else 0)
+                if heading_line:
+                    raise InputError(
+                        f"line {heading_line} could be a heading that says whether the licences "
+                        "below it are in force; delete it, and state that in a status column"
+                    )
+                licence_line = line
                 yield line, row
+            elif licence_line and _normalize_text(row[0]).startswith("#") and row != header:
+                heading_line = heading_line or line
         if is_incomplete and not text.endswith(("\n", "\r")):
             raise InputError(
                 f"line {line} lacks its last cell and its line end, so the file seems to be cut; "

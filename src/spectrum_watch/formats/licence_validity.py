@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Container, Iterator
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats import cells
@@ -29,7 +30,17 @@ _NO_DATE = {
     "cancelled": re.compile(r"never", re.IGNORECASE),
 }
 
-Validity = tuple[datetime | None, datetime | None]
+_OTHER_TERM = re.compile(r"expired|lapsed|pending|planned|refused|rejected|declined|not granted")
+"""These can describe an earlier or a requested term of a licence that is in force."""
+
+
+class Validity(NamedTuple):
+    start: datetime | None
+    end: datetime | None
+    is_skipped: bool = False
+    """Its status says that it is not in force, but not since when."""
+    is_revoked: bool = False
+    """That status ends the licence itself."""
 
 
 def resolve_values(table: RegisterTable, glossary: Glossary) -> None:
@@ -117,8 +128,7 @@ def _check_value_count(column: Column, texts: list[str]) -> None:
         )
 
 
-def read_validity(table: RegisterTable) -> Iterator[Validity | None]:
-    """Yield each row's start and end, or None if its status does not say when it was in force."""
+def read_validity(table: RegisterTable) -> Iterator[Validity]:
     limits, now = table.columns.limits, datetime.now(UTC)
     columns = [column for field in DATE_FIELDS for column in limits[field]]
     dates = dict(zip(columns, table.parse_columns(columns, cells.parse_dates), strict=True))
@@ -137,14 +147,14 @@ def read_validity(table: RegisterTable) -> Iterator[Validity | None]:
                 problem = f"is before the start {table.texts[start_column][index]!r}"
                 raise table.create_error(column, index, problem)
             end = min(end or day[1], day[1])
-        validity: Validity | None = start, end
+        validity = Validity(start, end)
         for texts in () if end and end <= now else status_texts:
             if (status := texts[index]) in not_in_force and not any(
                 dates[column][index] and _is_date_of(status, column)
                 for column in limits["cancelled"]
             ):
                 table.warn(index, f"skipped for the status {status!r}")
-                validity = None
+                validity = Validity(start, end, True, not _OTHER_TERM.fullmatch(status))
                 break
         yield validity
 

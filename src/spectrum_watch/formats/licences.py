@@ -5,6 +5,7 @@ The file is read by column, and each distinct text of a column is parsed once.
 
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import UTC, datetime
 from functools import partial
 from itertools import permutations
 from typing import NamedTuple
@@ -71,6 +72,7 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
         )
     expects_commas = _expects_decimal_commas(table)
     licences: list[Licence] = []
+    revocations: dict[tuple[str, Edges], tuple[int, datetime | None]] = {}
     for index, (licence_id, holder, ranges, validity, area) in enumerate(
         zip(
             table.texts[id_column],
@@ -83,8 +85,19 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
     ):
         if not licence_id:
             raise table.create_error(id_column, index, "is empty; fill it in, or delete the row")
-        if validity:
-            licences += [Licence(licence_id, holder, *edges, *validity, *area) for edges in ranges]
+        for edges in ranges:
+            if validity.is_revoked:
+                revocations[licence_id, edges] = index, validity.start
+            elif not validity.is_skipped:
+                licences.append(Licence(licence_id, holder, *edges, *validity[:2], *area))
+    now = datetime.now(UTC)
+    for item in licences if revocations else ():
+        if revocation := revocations.get((item.id, (item.low_hz, item.high_hz))):
+            index, start = revocation
+            is_reissued = start and item.valid_from and start < item.valid_from
+            if not (is_reissued or (item.valid_until and item.valid_until <= now)):
+                problem = "is not in force here, but is in another row with the same frequencies; "
+                raise table.create_error(id_column, index, problem + "delete the outdated row")
     return licences
 
 
