@@ -180,6 +180,18 @@ def test_action_of_release_0_2_0_survives_other_sites(tmp_path, site):
     assert list_alerts(reader)[-1]["id"] == incident_id
 
 
+def test_call_that_widens_while_it_may_be_a_hop_keeps_its_id(tmp_path):
+    log = MemoryLog(create_configuration())
+    log.append(attachments=[encode_old_attachment(5, licences=[])])
+    frame = log.end_frame + 21
+    for offset in range(150):
+        call = [] if offset < 21 or offset % 3 else [50] if offset == 21 else [49, 50]
+        log.append([offset % 20 * 2, *call])
+    reader = build_index(log, tmp_path, migration=read_facts)
+    incident = find_incident(reader, f"{frame}-50", log.end_frame)
+    assert (incident.id, incident.first_channel, incident.last_channel) == (f"{frame}-50", 49, 50)
+
+
 def test_gateway_serves_the_ids_of_release_0_2_0(tmp_path):
     """That release numbered an alert by its recovered map."""
     with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:

@@ -20,3 +20,5 @@ The hopping incident has the hop. No fix was tried.
 
 **Tests.** `test_short_call_whose_gap_is_recovered_last_has_its_active_frames` and the one after it, in
 `tests/gateway/test_recovery_equivalence.py`, are expected to fail with the late frame.
+
+**Fixed in 0.7.0**, in which [incidents are recomputed](../../decisions/enforcement/incidents-are-recomputed.md). Its expected failures are ordinary tests.

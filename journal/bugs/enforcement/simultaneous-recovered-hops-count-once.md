@@ -13,3 +13,5 @@ in the test. But for a 10 minute outage with 25 hops a second, the span grew fro
 changes. It was not kept. A table of recovered hops would need another index format, and so a rebuild of every index.
 
 **Test.** `test_hopping_incident_counts_each_of_two_simultaneous_hops` in `tests/gateway/test_recovery_equivalence.py` is expected to fail.
+
+**Fixed in 0.7.0**, in which [incidents are recomputed](../../decisions/enforcement/incidents-are-recomputed.md). Its expected failures are ordinary tests.

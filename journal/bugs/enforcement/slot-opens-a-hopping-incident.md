@@ -12,3 +12,5 @@ incident exists.
 Moving it afterwards would need a hopping incident to give up one hop, but it keeps only their sums. Neither was tried.
 
 **Test.** `test_last_slot_after_an_outage_opens_no_hopping_incident` in `tests/gateway/test_recovery_equivalence.py` is expected to fail.
+
+**Fixed in 0.7.0**, in which [incidents are recomputed](../../decisions/enforcement/incidents-are-recomputed.md). Its expected failures are ordinary tests.

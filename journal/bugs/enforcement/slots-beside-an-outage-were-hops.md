@@ -26,3 +26,5 @@ corrected 1 of the 23, but doubled the errors among 30 logs with close outages. 
 
 **Tests.** `test_first_slot_before_an_outage_is_not_counted_as_a_hop`, `test_last_slot_after_an_outage_is_not_counted_as_a_hop` and the two
 tests of unrecovered outages in `tests/gateway/test_recovery_equivalence.py`.
+
+**Fixed in 0.7.0**, in which [incidents are recomputed](../../decisions/enforcement/incidents-are-recomputed.md). Its expected failures are ordinary tests.

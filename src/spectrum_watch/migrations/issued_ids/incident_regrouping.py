@@ -124,8 +124,11 @@ class IncidentRegrouper:
                 incident = self._split_incident(incident, span.start_frame, frames)
             hold_end_frame = max(hold_end_frame, span.hold_end_frame)
 
-    def _find_anchor(self, span: Span) -> tuple[int, int]:
+    def find_anchor(self, span: Span) -> tuple[int, int]:
+        """Return a channel that `span` has from its start, and that frame."""
         frame = span.start_frame
+        if len(span.channels) == 1:
+            return min(span.channels), frame
         maps = iterate_maps(self._reader, self._table.database, range(frame, frame + 1))
         listed = span.channels.intersection(channel for item in maps for channel in item.channels)
         return min(listed or span.channels), frame
@@ -138,7 +141,7 @@ class IncidentRegrouper:
         keeps_head = incident.opening_frame < split_frame
         incident.spans, spans = (head, tail) if keeps_head else (tail, head)
         key = self._keys.allocate_key()
-        added = Incident(key, spans, spans[0].start_frame, key, self._find_anchor(spans[0]))
+        added = Incident(key, spans, spans[0].start_frame, key, self.find_anchor(spans[0]))
         self._states.facts.add_id(added)
         self._table.write_incident(added)
         self._states.apply_suppression(added, added.start_frame)

@@ -292,7 +292,7 @@ class IncidentTracker:
         if incident is None:
             # The webhook waits only for the transmissions that the live pass holds.
             delivery_key = self._keys.allocate_key() if self._must_regroup(hops) else key
-            anchor, is_hopping = (min(part.channels), part.start_frame), channels == [_HOP_CHANNEL]
+            anchor, is_hopping = self.regrouper.find_anchor(part), channels == [_HOP_CHANNEL]
             incident = Incident(key, [part], frame, delivery_key, anchor, is_hopping)
             self.facts.add_id(incident)
             incident.hop_end_frame = frame + count_hop_frames(self._band) if may_be_hop else 0
