@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 
 from spectrum_watch.cli.application import create_app
 from spectrum_watch.gateway.history.changes import encode_attachment
-from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster
+from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, wait_until
 
 INTERVAL = "--from", f"frame:{FIRST_FRAME}", "--to", f"frame:{FIRST_FRAME + 4}"
 
@@ -23,6 +23,10 @@ def mock(tmp_path_factory):
             mock.log.append([3, 7, 11], supporter_counts=counts)
         mock.log.append()
         mock.start_gateways(0)
+        url = f"{mock.urls[0]}/v1/status"
+        wait_until(
+            lambda: httpx.get(url, trust_env=False).json()["last_indexed_frame"] == FIRST_FRAME + 3
+        )
         yield mock
 
 

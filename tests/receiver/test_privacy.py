@@ -94,11 +94,17 @@ def test_negated_measurements_give_the_same_uplink(baseline, capture_uplink):
 
 
 def remove_scales(answers):
-    """Clear the 12 bits with the matrix's overall scale, which a detection limit in dBm needs."""
-    for answer, query in zip(map(bytearray, answers), cycle(QUERIES)):
+    """Clear the 12 bits with the matrix's overall scale, which a detection limit in dBm needs.
+
+    They must be equal in all answers, so that they cannot carry the columns' scales in parts.
+    """
+    results, codes = list(map(bytearray, answers)), set()
+    for answer, query in zip(results, cycle(QUERIES)):
         end = query.layout.coarse_count + 2 * query.layout.level_count
+        codes.add(bytes(answer[end - 2 : end]))
         answer[end - 2 : end] = answer[end - 2] & 15, 0
-        yield answer
+    assert len(codes) == 1
+    return results
 
 
 def test_matrix_with_rescaled_columns_gives_the_same_uplink(baseline, capture_uplink):
