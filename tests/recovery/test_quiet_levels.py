@@ -136,6 +136,22 @@ def test_noiseless_fleet_is_not_saturated_by_stronger_channels():
     assert not any(list_flags(QuietLevels(), Fleet(matrices), frames))
 
 
+@pytest.mark.parametrize("is_noisy_first", [False, True])
+def test_noiseless_frames_do_not_make_noisy_ones_saturated(is_noisy_first):
+    matrices, generator = create_matrices(32, 32, 256), np.random.default_rng(0)
+    fleet, quiet_levels = Fleet(matrices), QuietLevels()
+
+    def run_frames(count, channel_count, noise):
+        amplitudes = generator.standard_normal((count, 32, channel_count))
+        frames = np.einsum("lmk,flk->flm", matrices[:, :, :channel_count], amplitudes)
+        return list_flags(quiet_levels, fleet, frames + generator.normal(0, noise, frames.shape))
+
+    run_frames(SAMPLE_COUNT * is_noisy_first, 3, 0.1)
+    run_frames(SAMPLE_COUNT * SAMPLE_STRIDE, 3, 0)
+    assert all(run_frames(2, 256, 0))
+    assert not any(run_frames(3, 3, 0.1))
+
+
 @pytest.mark.parametrize("change", ["none", "matrix", "scale", "calibration"])
 def test_answers_show_a_changed_front_end(change):
     matrices, quiet_levels = create_matrices(64, 32, 256), QuietLevels()

@@ -8,6 +8,7 @@ A quiet level never rises: a signal that lasts cannot be told from a higher gain
 its receiver's matrix or calibration changes, and it falls only when most of the fleet's fall.
 """
 
+import math
 from typing import Self
 
 import msgspec
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.recovery.query import LEVEL_CODES_PER_DB
 from spectrum_watch.recovery.receiver_levels import ReceiverLevels
+from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
 MAX_EXCESS_DB = 10
 """A frame is `saturated` if more than half of the contributors exceed their levels by this much."""
@@ -28,6 +30,8 @@ _MAX_FALL_RATIO = 2
 """A receiver's level falls at most this many times as far as the fleet's."""
 _MIN_KNOWN_FRACTION = 1 / 4
 """Of the contributors. Fewer with a quiet level do not represent the fleet."""
+_EXACT_FIT_OFFSET = round(-10 * math.log10(RESIDUAL_ENERGY_FLOOR)) * LEVEL_CODES_PER_DB
+"""An exact fit's level is this many codes under its measurement's power."""
 
 _ID_COUNT = 2**16
 _UNKNOWN = -1
@@ -94,7 +98,9 @@ class QuietLevels:
         if self._skip_count:
             self._skip_count -= 1
             return
-        self._samples.append(levels)
+        # An exact fit shows no noise to learn. Its measurement's power still reveals a full band.
+        codes = levels.codes + (levels.codes & 1) * _EXACT_FIT_OFFSET
+        self._samples.append(levels._replace(codes=codes))
         if len(self._samples) == SAMPLE_COUNT:
             self._update_levels(_compute_medians(self._samples))
             self._samples = []
