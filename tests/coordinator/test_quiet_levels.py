@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 
 from spectrum_watch.coordinator import quiet_levels
+from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.protocol.control import Change
 from spectrum_watch.protocol.records import FRAME_LIMIT, Status
 from tests.coordinator import scripted_fleet
 from tests.coordinator.test_lasting_defects import (
     RECEIVER_COUNT,
     create_cluster,
+    get_backlog_s,
     list_recovered_maps,
     restart_coordinator,
     run_outage,
@@ -70,6 +72,51 @@ def test_level_survives_restarts_from_the_onset_of_a_lasting_signal(cluster, dow
     assert cluster.observer.status.quiet_level_db == level_db is not None
 
 
+def hide_table(cluster, monkeypatch):
+    """Make the holder decline to read the table, as if every copy of its block were damaged."""
+    *_, frame = [x.frame for x in cluster.observer.records if isinstance(x.quiet_levels, bytes)]
+    read_saved = HolderLog.read_saved
+    monkeypatch.setattr(
+        HolderLog,
+        "read_saved",
+        lambda log, start: (b"", []) if start == frame else read_saved(log, start),
+    )
+
+
+def test_unreadable_table_stops_neither_maps_nor_recovery(cluster, monkeypatch):
+    level_db, first_frame = cluster.observer.status.quiet_level_db, start_signal(cluster, 100)
+    with monkeypatch.context() as patch:
+        hide_table(cluster, patch)
+        restart_coordinator(cluster)
+        run_outage(cluster, 3)
+        restart_coordinator(cluster)
+        cluster.set_connected(range(RECEIVER_COUNT))
+        cluster.run_for(6)
+        assert get_backlog_s(cluster) < 0.2
+        live_frame = start_signal(cluster, 3)
+        cluster.run_for(1)
+    assert list_statuses(cluster, live_frame - 1)[:5] == [0, 1, 1, 1, 0]
+    maps = list_recovered_maps(cluster)
+    assert {item.status for item in maps} == {Status.OK, Status.SATURATED}
+    for item in maps:
+        assert (item.status is Status.SATURATED) == (0 <= item.frame - first_frame < 100)
+    first_frame = start_signal(cluster)
+    cluster.run_for(2)
+    assert set(list_statuses(cluster, first_frame)) == {Status.SATURATED}
+    assert cluster.observer.status.quiet_level_db == level_db
+
+
+def test_setting_replaces_an_unreadable_table(cluster, monkeypatch):
+    start_signal(cluster)
+    with monkeypatch.context() as patch:
+        hide_table(cluster, patch)
+        restart_coordinator(cluster)
+        cluster.run_for(3)
+        frame = set_level(cluster, "learn")
+    cluster.run_for(1)
+    assert set(list_statuses(cluster, frame)) == {Status.OK}
+
+
 def test_recovered_maps_are_classified(cluster):
     first_frame = start_signal(cluster, 100)
     run_outage(cluster, 3)
@@ -107,4 +154,4 @@ def test_table_is_saved_only_when_it_changes_or_is_old(cluster, monkeypatch):
     records = cluster.observer.records
     first, second, *_ = [item.frame for item in records if isinstance(item.quiet_levels, bytes)]
     assert second - first == 400
-    assert {item.quiet_levels for item in records if first < item.frame < second} == {first}
+    assert {item.quiet_levels.frame for item in records if first < item.frame < second} == {first}

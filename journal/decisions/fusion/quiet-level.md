@@ -13,7 +13,7 @@ for the log, so solving a frame needs none of it. Only the last row of this tabl
 | One number for the median | It jumps between the two halves of a fleet with two units |
 | One number in the log, and offsets per receiver in memory | After a restart, a recalibrated fleet equals a signal that began meanwhile |
 | In each receiver | It does not know the final support, loses the level with its disk, and an operator's setting would have to reach all |
-| Per receiver, in the log (chosen) | 6 B per receiver on a change and every 10 minutes, and a frame number in every other record. A new leader reads one record while it solves its first frames |
+| Per receiver, in the log (chosen) | 6 B per receiver on a change and every 10 minutes, and a frame number and the fleet's level in every other record. A new leader reads one record, [without awaiting it](../../bugs/fusion/unreadable-quiet-levels-stop-maps.md) |
 
 **The margin.** The median excess over an empty band, at its largest in 24 frames of two seeds:
 

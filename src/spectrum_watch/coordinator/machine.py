@@ -193,21 +193,20 @@ class Coordinator(StateMachine):
 
     def _run_scheduler(self, scheduler: Scheduler, now: float) -> float:
         """Return `now` if there is more to do at once."""
-        is_tick, quiet_levels = now >= self._tick_time, scheduler.quiet_levels
+        is_tick = now >= self._tick_time
         has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
         if is_tick:
             self._overflow_time = math.inf
             self._send_tick(scheduler, now)
-            reader = scheduler.backfill if quiet_levels.is_loaded else quiet_levels
-            if read := reader.create_read(self._proposer.followers, now):
-                self.send(*read)
+            for reader in scheduler.quiet_levels, scheduler.backfill:
+                if read := reader.create_read(self._proposer.followers, now):
+                    self.send(*read)
         elif now >= self._overflow_time:
             self._overflow_time = math.inf
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
                 tasks = scheduler.create_tasks(self._proposer.saved_end_frame, now)
                 self._send_tasks(scheduler, tasks, cluster_time, now)
-        can_annotate = scheduler.backfill.can_annotate and quiet_levels.is_loaded
-        may_append = self._proposer.has_capacity and can_annotate
+        may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
         cluster_time = self._proposer.get_cluster_time(now) if may_append else None
         if cluster_time is not None and (records := scheduler.take_records(cluster_time, now)):
             self._health.count_late_receivers(records)
@@ -262,7 +261,8 @@ class Coordinator(StateMachine):
 
     def _report_status(self) -> None:
         routing = self._routing
-        quiet_levels = self._scheduler.quiet_levels.levels if self._scheduler else None
+        keeper = self._scheduler.quiet_levels if self._scheduler else None
+        quiet_levels = keeper.levels if keeper and keeper.is_loaded else None
         status = CoordinatorStatus(
             active=self._scheduler is not None,
             aggregators=sorted(node.number for node in routing.assignments),

@@ -1,7 +1,8 @@
 """Applies the quiet levels to maps, and keeps them in the map log. No I/O.
 
 A record carries their table whenever it changes, and every other record names the frame of the last
-one that did. A new coordinator reads that record while it solves its first frames.
+one that did, and the fleet's level. A new coordinator reads that record while it solves its first
+frames. Maps never await the read: until it succeeds, they are compared with the fleet's level.
 """
 
 from collections.abc import Container, Iterable
@@ -12,7 +13,7 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.protocol.control import Change
 from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import FrameRanges, MapRecord, QuietLevelReference, Status
 from spectrum_watch.recovery.quiet_levels import QuietLevels
 from spectrum_watch.recovery.receiver_levels import ReceiverLevels
 
@@ -25,19 +26,25 @@ class QuietLevelKeeper:
         self.levels = QuietLevels()
         self._repeat_frame_count = REPEAT_PERIOD_MS // configuration.band.frame_period_ms
         self._table_frame: int | None = None
-        frame = last_record.quiet_levels if last_record else None
-        unread = ((frame, frame + 1),) if isinstance(frame, int) else ()
+        self._reference: QuietLevelReference | None = None
+        """The last record's `quiet_levels`, while the table that it names is unread."""
+        unread: FrameRanges = ()
+        if last_record and isinstance(last_record.quiet_levels, QuietLevelReference):
+            reference = self._reference = last_record.quiet_levels
+            unread = ((reference.frame, reference.frame + 1),)
+            if reference.level_tenths_db is not None:
+                self.levels.fix_level(reference.level_tenths_db / 10)
         self._scan = LogScan(configuration.list_nodes(Role.HOLDER), unread)
         if last_record:
             self._load_table(last_record)
 
     @property
     def is_loaded(self) -> bool:
-        """No record may be processed before it is."""
-        return self._scan.is_complete
+        """Until it is, `levels` has only the fleet's level, and learns nothing."""
+        return self._reference is None
 
     def create_read(self, connected: Container[NodeId], now: float) -> tuple[NodeId, Read] | None:
-        return self._scan.create_read(connected, now)
+        return None if self.is_loaded else self._scan.create_read(connected, now)
 
     def handle_segment(self, holder: NodeId, segment: Segment, now: float) -> None:
         for record in () if self.is_loaded else self._scan.take_records(holder, segment, now):
@@ -56,16 +63,22 @@ class QuietLevelKeeper:
         for change in changes:
             if change.quiet_level == "learn":
                 self.levels = QuietLevels()
-                self.levels.has_changed = True
+                self.levels.has_changed, self._reference = True, None
             elif change.quiet_level is not None:
                 self.levels.retain_receivers(record.get_roster())
                 self.levels.fix_level(change.quiet_level)
+                self._reference = None
+        if not self.is_loaded:
+            return replace(self.classify_map(record, levels), quiet_levels=self._reference)
         if record.status is Status.OK and levels:
             self.levels.learn_frame(levels)
         record, frame = self.classify_map(record, levels), self._table_frame
         is_old = frame is not None and record.frame >= frame + self._repeat_frame_count
         if not (self.levels.has_changed or is_old):
-            return replace(record, quiet_levels=frame)
+            level_db = self.levels.level_db
+            tenths_db = None if level_db is None else round(10 * level_db)
+            reference = None if frame is None else QuietLevelReference(frame, tenths_db)
+            return replace(record, quiet_levels=reference)
         self._table_frame = record.frame
         self.levels.retain_receivers(record.get_roster())
         return replace(record, quiet_levels=self.levels.encode())
@@ -73,3 +86,4 @@ class QuietLevelKeeper:
     def _load_table(self, record: MapRecord) -> None:
         if isinstance(record.quiet_levels, bytes):
             self.levels, self._table_frame = QuietLevels.decode(record.quiet_levels), record.frame
+            self._reference = None

@@ -59,6 +59,13 @@ _CONTRIBUTOR, _OUTSIDE_ROSTER, _STATE_COUNT = 6, 7, 8
 """A run's state is one of the first two, or a lower `Exclusion`."""
 
 
+class QuietLevelReference(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    frame: Frame
+    """Of the last record with the table of quiet levels."""
+    level_tenths_db: int | None
+    """The fleet's level, if the table has one."""
+
+
 class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """One frame's map, or a run of `insufficient` frames with the same contributors."""
 
@@ -101,8 +108,8 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Consecutive ranges from within a merged one. No frame between them can get a map."""
     detection_limit_tenths_db: Annotated[int, Meta(gt=-LIMIT_BOUND, lt=LIMIT_BOUND)] | None = None
     """See `recovery/sensitivity.py`. None without channels, and before version 3."""
-    quiet_levels: Annotated[bytes, Meta(max_length=1 << 20)] | Frame | None = None
-    """The encoded table of the receivers' quiet levels, or the frame of the last record with it."""
+    quiet_levels: Annotated[bytes, Meta(max_length=1 << 20)] | QuietLevelReference | None = None
+    """The encoded table of the receivers' quiet levels, or a reference to the last one."""
 
     @property
     def detection_limit_db(self) -> float | None:
