@@ -25,5 +25,5 @@ disks, which the failure model allows, the rule lost saved maps (`test_only_copy
 record, and two of its disks were replaced by old ones. The record must then be adopted. Only a proof that the editor cannot produce would tell the two apart,
 and the holder's key is in the same directory as its database, as is a coordinator's on three of five servers.
 
-**Tests.** `test_records_appended_to_one_disk_are_never_signed`. The threat model states the rest, and
+**Tests.** `test_records_appended_to_one_disk_are_never_signed`, and on real processes `test_records_appended_to_one_holders_backup_enter_no_bundle`. The threat model states the rest, and
 `test_record_appended_to_one_disk_displaces_nothing_and_stays_unsigned` and `test_edit_of_a_last_record_on_three_disks_stays_unsigned` check it.
