@@ -8,7 +8,6 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.health import FleetHealth
-from spectrum_watch.gateway.fleet_counters import FleetCounters
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.metrics import ClusterCollector
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
@@ -80,9 +79,35 @@ def test_counter_falls_only_when_its_own_node_restarts(tmp_path, seed):
     }
 
 
-def test_restart_resets_a_series_before_its_next_event():
-    fleet = FleetCounters()
-    for report in ProcessCounters(1, {"errors": 5}), ProcessCounters(2, {}):
-        reports = {"receiver-0": report}
-        fleet.merge_statuses([CoordinatorStatus(True, [], (), (), {}, {}, fleet_counters=reports)])
-    assert fleet.processes["receiver-0"].counts == {"errors": 0}
+def test_restart_resets_a_series_before_its_next_event(tmp_path):
+    gateway = Gateway(create_tiny_cluster(tmp_path), NodeId(Role.GATEWAY, 0))
+    for instance, counts in enumerate([{"errors": 5}, {}]):
+        reports = {"receiver-0": ProcessCounters(instance, counts)}
+        status = CoordinatorStatus(True, [], (), (), {}, counts, fleet_counters=reports)
+        gateway.log.follower.handle_message(
+            NodeId(Role.COORDINATOR, 0), status, time.monotonic() + 60
+        )
+        counters = scrape_counters(gateway)
+    assert counters == {("receiver-0", "receiver_errors"): 0, ("coordinator-0", "errors"): 0}
+
+
+def test_listed_counters_follow_each_report_and_connection(tmp_path):
+    fleet, random = FleetHealth(create_tiny_cluster(tmp_path).configuration), Random(0)
+    reports, with_counters = {}, set()
+    for step in range(300):
+        changes = {
+            node.number: Health(
+                None, None, random.choice([{}, {"a": 1}, {"a": 2}]), instance=random.randrange(2)
+            )
+            for node in (random.sample(RECEIVERS, 1) if step else RECEIVERS)
+        }
+        reports |= changes
+        with_counters |= {number for number, health in changes.items() if health.counters}
+        fleet.apply_membership(AGGREGATORS[0], Membership(changes, {}, {}, b"", None))
+        fleet.follow_assignments({AGGREGATORS[0]: ALL_RECEIVERS})
+        connected = random.getrandbits(len(RECEIVERS))
+        assert fleet.list_counters(connected, {}) == {"aggregator-0": ProcessCounters(0, {})} | {
+            f"receiver-{number}": ProcessCounters(health.instance, health.counters)
+            for number, health in reports.items()
+            if number in with_counters and connected >> number & 1
+        }

@@ -39,6 +39,10 @@ class FleetHealth:
         self._aggregator_counters: dict[NodeId, dict[str, int]] = {}
         self._with_counters = 0
         """The receivers that have ever reported an event."""
+        self._receiver_counters: dict[str, ProcessCounters] = {}
+        """By node name. At 10,000 receivers, a rebuild for each status would outlast two ticks."""
+        self._counted = self._recounted = 0
+        """The receivers in `_receiver_counters`, and those whose entries are stale."""
         self._late_counts: Counter[int] = Counter()
         self._late_shares: dict[int, float] = {}
         self._map_count = 0
@@ -105,6 +109,8 @@ class FleetHealth:
             self._connected_receivers[receiver_id] = health
         if health.counters:
             self._with_counters |= 1 << receiver_id
+        if health.counters != previous.counters or health.instance != previous.instance:
+            self._recounted |= 1 << receiver_id
         self.sending &= ~(1 << receiver_id)
         self.sending |= health.is_radio_sending << receiver_id
         if previous.idle_radio_end_frame != health.idle_radio_end_frame:
@@ -168,10 +174,14 @@ class FleetHealth:
             str(aggregator): ProcessCounters(peer_instances.get(aggregator, 0), counts)
             for aggregator, counts in self._aggregator_counters.items()
         }
-        for receiver_id in iterate_bits(connected & self._with_counters):
+        counted = connected & self._with_counters
+        for receiver_id in iterate_bits(self._counted & ~counted):
+            del self._receiver_counters[f"{Role.RECEIVER}-{receiver_id}"]
+        for receiver_id in iterate_bits(counted & (self._recounted | ~self._counted)):
             health, name = self._receivers[receiver_id], f"{Role.RECEIVER}-{receiver_id}"
-            counters[name] = ProcessCounters(health.instance, health.counters)
-        return counters
+            self._receiver_counters[name] = ProcessCounters(health.instance, health.counters)
+        self._counted, self._recounted = counted, 0
+        return counters | self._receiver_counters
 
     def add_reports(
         self, status: CoordinatorStatus, connected: int, peer_versions: Mapping[NodeId, str]

@@ -1,7 +1,7 @@
 """The event counts of the receivers and aggregators, which reach a gateway on several paths."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 
@@ -12,6 +12,15 @@ class FleetCounters:
     def __init__(self) -> None:
         self.processes: dict[str, ProcessCounters] = {}
         """By node name. A node that is no longer reported keeps its last counts."""
+        self._zeros: defaultdict[str, dict[str, int]] = defaultdict(dict)
+
+    def add_zeros(self, name: str, counts: Mapping[str, int]) -> dict[str, int]:
+        """Return the `counts` of node `name`, and 0 for the other events of its earlier processes.
+
+        The zeros show the reset, which a series that returns with a higher count would hide.
+        """
+        self._zeros[name] |= dict.fromkeys(counts, 0)
+        return {**self._zeros[name], **counts}
 
     def merge_statuses(self, statuses: Iterable[CoordinatorStatus]) -> None:
         """Keep each process's highest counts, and replace it once no coordinator reports it."""
@@ -22,9 +31,7 @@ class FleetCounters:
         for name, copies in reports.items():
             process = self.processes.get(name)
             if process is None or all(item.instance != process.instance for item in copies):
-                # The zeros show the reset, which a series that returns with a higher count hides.
-                zeros = dict.fromkeys(process.counts if process else (), 0)
-                process = self.processes[name] = ProcessCounters(copies[0].instance, zeros)
+                process = self.processes[name] = ProcessCounters(copies[0].instance, {})
             for copy in copies:
                 if copy.instance != process.instance:
                     continue

@@ -67,7 +67,7 @@ class ClusterCollector(Collector):
         description = "Events since the node started."
         family = CounterMetricFamily(PREFIX + "events", description, labels=["node", "event"])
         for node, events in counters.items():
-            for event, count in events.items():
+            for event, count in follower.fleet_counters.add_zeros(node, events).items():
                 family.add_metric([node, event], count)
         return family
 
