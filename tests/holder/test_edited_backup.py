@@ -28,10 +28,8 @@ def append_forged_records(configuration, path):
         log = HolderLog(store)
         frames = range(log.window.end.frame, log.window.end.frame + FORGED_COUNT)
         contributors = ((0, RECEIVER_COUNT - 1),)
-        log.append(
-            encode_record(MapRecord(frame, 1, Status.OK, contributors, (), FORGED_CHANNELS))
-            for frame in frames
-        )
+        fields = Status.OK, contributors, (), FORGED_CHANNELS, (999,), (RECEIVER_COUNT,), 0, 2
+        log.append(encode_record(MapRecord(frame, 1, *fields)) for frame in frames)
         log.window.commit(log.window.end)
         log.flush()
     return frames
