@@ -5,7 +5,10 @@ import { formatTime } from "./format.js";
 
 const COORDINATOR_REFUSAL = "the coordinator refused the change";
 
-/** Sends the changes of one form, which `path` and `subject` identify. */
+/**
+ * Sends the changes of one form, which its initial `path` and `subject` identify. A repeat goes to
+ * the path of its first attempt, since the gateway identifies a change by its path too.
+ */
 export class ChangeSender {
   /** Holds only the latest unconfirmed change: after another, the same body is a new change. */
   #storageKey;
@@ -33,11 +36,12 @@ export class ChangeSender {
     // `crypto.randomUUID` is absent from pages served over plain HTTP.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const id = isRepeat ? previous.id : `${fromFrame}-${key}`;
-    sessionStorage.setItem(this.#storageKey, JSON.stringify({ digest, id }));
+    const path = (isRepeat && previous.path) || this.path;
+    sessionStorage.setItem(this.#storageKey, JSON.stringify({ digest, id, path }));
     let answer;
     try {
       const headers = { "spectrum-change-id": id };
-      answer = await getJson(this.path, parameters, { ...options, headers });
+      answer = await getJson(path, parameters, { ...options, headers });
     } catch (error) {
       if (!(error instanceof MissingTokenError || error.cause?.status < 500)) {
         throw new Error(`${error.message}. If it was saved, repeating it here does not save it twice.`);

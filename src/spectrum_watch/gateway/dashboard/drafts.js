@@ -19,6 +19,19 @@ export function clearSavedText(input, savedText) {
   if (key && sessionStorage.getItem(key) === savedText) sessionStorage.removeItem(key);
 }
 
+/** Fill the empty drafts of `subject` from the subjects for which `isAlias` resolves to true. */
+export async function moveDrafts(subject, isAlias) {
+  for (const key of Object.keys(sessionStorage)) {
+    const [prefix, source, name] = key.split(" ");
+    const target = `${KEY_PREFIX} ${subject} ${name}`;
+    const canMove = () => sessionStorage.getItem(key) && !sessionStorage.getItem(target);
+    if (prefix === KEY_PREFIX && canMove() && (await isAlias(source).catch(() => false)) && canMove()) {
+      sessionStorage.setItem(target, sessionStorage.getItem(key));
+      sessionStorage.removeItem(key);
+    }
+  }
+}
+
 export function deleteDrafts() {
   for (const key of Object.keys(sessionStorage)) {
     if (key.startsWith(KEY_PREFIX)) sessionStorage.removeItem(key);

@@ -12,6 +12,7 @@ import {
   createPanel,
 } from "./dom.js";
 import { downloadFile } from "./downloads.js";
+import { moveDrafts } from "./drafts.js";
 import { formatCount, formatInterval, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { getLabel } from "./labels.js";
@@ -167,6 +168,9 @@ function showIncident({ root, live, query, signal }) {
     (action) =>
     async ({ note, duration }, clearFields) => {
       const body = { action, note, duration_s: duration && duration / 1000 };
+      // After a merge, `query.id` names only a part of the incident that is shown.
+      const { incidentId } = root.querySelector("[data-incident-id]").dataset;
+      sender.path = `v1/incidents/${incidentId}/actions`;
       const { answer, notice } = await sender.postJson(body, ({ actions }) =>
         actions.findLast((item) => item.action === action),
       );
@@ -186,8 +190,12 @@ function showIncident({ root, live, query, signal }) {
     Action: (item) => getLabel(item.action),
     Note: (item) => createElement("span.text", {}, item.note),
   };
+  let draftMove = null;
   const renderDetails = async () => {
     const incident = await getJson(path);
+    await (draftMove ??= moveDrafts(path, async (subject) => {
+      return subject.startsWith("v1/incidents/") && (await getJson(subject)).id === incident.id;
+    }));
     const panel = createPanel(
       `Incident ${incident.id}`,
       renderIncidents([incident]),
@@ -196,6 +204,7 @@ function showIncident({ root, live, query, signal }) {
       createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
     );
     panel.key = path; // A merge can change `incident.id`, and must not replace the form.
+    panel.dataset.incidentId = incident.id;
     return [panel, await renderOrigin(incident.origin)];
   };
   const { element, refresh } = createRefreshedElement(renderDetails, { live, signal });

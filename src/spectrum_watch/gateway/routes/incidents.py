@@ -1,6 +1,7 @@
 """Incidents, and the changes to them that are saved in the map log."""
 
-from typing import Annotated, Literal
+from collections.abc import Callable
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from fastapi import APIRouter, Depends, Path, Query, Request, Response
@@ -22,10 +23,12 @@ from spectrum_watch.gateway.routes.parameters import (
 )
 from spectrum_watch.gateway.routes.queries import count_frames, run_query, select_frames
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
+from spectrum_watch.gateway.worker import LogReader
 
 MAX_BODY_BYTES = 1 << 16
 
 IncidentId = Annotated[str, Path(pattern=KEY_PATTERN)]
+Result = TypeVar("Result")
 
 router = APIRouter(tags=["incidents"])
 
@@ -93,8 +96,7 @@ async def change_incident(
 ) -> Response:
     """Acknowledge, annotate, suppress or reopen an incident, and return it."""
     action = await read_json(request, api.IncidentAction, MAX_BODY_BYTES)
-    # The log must name an incident, not an alert.
-    incident_id = (await load_incident(gateway, incident_id)).id
+    incident_id = await _query_incident(gateway, incidents.resolve_action_id, incident_id)
     identity = await client.identify_change(msgspec.json.encode(action))
     attachment = encode_attachment(
         identity.id, incident_action=(incident_id, action), author=author
@@ -121,6 +123,12 @@ async def replace_incident_settings(
 
 
 async def load_incident(gateway: Gateway, incident_id: str) -> api.Incident:
+    return await _query_incident(gateway, incidents.find_incident, incident_id)
+
+
+async def _query_incident(
+    gateway: Gateway, job: Callable[[LogReader, str, int], Result], incident_id: str
+) -> Result:
     gateway.log.require_holder()
-    end_frame, job = gateway.log.follower.saved_end_frame, incidents.find_incident
+    end_frame = gateway.log.follower.saved_end_frame
     return await gateway.index.query(gateway.report_pool, end_frame, job, incident_id, end_frame)

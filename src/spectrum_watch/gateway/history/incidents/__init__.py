@@ -19,6 +19,7 @@ from spectrum_watch.gateway.history.incidents.queries import (
     list_undelivered,
     load_incident,
     read_incidents,
+    resolve_action_id,
     select_levels,
 )
 
@@ -28,5 +29,6 @@ __all__ = [
     "list_undelivered",
     "load_incident",
     "read_incidents",
+    "resolve_action_id",
     "select_levels",
 ]

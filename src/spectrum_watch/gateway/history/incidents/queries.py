@@ -152,6 +152,16 @@ def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.In
         return incident
 
 
+def resolve_action_id(reader: LogReader, incident_id: str, end_frame: int) -> str:
+    """Return the id to log with an action: `incident_id`, or for an alert's id its incident's.
+
+    A merged id is kept, since the officer can have seen only its part of the merged incident.
+    """
+    current_id = find_incident(reader, incident_id, end_frame).id
+    with open_snapshot(reader, end_frame) as database:
+        return incident_id if ids.read_anchor(database, parse_key(incident_id)) else current_id
+
+
 def _locate_alert(database: sqlite3.Connection, band: Band, violation: Violation) -> Incident:
     frame = violation.outside_area.first_frame if violation.outside_area else violation.frame
     channel, head = violation.unlicensed_channels[0], read_head(database)
