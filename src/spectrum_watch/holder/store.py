@@ -31,7 +31,7 @@ from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);
