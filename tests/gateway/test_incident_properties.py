@@ -180,6 +180,7 @@ def test_incidents_are_a_function_of_the_final_maps(tmp_path_factory, monkeypatc
         list_incidents(expected, limit=10_000)
     )
     assert count_single_alerts(twins.alerts) == count_single_alerts(list_alerts(expected))
+    assert sum(item["alert_count"] for item in twins.incidents) == len(list_alerts(expected))
 
 
 @pytest.mark.parametrize("period_ms", [10, 100])

@@ -90,7 +90,7 @@ CREATE TABLE incident_channels (
 CREATE TABLE incident_ids (
     id_frame INTEGER, id_number INTEGER, rank INTEGER, delivery_frame INTEGER,
     delivery_number INTEGER, channel INTEGER, anchor_frame INTEGER, is_hopping INTEGER,
-    label INTEGER, PRIMARY KEY (id_frame, id_number)
+    served_end_frame INTEGER, label INTEGER, PRIMARY KEY (id_frame, id_number)
 ) WITHOUT ROWID;
 CREATE INDEX incident_ids_by_label ON incident_ids (label, rank);
 CREATE INDEX incident_ids_by_anchor ON incident_ids (anchor_frame);

@@ -28,6 +28,7 @@ class ImportedId(NamedTuple):
     channel: int
     frame: int
     is_hopping: bool
+    end_frame: int
     is_merged: bool
     """Whether its incident has become part of one with another id."""
     delivery_key: Key
@@ -37,7 +38,7 @@ class RecordFacts(msgspec.Struct, array_like=True):
     alerts: list[ImportedAlert] = []
     claims: list[AreaClaim] = []
     ids: list[ImportedId] = []
-    """The incident ids that were issued, or queued for the webhook again."""
+    """The incident ids that were issued, queued for the webhook again, or acted on."""
 
 
 Migration = Callable[[LogReader, sqlite3.Connection, list[MapRecord]], list[RecordFacts]]

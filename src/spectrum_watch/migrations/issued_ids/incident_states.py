@@ -24,6 +24,8 @@ class IncidentStates:
     ) -> None:
         """`end_frame` is that of a suppression with a duration."""
         incident.actions += (action,)
+        if incident.is_hopping:
+            self.facts.add_id(incident)  # Its end tells which hops the officer saw.
         if action.action not in api.ACTION_STATES:
             return
         if incident.suppressions:

@@ -4,6 +4,7 @@ No recovered map removes a listing, so merges and splits lose no id. An incident
 """
 
 import sqlite3
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from spectrum_watch.gateway.history.alerts import KEY_STEP
@@ -20,6 +21,8 @@ class Anchor(NamedTuple):
     frame: int
     is_hopping: bool = False
     """Its id was issued for a hopping incident, and follows that if the listing is no hop."""
+    served_end_frame: int = 0
+    """The latest known end of that hopping incident, before regroupings."""
 
 
 class IssuedId(NamedTuple):
@@ -33,7 +36,7 @@ def store_id(
     database: sqlite3.Connection, item: IssuedId, anchor: Anchor, label: int | None
 ) -> None:
     row = *item.key, item.rank, *item.delivery_key, *anchor, label
-    database.execute("REPLACE INTO incident_ids VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
+    database.execute("REPLACE INTO incident_ids VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
 
 
 def create_key(database: sqlite3.Connection, label: int) -> Key:
@@ -46,7 +49,7 @@ def create_key(database: sqlite3.Connection, label: int) -> Key:
 
 def read_anchor(database: sqlite3.Connection, key: Key) -> Anchor | None:
     query = (
-        "SELECT channel, anchor_frame, is_hopping FROM incident_ids "
+        "SELECT channel, anchor_frame, is_hopping, served_end_frame FROM incident_ids "
         "WHERE id_frame = ? AND id_number = ?"
     )
     row = database.execute(query, key).fetchone()
@@ -82,29 +85,34 @@ def list_anchors(database: sqlite3.Connection, frames: range) -> list[tuple[int,
     return database.execute(query, (frames.start, frames.stop - 1)).fetchall()
 
 
+def store_served_ends(database: sqlite3.Connection, labels: Iterable[int]) -> None:
+    """Note the present ends of the hopping incidents `labels`, which are about to be regrouped."""
+    database.executemany(
+        "UPDATE incident_ids SET served_end_frame = max(served_end_frame, end_frame) "
+        "FROM incidents WHERE incidents.label = ?1 AND incident_ids.label = ?1 AND is_hopping",
+        [(label,) for label in labels],
+    )
+
+
 def locate_anchor(database: sqlite3.Connection, settings: Settings, anchor: Anchor) -> int | None:
     """Return the label of the incident that holds `anchor`, or else starts within the hold time.
 
-    The first hop of a hopping incident can turn out to be a call, and an imported anchor can
-    precede its first listing.
+    An imported anchor can precede its first listing. If the first hop of a hopping incident turns
+    out to be a call, its id follows the later hops that it had, or without any the call.
     """
-    channels = [anchor.channel, HOP_CHANNEL][:: -1 if anchor.is_hopping else 1]
-    for channel in channels:
-        label = _find_assignment(database, channel, "frame <= ? ORDER BY frame DESC", anchor.frame)
-        query = (
-            "SELECT idle_frame FROM incident_parts WHERE label = ? "
-            "ORDER BY block_frame DESC LIMIT 1"
-        )
-        row = database.execute(query, (label,)).fetchone()
-        if row and anchor.frame < settings.compute_hold_end(row[0]):
+    frame, hold_end_frame = anchor.frame, settings.compute_hold_end(anchor.frame + 1)
+    if anchor.is_hopping:
+        label, idle_frame = _find_preceding(database, HOP_CHANNEL, frame)
+        if frame < idle_frame:
             return label
-        if (
-            anchor.is_hopping
-            and channel == HOP_CHANNEL
-            and (label := _find_following(database, settings, channel, anchor))
-        ):
+        end_frame = max(hold_end_frame, anchor.served_end_frame)
+        if (label := _find_following(database, HOP_CHANNEL, frame, end_frame)) is not None:
             return label
-    return _find_following(database, settings, anchor.channel, anchor)
+    for channel in anchor.channel, HOP_CHANNEL:
+        label, idle_frame = _find_preceding(database, channel, frame)
+        if label is not None and frame < settings.compute_hold_end(idle_frame):
+            return label
+    return _find_following(database, anchor.channel, frame, hold_end_frame)
 
 
 def resolve_ids(
@@ -112,8 +120,8 @@ def resolve_ids(
 ) -> set[int]:
     """Locate the ids that match `clause`. Return the labels that have gained or lost one."""
     query = (
-        "SELECT id_frame, id_number, label, channel, anchor_frame, is_hopping FROM incident_ids "
-        f"WHERE {clause}"
+        "SELECT id_frame, id_number, label, channel, anchor_frame, is_hopping, served_end_frame "
+        f"FROM incident_ids WHERE {clause}"
     )
     changed = set()
     for id_frame, id_number, previous, *anchor in database.execute(query, values).fetchall():
@@ -124,11 +132,22 @@ def resolve_ids(
     return {label for label in changed if label is not None}
 
 
+def _find_preceding(
+    database: sqlite3.Connection, channel: int, frame: int
+) -> tuple[int | None, int]:
+    """Return the label and `idle_frame` of the last incident that had `channel` by `frame`."""
+    label = _find_assignment(database, channel, "frame <= ? ORDER BY frame DESC", frame)
+    query = (
+        "SELECT idle_frame FROM incident_parts WHERE label = ? ORDER BY block_frame DESC LIMIT 1"
+    )
+    return label, (database.execute(query, (label,)).fetchone() or (0,))[0]
+
+
 def _find_following(
-    database: sqlite3.Connection, settings: Settings, channel: int, anchor: Anchor
+    database: sqlite3.Connection, channel: int, frame: int, end_frame: int
 ) -> int | None:
-    frames = anchor.frame, settings.compute_hold_end(anchor.frame + 1)
-    return _find_assignment(database, channel, "frame > ? AND frame < ? ORDER BY frame", *frames)
+    clause = "frame > ? AND frame < ? ORDER BY frame"
+    return _find_assignment(database, channel, clause, frame, end_frame)
 
 
 def _find_assignment(

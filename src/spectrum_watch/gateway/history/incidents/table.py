@@ -98,6 +98,7 @@ class IncidentTable:
         database, labels = self._database, labels or {}
         same_keys = {key for key, part in new.items() if part == old.get(key)}
         old, new = ({key: item[key] for key in item.keys() - same_keys} for item in (old, new))
+        ids.store_served_ends(database, {part.label for part in old.values() if part.is_hopping})
         relabel_parts(database, frames.stop, labels)
         replace_parts(database, old, new)
         sums = self._update_sums(old, new, {*labels, *labels.values()})

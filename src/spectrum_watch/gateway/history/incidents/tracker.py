@@ -132,8 +132,8 @@ class IncidentTracker:
         """Add or requeue the ids of an earlier release."""
         database, labels = self._database, set()
         self._flush_parts()
-        for key, channel, frame, is_hopping, is_merged, delivery_key in imported:
-            anchor = ids.Anchor(channel, frame, is_hopping)
+        for key, channel, frame, is_hopping, end_frame, is_merged, delivery_key in imported:
+            anchor = ids.Anchor(channel, frame, is_hopping, end_frame)
             labels.add(ids.read_label(database, key))
             label = ids.locate_anchor(database, self._settings, anchor)
             ids.store_id(database, ids.IssuedId(key, int(is_merged), delivery_key), anchor, label)
@@ -240,11 +240,14 @@ class IncidentTracker:
         )
         anchor = ids.read_anchor(self._database, key)
         assert anchor
-        is_hopping = incident.is_hopping and (key == incident.key or anchor.is_hopping)
-        if incident.is_hopping and not (is_hopping or self._head.is_importing):
-            # It became a hop while the action was in flight, and is now pinned.
+        # An earlier release showed the kind that it gave the id, whatever today's grouping is.
+        is_shown = key == incident.key and not self._head.is_importing
+        is_hopping = incident.is_hopping if is_shown else bool(anchor.is_hopping)
+        if incident.is_hopping and not is_hopping:
+            # The officer saw the hop's own incident, which is now pinned.
             self._scheduler.mark_dirty(range(anchor.frame, anchor.frame + 1))
-        target = Target(is_hopping, incident.totals.get_channel_range(), next(channels, None))
+        open_channel = None if is_hopping else next(channels, None)
+        target = Target(is_hopping, incident.totals.get_channel_range(), open_channel)
         time = self._band.format_time(frame)
         saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
         duration_s = action.duration_s

@@ -1,0 +1,86 @@
+"""Regrouping around a hopper moves no action to an incident that the officer did not see."""
+
+import pytest
+from msgspec.structs import asdict, replace
+
+from spectrum_watch.gateway.history.changes import decode_attachment
+from spectrum_watch.migrations.issued_ids.migration import read_facts
+from tests.gateway.mock_cluster import MemoryLog
+from tests.gateway.test_history import build_index
+from tests.gateway.test_incident_rules import add_action, add_frames
+from tests.gateway.test_recovery_order import FIRST_FRAME, RecoveringLog, list_incidents
+from tests.migrations.test_issued_ids import encode_old_attachment
+
+
+def create_hopping_log():
+    """Eight hops get their own incidents, and those at offsets 9 to 12 form a hopping one."""
+    log = RecoveringLog()
+    for index in range(12):
+        add_frames(log, 1, [2 * index])
+    return log
+
+
+def convert_to_release_0_2_0(log):
+    """That release did not regroup incidents after a recovery."""
+    converted = MemoryLog(log.configuration)
+    for record in log.records:
+        fields = [asdict(decode_attachment(item)) for item in record.attachments]
+        names = "licences", "incident_settings", "incident_action"
+        attachments = tuple(
+            encode_old_attachment(
+                1, **{name: item[name] for name in names if item[name] is not None}
+            )
+            for item in fields
+        )
+        converted.append_record(replace(record, attachments=attachments))
+    return converted
+
+
+def list_acted_on(log, directory, is_imported):
+    """Return the start offset, kind and state of each incident that has an action."""
+    if is_imported:
+        reader = build_index(convert_to_release_0_2_0(log), directory, migration=read_facts)
+    else:
+        reader = build_index(log, directory)
+    return [
+        (item["start_frame"] - FIRST_FRAME, item["hop_channel_count"] > 0, item["state"])
+        for item in list_incidents(reader)
+        if item["actions"]
+    ]
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+@pytest.mark.parametrize("has_earlier_hop", [False, True])
+@pytest.mark.parametrize("hop_offset", [60, 70, None])
+def test_id_whose_first_hop_was_a_carrier_follows_its_later_hops(
+    tmp_path, hop_offset, has_earlier_hop, is_imported
+):
+    """Two carriers end a frame after their outages. The hold time is 20 frames."""
+    log = create_hopping_log()
+    for offset in range(13, 80):
+        channels = [60] * (26 <= offset <= 41) + [58] * (46 <= offset <= 56)
+        channels += [30] * (has_earlier_hop and offset == 30) + [40] * (offset == hop_offset)
+        add_frames(log, 1, channels, is_outage=25 <= offset <= 40 or 45 <= offset <= 55)
+    add_action(log, f"{FIRST_FRAME + 41}-60", "suppress")
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    expected = (hop_offset, True, "suppressed") if hop_offset else (26, False, "new")
+    assert list_acted_on(log, tmp_path, is_imported) == [expected]
+
+
+@pytest.mark.parametrize("has_earlier_hops", [False, True])
+def test_imported_state_of_a_hops_own_incident_stays_its_own(tmp_path, has_earlier_hops):
+    """Release 0.2.0 kept the incident of a hop that was on the air when an outage began."""
+    log = create_hopping_log()
+    add_frames(log, 1 if has_earlier_hops else 30)
+    start_frame = log.end_frame
+    add_frames(log, 1, [40])
+    add_frames(log, 8, is_outage=True)
+    add_frames(log, 1, recovered=list(log.awaited))
+    for channel in 44, 46, 48:
+        add_frames(log, 1, [channel])
+    add_frames(log, 10)
+    add_action(log, f"{start_frame}-40", "suppress")
+    add_frames(log, 10)
+    expected = start_frame - FIRST_FRAME, False, "suppressed"
+    assert list_acted_on(log, tmp_path, is_imported=True) == [expected]
