@@ -180,7 +180,10 @@ def test_incidents_are_a_function_of_the_final_maps(tmp_path_factory, monkeypatc
         list_incidents(expected, limit=10_000)
     )
     assert count_single_alerts(twins.alerts) == count_single_alerts(list_alerts(expected))
-    assert sum(item["alert_count"] for item in twins.incidents) == len(list_alerts(expected))
+    add_frames(twins.twin, 50)  # Decides the held transmissions.
+    expected = build_index(twins.twin, twins.twin_directory)
+    alert_counts = [item["alert_count"] for item in list_incidents(expected, limit=10_000)]
+    assert sum(alert_counts) == len(list_alerts(expected))
 
 
 @pytest.mark.parametrize("period_ms", [10, 100])

@@ -42,5 +42,5 @@ class FactCollector:
     def add_id(self, incident: Incident, target: Incident | None = None) -> None:
         """Note an incident's id and position in the webhook's queue, or its merge into `target`."""
         owner = target or incident
-        fields = owner.is_hopping, owner.end_frame, target is not None, incident.delivery_key
-        self._facts.ids.append(ImportedId(incident.key, *incident.anchor, *fields))
+        fields = *incident.anchor, owner.is_hopping, owner.end_frame, target is not None
+        self._facts.ids.append(ImportedId(incident.key, *fields, incident.delivery_key))

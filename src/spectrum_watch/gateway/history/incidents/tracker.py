@@ -230,6 +230,7 @@ class IncidentTracker:
             self._publish_reruns(self._scheduler.run_all(frame))
         self._flush_parts()
         key = parse_key(incident_id)
+        was_issued = ids.read_anchor(self._database, key) is not None
         if not (incident := read_incident(self._database, self._find_label(key, frame))):
             return
         channels = (
@@ -243,7 +244,7 @@ class IncidentTracker:
         # An earlier release showed the kind that it gave the id, whatever today's grouping is.
         is_shown = key == incident.key and not self._head.is_importing
         is_hopping = incident.is_hopping if is_shown else bool(anchor.is_hopping)
-        if incident.is_hopping and not is_hopping:
+        if incident.is_hopping and not is_hopping and (was_issued or not self._head.is_importing):
             # The officer saw the hop's own incident, which is now pinned.
             self._scheduler.mark_dirty(range(anchor.frame, anchor.frame + 1))
         open_channel = None if is_hopping else next(channels, None)
