@@ -1,13 +1,16 @@
 import json
 import os
+import socket
 import subprocess
+import time
 from collections import Counter
-from random import Random
 
+import numpy as np
 import pytest
 
+from spectrum_watch.cluster.processes import stop_children
 from spectrum_watch.simulation import links
-from spectrum_watch.simulation.network import PacketQueue
+from spectrum_watch.simulation.forwarder import Route, draw_delivery_time, start_forwarder
 from spectrum_watch.simulation.participation import Participation
 from tests.live_cluster import run_command
 
@@ -21,22 +24,41 @@ def test_profile_has_its_shares():
     assert counts == {"fibre": 360, "dsl": 320, "cellular": 80, "congested": 40}
 
 
-def test_queue_delays_by_half_the_round_trip_and_drops_its_share():
-    queue = PacketQueue(links.CONGESTED, Random(0))
-    for port in range(20_000):
-        queue.add_packet(create_packet(port, 0), now=1)
-    counts = [len(list(queue.pop_due_packets(time))) for time in (1.03, 1.0802, 1.1303, 9)]
-    assert counts == [0, pytest.approx(9800, abs=150), pytest.approx(9800, abs=150), 0]
+def test_packets_are_delayed_by_half_the_round_trip_and_lose_their_share():
+    conditions = np.array(links.CONGESTED[1:4])
+    times = [draw_delivery_time(conditions, 125, 1.0, 0.0) for _ in range(200_000)]
+    counts, _ = np.histogram(times, (0, 1.03, 1.0802, 1.1303, 9))
+    expected = pytest.approx(98_000, abs=1500)  # Over six standard deviations.
+    assert counts.tolist() == [0, expected, expected, 0]
 
 
-def test_connection_keeps_its_order_and_rate():
-    queue = PacketQueue(links.FIBRE, Random(0))
-    packets = [create_packet(7, number) for number in range(10_000, 0, -1)]
-    for packet in packets:
-        queue.add_packet(packet, now=0)
-    delivered = list(queue.pop_due_packets(1))
-    assert delivered == packets[: len(delivered)]
-    assert 8 * sum(map(len, delivered)) == pytest.approx(5e6, rel=0.01)
+def test_connection_keeps_its_rate():
+    conditions, delivery_time = np.array(links.FIBRE[1:4]), 0.0
+    for _ in range(5000):
+        delivery_time = draw_delivery_time(conditions, 125, 0.0, delivery_time)
+    assert 8 * 125 * 5000 / delivery_time == pytest.approx(5e6, rel=0.01)
+
+
+def test_forwarder_keeps_each_route_and_each_connection_in_order():
+    pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(4)]
+    outer, inner = zip(*pairs, strict=True)
+    for end in inner:
+        end.setblocking(False)
+    routes = [Route(inner[a].fileno(), inner[a + 2].fileno(), links.FIBRE) for a in (0, 1)]
+    pid = start_forwarder(routes)
+    try:
+        for route in (0, 1):
+            packets = [create_packet(7, 100 * route + number) for number in range(100, 0, -1)]
+            start_time = time.monotonic()
+            for packet in packets:
+                outer[route].send(packet)
+            outer[route + 2].settimeout(30)
+            assert [outer[route + 2].recv(1500) for _ in packets] == packets
+            assert time.monotonic() - start_time > 100 * 125 / links.BYTES_PER_SECOND
+    finally:
+        stop_children([pid], 1)
+        for end in outer + inner:
+            end.close()
 
 
 def test_participation_omits_invalid_measurements_and_counts_insufficient_maps_as_unused():

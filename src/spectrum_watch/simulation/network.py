@@ -7,63 +7,35 @@ retransmits and reduces its window. The namespaces have no names, and end with t
 
 import ctypes
 import fcntl
-import heapq
 import itertools
+import math
 import os
 import socket
 import struct
-import time
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import replace
-from functools import partial
 from ipaddress import IPv4Address
 from pathlib import Path
-from random import Random
 from typing import Self
 
-from spectrum_watch.cluster.processes import fork_child, stop_children
+from spectrum_watch.cluster.processes import stop_children
 from spectrum_watch.cluster.provisioning import Layout
 from spectrum_watch.errors import InputError
-from spectrum_watch.simulation.links import BYTES_PER_SECOND, LOOPBACK, LinkClass
+from spectrum_watch.simulation.forwarder import Route, start_forwarder
+from spectrum_watch.simulation.links import LOOPBACK, LinkClass
 
 SERVER_ADDRESS = IPv4Address("10.99.0.1")
 RECEIVERS_PER_GROUP = 50
-FORWARDING_PERIOD_S = 0.0004
-"""A packet waits for half of this on average when it is read, and again when it is written."""
+RECEIVERS_PER_FORWARDER = 200
+"""Each forwarder pays for its own wake-ups, and a busy one delays its packets."""
 DEVICE_QUEUE_LENGTH = 10_000
 
 _CLONE_NEWUSER, _CLONE_NEWNET = 0x10000000, 0x40000000
 _TUNSETIFF, _IFF_TUN, _IFF_NO_PI, _IFF_UP = 0x400454CA, 0x1, 0x1000, 0x1
 _SIOCSIFFLAGS, _SIOCSIFADDR, _SIOCSIFDSTADDR, _SIOCSIFTXQLEN = 0x8914, 0x8916, 0x8918, 0x8943
-_MTU = 1500
-_TCP_PORTS = slice(20, 24)
 
 _libc = ctypes.CDLL(None, use_errno=True)
-
-
-class PacketQueue:
-    """One direction of a group's links. Each connection's packets stay in order."""
-
-    def __init__(self, link: LinkClass, random: Random) -> None:
-        self._link = link
-        self._random = random.random
-        self._packets: list[tuple[float, bytes]] = []
-        self._delivery_times: dict[bytes, float] = {}
-
-    def add_packet(self, packet: bytes, now: float) -> None:
-        link, ports = self._link, packet[_TCP_PORTS]
-        if self._random() >= link.loss_probability:
-            start_time = now + (link.round_trip_s + link.jitter_s * self._random()) / 2
-            start_time = max(start_time, self._delivery_times.get(ports, 0))
-            delivery_time = self._delivery_times[ports] = (
-                start_time + len(packet) / BYTES_PER_SECOND
-            )
-            heapq.heappush(self._packets, (delivery_time, packet))
-
-    def pop_due_packets(self, now: float) -> Iterator[bytes]:
-        while self._packets and self._packets[0][0] <= now:
-            yield heapq.heappop(self._packets)[1]
 
 
 class Network:
@@ -123,15 +95,23 @@ class Network:
         if os.geteuid():
             _create_user_namespace()
         self._create_namespace([None])
-        for index, group in enumerate(self.groups):
-            site_address = SERVER_ADDRESS + 1 + index
+        forwarder_count = math.ceil(len(self.links) / RECEIVERS_PER_FORWARDER)
+        for first in range(forwarder_count):
+            # A forwarder gets groups of every link class, whose bursts come at different times.
+            indices = range(first, len(self.groups), forwarder_count)
             with ExitStack() as stack:
-                devices = [_create_device(stack, f"site{index}", SERVER_ADDRESS, site_address)]
-                self._create_namespace(group)
-                devices.append(_create_device(stack, "uplink", site_address, SERVER_ADDRESS))
-                self.enter_namespace(None)
-                forward = partial(_forward_packets, devices, self.links[group[0]])
-                self.forwarder_pids.append(fork_child(forward))
+                routes = [route for index in indices for route in self._create_site(stack, index)]
+                self.forwarder_pids.append(start_forwarder(routes))
+
+    def _create_site(self, stack: ExitStack, index: int) -> list[Route]:
+        """Create the namespace of group `index`, and its devices, which `stack` closes."""
+        group, site_address = self.groups[index], SERVER_ADDRESS + 1 + index
+        devices = [_create_device(stack, f"site{index}", SERVER_ADDRESS, site_address)]
+        self._create_namespace(group)
+        devices.append(_create_device(stack, "uplink", site_address, SERVER_ADDRESS))
+        self.enter_namespace(None)
+        link = self.links[group[0]]
+        return [Route(*pair, link) for pair in itertools.permutations(devices, 2)]
 
     def _create_namespace(self, members: Sequence[int | None]) -> None:
         _check_result(_libc.unshare(_CLONE_NEWNET))
@@ -173,18 +153,3 @@ def _create_device(stack: ExitStack, name: str, local: IPv4Address, peer: IPv4Ad
     _configure_device(name, _SIOCSIFTXQLEN, struct.pack("i", DEVICE_QUEUE_LENGTH))
     _configure_device(name, _SIOCSIFFLAGS, struct.pack("H", _IFF_UP))
     return device
-
-
-def _forward_packets(devices: Sequence[int], link: LinkClass) -> None:
-    with suppress(PermissionError):  # A real link does not compete with the nodes for a core.
-        os.nice(-15)
-    directions = [(pair, PacketQueue(link, Random())) for pair in itertools.permutations(devices)]
-    while True:
-        start_time = time.monotonic()
-        for (source, destination), queue in directions:
-            with suppress(BlockingIOError):
-                while True:
-                    queue.add_packet(os.read(source, _MTU), time.monotonic())
-            for packet in queue.pop_due_packets(start_time + FORWARDING_PERIOD_S):
-                os.write(destination, packet)
-        time.sleep(max(start_time + FORWARDING_PERIOD_S - time.monotonic(), 0))
