@@ -1,12 +1,16 @@
 """A time label is proven, early or unproven, and only a probe's proof refuses a measurement."""
 
+from random import Random
+
 import pytest
 
+from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.ingest import Acknowledgement, Refusal, Skip
+from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal, Skip
+from spectrum_watch.receiver import arrivals
 from spectrum_watch.receiver.arrivals import MAX_RUN_COUNT
 from spectrum_watch.receiver.state_file import STATE_FILES
-from tests.peers import BAND
+from tests.peers import BAND, generate_matrix
 from tests.receiver.driver import create_measurement
 from tests.receiver.ingest_driver import IngestDriver
 
@@ -411,3 +415,64 @@ def test_radio_that_is_known_to_be_ahead_is_refused_only_while_probes_prove_it()
     frames = store_unconfirmed_frames(driver, 4)
     resume_cluster(driver)
     assert driver.has_frames(*range(*frames))
+
+
+def store_jittered_frames(driver, random, radio_offset_s=0):
+    """Send 40 groups of 20 frames without any request. Each group is up to 0.15 s late."""
+    first_frame = BAND.get_frame(driver.get_time() + radio_offset_s + 0.005)
+    start_time = driver.now
+    for index in range(800):
+        if index % 20 == 0:
+            delay_s = random.uniform(0, 0.15)
+        driver.now = max(driver.now, start_time + (index + 1) / 100 + delay_s)
+        driver.send_frames(first_frame + index)
+    driver.now = start_time + 8.2
+    driver.commit()
+    return first_frame, first_frame + 800
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("has_previous_boot", [False, True])
+def test_jitter_beyond_the_run_limit_leaves_nothing_unproven(monkeypatch, has_previous_boot, seed):
+    monkeypatch.setattr(arrivals, "MAX_RUN_COUNT", 8)
+    driver, random = IngestDriver(is_time_known=False), Random(seed)
+    if has_previous_boot:
+        store_jittered_frames(driver, random)
+        reboot_receiver(driver, 30)
+    frames = store_jittered_frames(driver, random)
+    resume_cluster(driver)
+    assert driver.ingest.classify_span(*frames) is Outcome.STORED
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("suspended_s", [0, 60])
+def test_merged_runs_prove_no_early_frame_and_invalidate_no_correct_one(
+    monkeypatch, suspended_s, seed
+):
+    monkeypatch.setattr(arrivals, "MAX_RUN_COUNT", 3)
+    driver, random = IngestDriver(is_time_known=False), Random(seed)
+    before, early, after = (store_jittered_frames(driver, random, lead_s) for lead_s in (0, 20, 0))
+    driver.now += 20
+    driver.suspended_s = suspended_s
+    resume_cluster(driver)
+    assert Outcome.STORED not in set(map(driver.get_outcome, range(*early)))
+    assert Outcome.INVALID not in set(map(driver.get_outcome, [*range(*before), *range(*after)]))
+
+
+def test_frame_that_seems_early_is_acknowledged_with_the_next_commit_during_an_outage():
+    """A radio that redials within each link timeout would otherwise never get an answer."""
+    driver = IngestDriver()
+    driver.complete_probe()
+    driver.is_recheck_answered, driver.now = False, 10.0
+    frame = BAND.get_frame(driver.get_time() + 5)
+    assert driver.send_frames(frame) + driver.commit() == [Acknowledgement([frame])]
+    assert driver.get_outcome(frame) is Outcome.UNPROVEN
+
+
+def test_matrix_cannot_change_while_a_measurement_awaits_a_probe():
+    driver = IngestDriver()
+    driver.complete_probe()
+    driver.is_recheck_answered, driver.suspended_s = False, 5
+    assert driver.send_frames(BAND.get_frame(driver.get_time())) == []
+    with pytest.raises(ProtocolError, match="the matrix cannot change"):
+        driver.send_messages(Matrix(generate_matrix(1).tobytes()))

@@ -7,7 +7,7 @@ arrival time only from above. That can show that a label is early, but proves no
 """
 
 import math
-from itertools import pairwise
+from itertools import count, pairwise, starmap
 from typing import NamedTuple
 
 from spectrum_watch.protocol.frame_set import FrameSet
@@ -30,7 +30,7 @@ class Run(NamedTuple):
     """The arrival time of the frame that `offset_s` is from."""
     is_early: bool = False
     step_frame: int = 0
-    """A gap in the backlog precedes this frame, so the radio's clock may have stepped there."""
+    """The radio's clock may have stepped here: a gap in the backlog or a merge precedes it."""
     steady_count: int = 1
     """How many frames have arrived at `offset_s`."""
 
@@ -145,14 +145,38 @@ class Arrivals:
 
 
 def limit_runs(runs: list[Run]) -> list[Run]:
-    """Merge the runs with the nearest frames, and drop their evidence, if there are too many."""
+    """Merge runs while there are too many. Drop their evidence only if no other merge exists."""
     while len(runs) > MAX_RUN_COUNT:
+        cost_s, index = min(zip(starmap(_get_merge_cost, pairwise(runs)), count()))
+        if cost_s < math.inf:
+            first, second = runs[index : index + 2]
+            merged = first._replace(
+                end_frame=second.end_frame,
+                step_frame=second.end_frame,
+                steady_count=first.steady_count + second.steady_count,
+            )
+            runs = [*runs[:index], merged, *runs[index + 2 :]]
+            continue
         ordered = sorted(runs, key=lambda run: run.first_frame)
         pair = min(pairwise(ordered), key=lambda item: item[1].end_frame - item[0].first_frame)
         end_frame = max(run.end_frame for run in pair)
         merged = Run(pair[0].first_frame, end_frame, step_frame=end_frame)
         runs = [merged, *(run for run in runs if run not in pair)]
     return runs
+
+
+def _get_merge_cost(first: Run, second: Run) -> float:
+    """Return how much `first` overstates the offset of the next run, or inf if it cannot stand in.
+
+    Whatever proves a run also proves a later one with a lower offset. The reverse holds for being
+    early, so `step_frame` exempts a merged run from that.
+    """
+    if first.is_early or second.is_early or first.end_frame > second.first_frame:
+        return math.inf
+    if first.offset_s is None or second.offset_s is None:
+        is_lossless = first.offset_s == second.offset_s and first.end_frame == second.first_frame
+        return 0.0 if is_lossless else math.inf
+    return first.offset_s - second.offset_s if first.offset_s >= second.offset_s else math.inf
 
 
 def _split_run(run: Run, first_frame: int, end_frame: int) -> tuple[Run, Run]:

@@ -134,10 +134,10 @@ class ClockCheck:
         is_listed = frame - 1 in self._arrivals.unproven and not self._deferred
         if backlog_frame < frame and max_offset_s > -math.inf and not is_listed:
             self.add_unproven_frames(backlog_frame, frame + 1, now)
-        if not self._are_probes_answered:
+        self._clock.request_probe()
+        if not (self._deferred or self._is_reply_expected(now)):
             return arrival
         self._deferred.append(arrival)
-        self._clock.request_probe()
         return None
 
     def take_decided_arrivals(self, now: float) -> list[Arrival]:
@@ -147,7 +147,7 @@ class ClockCheck:
             self._are_probes_answered = False
         decided: list[Arrival] = []
         deferred, self._deferred = self._deferred, []
-        max_offset_s = self.get_max_offset(now) if self._are_probes_answered else math.inf
+        max_offset_s = self.get_max_offset(now) if self._is_reply_expected(now) else math.inf
         for item in deferred:
             is_decided = item.label is Label.EARLY or self._get_offset(item) <= max_offset_s
             (decided if is_decided else self._deferred).append(item)
@@ -186,6 +186,10 @@ class ClockCheck:
         """Call periodically."""
         offset_s, self._radio_offset_s = self._radio_offset_s, -math.inf
         self._clock.update_estimates(offset_s + self._frame_period_s, now)
+
+    def _is_reply_expected(self, now: float) -> bool:
+        is_cluster_active = self._clock.get_request_age(now) <= self._link_timeout_s
+        return self._are_probes_answered and is_cluster_active
 
     def _observe_frames(self, first_frame: int, end_frame: int, offset_s: float, now: float) -> int:
         self._radio_offset_s = max(self._radio_offset_s, offset_s)

@@ -443,7 +443,9 @@ class Ingest:
             raise ProtocolError(f"the matrix has {len(values)} bytes, expected {expected_size}")
         is_unchanged = self._is_matrix_assumed and self._store.has_matrix(digest)
         saved_end_frame = max(self.saved_end_frame, self._state_file.saved_end_frame)
-        if not is_unchanged and self._valid.count_frames(saved_end_frame, FRAME_LIMIT).valid:
+        if self._clock_check.has_deferred_frame(FRAME_LIMIT) or (
+            not is_unchanged and self._valid.count_frames(saved_end_frame, FRAME_LIMIT).valid
+        ):
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
             self._store.select_matrix(values)
