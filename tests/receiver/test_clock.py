@@ -476,3 +476,29 @@ def test_matrix_cannot_change_while_a_measurement_awaits_a_probe():
     assert driver.send_frames(BAND.get_frame(driver.get_time())) == []
     with pytest.raises(ProtocolError, match="the matrix cannot change"):
         driver.send_messages(Matrix(generate_matrix(1).tobytes()))
+
+
+def test_backlog_does_not_prove_the_early_measurements_that_it_conflicts_with():
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    first_frame, end_frame = store_unconfirmed_frames(driver, 1, radio_offset_s=0.6)
+    driver.suspended_s += 3
+    driver.ingest.start_link()
+    backlog = range(first_frame + 20, BAND.get_frame(driver.get_time()))
+    stored = {frame: driver.ingest.find_measurement(frame, True) for frame in backlog}
+    driver.send_messages(*(create_measurement(frame, frame + 1) for frame in backlog))
+    resume_cluster(driver)
+    for frame in range(backlog.start, end_frame):
+        assert driver.ingest.get_measurement(frame) != stored[frame][1]
+
+
+def test_correct_frames_between_two_equal_steps_stay_valid():
+    driver = IngestDriver()
+    driver.is_recheck_answered = False
+    store_unconfirmed_frames(driver, 1, radio_offset_s=2)
+    driver.now += 2
+    frames = store_unconfirmed_frames(driver, 3)
+    store_unconfirmed_frames(driver, 1, radio_offset_s=2)
+    driver.now += 2
+    resume_cluster(driver)
+    assert driver.ingest.classify_span(*frames) is Outcome.STORED

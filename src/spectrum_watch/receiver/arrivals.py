@@ -7,6 +7,7 @@ arrival time only from above. That can show that a label is early, but proves no
 """
 
 import math
+from collections.abc import Callable
 from itertools import count, pairwise, starmap
 from typing import NamedTuple
 
@@ -41,22 +42,30 @@ def is_contiguous(end_frame: int, next_frame: int, frame_period_s: float) -> boo
 
 
 class Arrivals:
-    def __init__(self, frame_period_s: float, runs: list[Run]) -> None:
-        self._frame_period_s = frame_period_s
+    def __init__(
+        self, frame_period_s: float, runs: list[Run], find_stored_span: Callable[[int, int], range]
+    ) -> None:
+        self._frame_period_s, self._find_stored_span = frame_period_s, find_stored_span
         self._max_burst_count = 2 * (math.floor(2 * RESOLUTION_S / frame_period_s) + 1)
         """A backlog passes an offset twice if it stalls there, with at most this many frames."""
         self._set_runs(runs)
 
     def add_frames(self, first_frame: int, end_frame: int, now: float) -> None:
-        """Record unproven frames, of which the last had arrived by `now`."""
-        self.remove_frames(first_frame, end_frame)
+        """Record unproven frames, of which the last had arrived by `now`.
+
+        A frame that an earlier run lists is proven only when both runs are.
+        """
         runs, offset_s = self.runs, (end_frame - 1) * self._frame_period_s - now
         run = Run(first_frame, end_frame, offset_s, now)
         while runs and (last := runs[-1]).end_frame <= run.first_frame and not last.is_early:
-            if last.offset_s is not None and abs(offset_s - last.offset_s) <= RESOLUTION_S:
+            gap = last.end_frame, run.first_frame
+            is_whole = is_contiguous(*gap, self._frame_period_s)
+            is_steady = last.offset_s is not None and abs(offset_s - last.offset_s) <= RESOLUTION_S
+            if gap[0] < gap[1] and (is_steady or not is_whole) and self._find_stored_span(*gap):
+                break  # The measurements in the gap have other evidence. A torn batch is exempt.
+            if is_steady:
                 run = last._replace(end_frame=end_frame, steady_count=last.steady_count + 1)
             elif self._is_backlog(last, offset_s, now):
-                is_whole = is_contiguous(last.end_frame, run.first_frame, self._frame_period_s)
                 step_frame = max(run.step_frame, last.step_frame if is_whole else run.first_frame)
                 run = run._replace(first_frame=last.first_frame, step_frame=step_frame)
             else:

@@ -38,6 +38,8 @@ class _Resend:
     """The backlog with which the radio's link began, until it has caught up."""
 
     def __init__(self, frame_period_s: float) -> None:
+        self.listed_end_frame = 0
+        """The backlog's frames before this one have been listed as unproven."""
         self._frame_period_s = frame_period_s
         self._frames: range | None = None
         self._offset_s, self._measured_at = -math.inf, math.inf
@@ -133,7 +135,9 @@ class ClockCheck:
         # The backlog of a clock that is ahead seems proven, until it reaches the future.
         is_listed = frame - 1 in self._arrivals.unproven and not self._deferred
         if backlog_frame < frame and max_offset_s > -math.inf and not is_listed:
-            self.add_unproven_frames(backlog_frame, frame + 1, now)
+            first_frame = max(backlog_frame, self._resend.listed_end_frame)
+            self._resend.listed_end_frame = frame + 1
+            self.add_unproven_frames(first_frame, frame + 1, now)
         self._clock.request_probe()
         if not (self._deferred or self._is_reply_expected(now)):
             return arrival

@@ -84,7 +84,9 @@ class Ingest:
         self._state_file = state = StateFile(files, owner, boot_id)
         self._store = MeasurementStore(band, files, owner, state.exists)
         self.clock = ReceiverClock(read_wall_clock, state.limit)
-        self._arrivals = Arrivals(band.frame_period_ms / 1000, state.read_runs())
+        self._arrivals = Arrivals(
+            band.frame_period_ms / 1000, state.read_runs(), self._store.find_span
+        )
         self._replaced = FrameSet()
         """Frames whose measurement on disk may still be an unproven or early one."""
         self._clock_check = ClockCheck(configuration, self.clock, self._arrivals)
@@ -238,9 +240,8 @@ class Ingest:
     def _process_arrival(self, arrival: Arrival, now: float) -> None:
         frame, values = arrival.measurement.frame, arrival.measurement.values
         if self._admit_measurement(arrival, now):
-            if arrival.label is Label.PROVEN:
-                self._arrivals.remove_frames(frame, frame + 1)
-            else:
+            self._arrivals.remove_frames(frame, frame + 1)
+            if arrival.label is not Label.PROVEN:
                 self._clock_check.add_unproven_frames(frame, frame + 1, arrival.arrived_at)
             self._store_measurements(frame, [values])
         self._sequence.previous = frame, values
