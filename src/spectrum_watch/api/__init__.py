@@ -96,3 +96,4 @@ from spectrum_watch.api.selection import (
     describe_interval,
 )
 from spectrum_watch.api.sites import SiteChange, SiteChangeSummary, SiteEntry, SiteList
+from spectrum_watch.api.traces import STAGE_NAMES, FrameTrace, StageName, TraceSpan

@@ -20,8 +20,10 @@ from spectrum_watch.cli.options import (
     print_json,
     show_progress,
 )
-from spectrum_watch.cli.reporting import complete_summary, print_summary
+from spectrum_watch.cli.reporting import complete_summary, print_stages, print_summary
 from spectrum_watch.configuration import Band
+
+TRACE_TIMEOUT_S = 60.0
 
 
 class RunFigures(msgspec.Struct):
@@ -56,12 +58,13 @@ def run_bench(
     from spectrum_watch.simulation import usage
     from spectrum_watch.simulation.evaluation import Tally
     from spectrum_watch.simulation.geography import create_locations
-    from spectrum_watch.simulation.harness import SimulatedCluster
+    from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
     from spectrum_watch.simulation.links import assign_links
     from spectrum_watch.simulation.network import Network
     from spectrum_watch.simulation.participation import Participation
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
+    from spectrum_watch.simulation.stages import summarize_stages
 
     frame_count = count_frames(duration, Band())
     seed = secrets.randbelow(2**31) if seed is None else seed
@@ -88,6 +91,8 @@ def run_bench(
                     set_completed(tally.totals["maps"])
             cpu_after = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
             memory_mb = usage.measure_memory_mb(cluster)
+            with connect_subscriber(cluster, TRACE_TIMEOUT_S) as subscriber:
+                stages = summarize_stages(subscriber, frames, tally.latencies_ms)
         traffic = usage.read_traffic(log_path)
     first_map_time = Band().get_start_time(frames.start + 1) + tally.latencies_ms[0] / 1000
     figures = RunFigures(
@@ -102,9 +107,10 @@ def run_bench(
     )
     summary = complete_summary(tally, receiver_count)
     if as_json:
-        print_json(msgspec.to_builtins(summary) | msgspec.to_builtins(figures))
+        print_json(msgspec.to_builtins(summary) | msgspec.to_builtins(figures) | {"stages": stages})
     else:
         print_summary(summary, _describe_run(figures, receiver_count))
+        print_stages(stages)
 
 
 def _describe_run(figures: RunFigures, receiver_count: int) -> dict[str, str]:

@@ -8,6 +8,7 @@ from spectrum_watch.cli.options import console, show_progress
 
 if TYPE_CHECKING:
     from spectrum_watch.simulation.evaluation import Summary, Tally
+    from spectrum_watch.simulation.stages import StageMeans
 
 
 def complete_summary(tally: "Tally", receiver_count: int) -> "Summary":
@@ -43,6 +44,23 @@ def print_summary(summary: "Summary", extra_rows: dict[str, str] | None = None) 
     )
     rows["Iterations per map"] = f"{summary.mean_iterations:.2f}"
     print_rows(rows | (extra_rows or {}))
+
+
+def print_stages(groups: dict[str, "StageMeans"]) -> None:
+    from spectrum_watch.simulation.stages import STAGE_ORDER
+
+    table = Table("Mean ms in each stage", box=None, pad_edge=False)
+    for title in ("Median frames", "Slowest 1%"):
+        table.add_column(title, justify="right")
+    columns = groups["median"], groups["slowest"]
+    for name in STAGE_ORDER:
+        if any(name in means.stages_ms for means in columns):
+            values = [f"{means.stages_ms.get(name, 0):.1f}" for means in columns]
+            table.add_row(name.replace("_", " "), *values)
+    table.add_row("Total", *[f"{means.latency_ms:.1f}" for means in columns], style="bold")
+    table.add_row("Traced frames", *[str(means.frame_count) for means in columns])
+    console.print()
+    console.print(table)
 
 
 def print_rows(rows: dict[str, str]) -> None:

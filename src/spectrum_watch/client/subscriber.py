@@ -21,6 +21,7 @@ from spectrum_watch.api import (
     DiscardRefusal,
     ErrorBody,
     Fleet,
+    FrameTrace,
     MapPage,
     OccupancyMap,
     RosterChange,
@@ -122,6 +123,10 @@ class Subscriber:
 
     def get_fleet(self) -> Fleet:
         return self._get_report("/v1/fleet", Fleet)
+
+    def get_trace(self, frame: int) -> FrameTrace:
+        """Return a recent frame's stages. `RequestRefusedError` says why it has no trace."""
+        return self.get_object(f"/v1/traces/{frame}", FrameTrace)
 
     def get_sites(self, frame: int | None = None) -> SiteList:
         """Return the receivers' sites in `frame`, or in the last saved frame."""

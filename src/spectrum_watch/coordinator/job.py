@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from spectrum_watch.aggregation.merge import Replies
 from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.coordinator.tracing import Timeline
 from spectrum_watch.protocol.bitmaps import Ranges, convert_to_ranges
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
@@ -85,6 +86,7 @@ class Job:
     """Whether it awaits every healthy receiver past its deadline, because the map may change."""
     overdue: int = 0
     """The receivers that it still awaits, well after its last iteration reached a quorum."""
+    timeline: Timeline = field(default_factory=Timeline)
 
     @property
     def is_range(self) -> bool:

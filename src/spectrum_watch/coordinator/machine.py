@@ -18,6 +18,7 @@ from spectrum_watch.coordinator.outage_policy import OutageTimer
 from spectrum_watch.coordinator.roster_reader import RosterReader
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.scheduler import Scheduler
+from spectrum_watch.coordinator.tracing import Tracer
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
@@ -36,6 +37,7 @@ from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.replication import Epoch, PreVote
+from spectrum_watch.protocol.traces import TraceQuery
 from spectrum_watch.replication.proposer import Proposer
 
 POLLS_PER_TIMEOUT = 6
@@ -53,6 +55,7 @@ class Coordinator(StateMachine):
         read_runnable_time: Callable[[float], float] = lambda _: 0.0,
         read_cpu_time: Callable[[], float] = lambda: 0.0,
         read_wall_clock: Callable[[], float] | None = None,
+        read_monotonic_clock: Callable[[], float] | None = None,
     ) -> None:
         super().__init__()
         self._configuration = configuration
@@ -66,6 +69,7 @@ class Coordinator(StateMachine):
         )
         self._health = FleetHealth(configuration)
         self._clocks = ClockMedian(read_wall_clock)
+        self._tracer = Tracer(configuration.band, read_monotonic_clock)
         self._outage_timer = OutageTimer(configuration, self._get_min_time)
         self._changes = ChangeSchedule(configuration, None)
         first_frame = configuration.first_frame
@@ -119,6 +123,8 @@ class Coordinator(StateMachine):
             if self._scheduler:
                 self._scheduler.backfill.handle_segment(peer, message, now)
                 self._scheduler.quiet_levels.handle_segment(peer, message, now)
+        elif type(message) is TraceQuery:
+            self.send(peer, self._tracer.answer_query(message, now))
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -137,6 +143,7 @@ class Coordinator(StateMachine):
         deadline = min(deadline, self._proposer.advance(now), self._poll_time)
         self.outbox += self._changes.confirm_changes(self._proposer.saved_end_frame)
         self._follow_election(now)
+        self._tracer.complete_traces(self._proposer.saved_end_frame, now)
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status()
@@ -170,6 +177,7 @@ class Coordinator(StateMachine):
             return
         self._epoch, self._scheduler = self._proposer.epoch, None
         self._levels.reset_state()
+        self._tracer.start_term(now)
         record = self._proposer.last_record
         self._changes = ChangeSchedule(self._configuration, record, self._epoch)
         self._tick_time, self._overflow_time = now, math.inf
@@ -189,6 +197,7 @@ class Coordinator(StateMachine):
                 backfill,
                 record,
                 self.counters,
+                self._tracer,
             )
 
     def _run_scheduler(self, scheduler: Scheduler, now: float) -> float:
@@ -275,6 +284,7 @@ class Coordinator(StateMachine):
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
             quiet_level_db=quiet_levels.level_db if quiet_levels else None,
             is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
+            traced_end_frame=self._tracer.end_frame,
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
                 *self.node_list_problems,

@@ -27,8 +27,10 @@ from spectrum_watch.coordinator.quiet_levels import QuietLevelKeeper
 from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver import Solver
+from spectrum_watch.coordinator.tracing import Tracer
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Task
 from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.traces import Stage
 
 MAX_UNFINISHED_COUNT = 192
 """More would overflow the receivers' caches of measurements."""
@@ -61,6 +63,7 @@ class Scheduler:
         backfill: Backfill,
         last_record: MapRecord | None,
         counters: Counter[str],
+        tracer: Tracer,
     ) -> None:
         self._band = configuration.band
         self._budget_s = configuration.timing.latency_budget_ms / 1000
@@ -71,13 +74,16 @@ class Scheduler:
         self._outage_timer = outage_timer
         self._changes = changes
         self._counters = counters
+        self._tracer = tracer
         self._jobs: list[Job] = []
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
         self._recovery_window = RecoveryWindow(configuration)
         self._follows_insufficient = self._is_tick_pending = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
-        self.solver = Solver(configuration, routing, health, last_record, counters)
+        self.solver = Solver(
+            configuration, routing, health, last_record, counters, tracer.read_time
+        )
         self.backfill = backfill
         self.quiet_levels = QuietLevelKeeper(configuration, last_record)
         outage_timer.reset()
@@ -150,6 +156,9 @@ class Scheduler:
         self._recovery_jobs = [job for job in self._recovery_jobs if get_record(job) is None]
         records, jobs, end_frame = [], self._jobs, self._band.get_frame(cluster_time)
         while jobs and jobs[0].end_frame <= end_frame and (record := get_record(jobs[0])):
+            self._tracer.propose_frames(
+                jobs[0].frame, jobs[0].end_frame, jobs[0].timeline, cluster_time, now
+            )
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job(end_frame):
                 continue
@@ -165,6 +174,8 @@ class Scheduler:
             is_recoverable = jobs.pop(0).is_recoverable
             record = self.backfill.annotate_record(record, is_recoverable)
             records.append(self._changes.annotate_record(record))
+        if jobs and jobs[0].record and now < jobs[0].status_deadline:
+            jobs[0].timeline.enter_stage(Stage.STATUS, now)
         return records
 
     def _join_next_job(self, end_frame: int) -> bool:
@@ -179,7 +190,7 @@ class Scheduler:
             or self._changes.get_next_change_frame(first.frame) == second.frame
         ):
             return False
-        first.end_frame = self._jobs.pop(1).end_frame
+        first.end_frame, first.timeline = self._jobs.pop(1).end_frame, second.timeline
         first.record = replace(joined, frame_count=first.end_frame - first.frame)
         return True
 
@@ -287,6 +298,7 @@ class Scheduler:
         usable = solver.get_usable_receivers(job)
         shortfall = classify_shortfall(job, usable, routing.stalled)
         deadline = self._get_quorum_deadline(job)
+        job.timeline.set_awaited(job.roster.enabled & ~job.replies.holding)
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
             if job.is_restarted:
@@ -298,7 +310,7 @@ class Scheduler:
             self._split_range(job)
         elif shortfall is Shortfall.PROVEN:
             if job.is_recovery or now >= deadline or not solver.get_awaited_receivers(job):
-                self._close_job(job, is_recoverable=False)
+                self._close_job(job, now, is_recoverable=False)
         elif job.is_recovery:
             is_timed_out = now >= deadline + 2 * self._link_timeout_s
             self._wait_for_recovery_quorum(job, shortfall, is_timed_out, now)
@@ -354,11 +366,12 @@ class Scheduler:
             self._jobs.insert(self._jobs.index(job) + 1, remainder)
             job.end_frame = end_frame
         self._outage_timer.note_timeout(job)
-        self._close_job(job, is_recoverable=True)
+        self._close_job(job, now, is_recoverable=True)
 
-    def _close_job(self, job: Job, *, is_recoverable: bool) -> None:
+    def _close_job(self, job: Job, now: float, *, is_recoverable: bool) -> None:
         job.record = job.create_insufficient_record(self._routing.linked)
         job.is_recoverable = is_recoverable
+        job.timeline.finish_solving(now)
         self.solver.abandon_attempt(job)
 
     def _split_range(self, job: Job) -> None:

@@ -19,6 +19,12 @@ def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     with closing(RunnableClock()) as clock:
         machine = Coordinator(
-            configuration, node, random.SystemRandom(), clock.read_time, time.thread_time, time.time
+            configuration,
+            node,
+            random.SystemRandom(),
+            clock.read_time,
+            time.thread_time,
+            time.time,
+            time.monotonic,
         )
         Server(cluster, node, machine, dial=peers, listen=True).run()

@@ -6,6 +6,7 @@ answers still join the earlier iterations, so only the last iteration excludes a
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from itertools import pairwise
 
 from spectrum_watch.aggregation.merge import Replies
@@ -25,6 +26,7 @@ from spectrum_watch.coordinator.wait_budget import WaitBudget
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.fusion import Outcome, Sums, Task
 from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.traces import Stage
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
@@ -54,7 +56,10 @@ class Solver:
         health: FleetHealth,
         last_record: MapRecord | None,
         counters: Counter[str],
+        read_time: Callable[[float], float],
     ) -> None:
+        """`read_time` returns, for traces only, the time within the step that began at `now`."""
+        self._read_time = read_time
         self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
@@ -97,6 +102,8 @@ class Solver:
         asked_at = max(now, job.end_time or now)
         exchange = Exchange(task.id, query, asked_at, Replies(asked, task.is_live))
         job.exchanges.append(exchange)
+        stage = Stage.QUORUM if len(job.exchanges) > 1 else Stage.MEASUREMENT
+        job.timeline.enter_stage(stage, self._read_time(now), len(job.exchanges))
         self._tasks[task.id] = job, exchange, self._routing.assignments
         return task, encode_bitmap(connected & ~asked)
 
@@ -140,6 +147,8 @@ class Solver:
             self.updated_jobs.add(job)
             if exchange.quorum_at is None and job.is_quorum(replies.contributors):
                 exchange.quorum_at = now
+                if exchange is job.exchanges[-1]:
+                    job.timeline.enter_stage(Stage.STRAGGLERS, now, len(job.exchanges))
                 if exchange is not job.exchanges[0]:  # The first also waits for the radios.
                     self._path_delay_s = min(self._path_delay_s, now - exchange.asked_at)
         for task_id, outcome, bitmap in message.outcomes:
@@ -156,6 +165,10 @@ class Solver:
         exchange, replies, deadlines = job.exchanges[-1], job.replies, self._routing.deadlines
         awaited = self.get_awaited_receivers(job)
         job.waiting_tick = None
+        if awaited:
+            if is_oldest:
+                job.timeline.enter_stage(Stage.STRAGGLERS, now, len(job.exchanges))
+            job.timeline.set_awaited(awaited)
         if awaited and job.is_bulk and now >= self._get_bulk_deadline(exchange):
             self.wait_budget.stragglers |= awaited
         count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
@@ -174,20 +187,21 @@ class Solver:
             if not (exchange.evaluated_count or job.is_bulk or job.is_pinned) and (
                 count >= fraction * (count + missing_count) or (is_tick and now >= overdue_time)
             ):
-                self._evaluate_answers(job, awaited, is_early=True)
+                self._evaluate_answers(job, awaited, now, is_early=True)
             return
 
         def may_end() -> bool:
             if job.result and awaited and not (is_oldest or job.is_recovery):
+                job.timeline.enter_stage(Stage.EARLIER_FRAME, self._read_time(now))
                 return False  # Maps leave in order, so waiting costs nothing yet.
             return is_due or job.result is None or _is_cheap(job.result, missing_count)
 
         if may_end() and (count != exchange.evaluated_count or job.result is None):
-            self._evaluate_answers(job, awaited, is_early=False)
+            self._evaluate_answers(job, awaited, now, is_early=False)
         if job.result and may_end():
-            self._finish_job(job, job.result)
+            self._finish_job(job, job.result, now)
 
-    def _finish_job(self, job: Job, result: Occupancy) -> None:
+    def _finish_job(self, job: Job, result: Occupancy, now: float) -> None:
         """Set `job.record`, unless the healthy receivers that it lacks must be awaited."""
         budget, healthy = self._mismatch_budget, self._get_healthy_receivers()
         first, contributors = job.exchanges[0].replies, job.replies.contributors
@@ -203,6 +217,7 @@ class Solver:
         self.wait_budget.note_map(contributors)
         job.record = job.create_map(result, contributors, self._routing.linked)
         job.unpooled_result = result
+        job.timeline.finish_solving(self._read_time(now))
         self.abandon_attempt(job)
 
     def _get_healthy_receivers(self) -> int:
@@ -210,7 +225,16 @@ class Solver:
         late = self.wait_budget.stragglers | self._mismatch_budget.unresponsive
         return routing.connected & ~(routing.unhealthy | late)
 
-    def _evaluate_answers(self, job: Job, awaited: int, *, is_early: bool) -> None:
+    def _evaluate_answers(self, job: Job, awaited: int, now: float, *, is_early: bool) -> None:
+        job.timeline.enter_stage(Stage.VERIFICATION, now, len(job.exchanges))
+        self._verify_or_plan(job, awaited, is_early=is_early)
+        if job.needs_task:
+            job.timeline.enter_stage(Stage.TICK, self._read_time(now), len(job.exchanges) + 1)
+        elif awaited:
+            job.timeline.enter_stage(Stage.STRAGGLERS, self._read_time(now), len(job.exchanges))
+            job.timeline.set_awaited(awaited)
+
+    def _verify_or_plan(self, job: Job, awaited: int, *, is_early: bool) -> None:
         """Set the result or the next query, or neither if the awaited answers will probably do."""
         contributors = job.replies.contributors
         if job.is_bulk:

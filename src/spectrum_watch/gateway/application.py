@@ -28,6 +28,7 @@ from spectrum_watch.gateway.routes import (
     maps,
     operations,
     sites,
+    traces,
 )
 from spectrum_watch.gateway.routes.responses import (
     ERROR_RESPONSES,
@@ -84,7 +85,8 @@ def create_application(gateway: Gateway) -> FastAPI:
     )
     application.add_exception_handler(405, _report_wrong_method)
     application.state.gateway = gateway
-    for module in (maps, evidence, history, incidents, licences, exports, operations, sites):
+    modules = maps, evidence, history, incidents, licences, exports, operations, sites, traces
+    for module in modules:
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)

@@ -21,6 +21,7 @@ from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeReque
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.fleet_counters import FleetCounters
 from spectrum_watch.gateway.tail import Tail
+from spectrum_watch.gateway.traces import TraceStore
 from spectrum_watch.protocol.control import (
     Change,
     ChangeResult,
@@ -39,6 +40,7 @@ from spectrum_watch.protocol.reads import (
     Subscribe,
 )
 from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.traces import Traces
 from spectrum_watch.replication.quorum import compute_majority
 
 STATUS_TIMEOUT_S = 1.0
@@ -107,6 +109,7 @@ class Follower(StateMachine):
         """Every earlier frame is known to be saved. Ahead of the tail while a gap is filled."""
         self.holders = [HolderView() for _ in configuration.holders]
         self.fleet_counters = FleetCounters()
+        self.traces = TraceStore(configuration)
         self.results: list[tuple[int, Result]] = []
         """(request id, outcome) of finished requests. The driver clears it."""
         self._coordinators: dict[int, tuple[float, CoordinatorStatus]] = {}
@@ -198,6 +201,7 @@ class Follower(StateMachine):
                     request.retry_time, request.was_sent = now, False
         else:
             self._coordinators.pop(peer.number, None)
+            self.traces.remove_coordinator(peer.number)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         match message:
@@ -211,6 +215,10 @@ class Follower(StateMachine):
             case CoordinatorStatus():
                 self._coordinators.pop(peer.number, None)
                 self._coordinators[peer.number] = now, message
+                if query := self.traces.create_query(peer.number, message.traced_end_frame, now):
+                    self.send(peer, query)
+            case Traces():
+                self.traces.add_traces(peer.number, message, now)
             case ChangeResult() if message.request_id in self._requests:
                 self._finish(message.request_id, message)
             case ChangeTicket() if request := self._requests.get(message.request_id):
@@ -260,6 +268,7 @@ class Follower(StateMachine):
         if segment.request_id in (0, self._gap_request_id) and end_frame > self.tail.end_frame:
             self.tail.extend(segment)
         self._note_holder_end(holder_number, end_frame, now)
+        self.traces.note_arrival(self.tail.end_frame, self.saved_end_frame, now)
         if request is not None and isinstance(request.message, Read):
             if not decode_record(segment.records[0]).frame <= request.message.frame < end_frame:
                 raise ProtocolError(f"segment does not hold frame {request.message.frame}")

@@ -2,12 +2,19 @@
 
 import time
 from collections.abc import Iterator, Mapping
+from itertools import accumulate
 from typing import Any
 
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from spectrum_watch.api import (
+    STAGE_NAMES,
     STATUS_NAMES,
     ClusterStatus,
     LatencyReport,
@@ -17,6 +24,7 @@ from spectrum_watch.api import (
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_status
+from spectrum_watch.gateway.traces import BUCKET_BOUNDS_S, TraceStore
 
 PREFIX = "spectrum_watch_"
 
@@ -35,6 +43,7 @@ class ClusterCollector(Collector):
         yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
         if latency := status.latency:
             yield _create_latency_summary(latency)
+        yield _create_stage_histograms(self._gateway.log.follower.traces)
         fleet = build_fleet(self._gateway, now)
         yield from _collect_radios(fleet.receivers)
         coverage = {item.region: item.coverage for item in fleet.regions}
@@ -123,6 +132,16 @@ def _create_latency_summary(latency: LatencyReport) -> Metric:
     quantiles = {"0.5": latency.p50_ms, "0.99": latency.p99_ms, "1": latency.max_ms}
     for quantile, latency_ms in quantiles.items():
         family.add_sample(name, {"quantile": quantile}, latency_ms / 1000)
+    return family
+
+
+def _create_stage_histograms(store: TraceStore) -> Metric:
+    description = "A frame's total time in each stage that it went through."
+    family = HistogramMetricFamily(PREFIX + "frame_stage_seconds", description, labels=["stage"])
+    bounds = [*map(str, BUCKET_BOUNDS_S), "+Inf"]
+    for stage, histogram in store.histograms.items():
+        buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+        family.add_metric([STAGE_NAMES[stage]], buckets, histogram.sum_s)
     return family
 
 

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct, field
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.traces import TraceQuery, Traces
 from spectrum_watch.protocol.versions import VersionGroups
 
 MAX_ATTACHMENT_BYTES = 1 << 20
@@ -108,7 +109,9 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """Of the connected aggregators and receivers, by node name, unless a receiver never had any."""
     quiet_level_db: float | None = None
     is_quiet_level_fixed: bool = False
+    traced_end_frame: int = 0
+    """The end of the last frame whose trace this coordinator has."""
 
 
-GatewayToCoordinator = Change
-CoordinatorToGateway = ChangeResult | ChangeTicket | CoordinatorStatus
+GatewayToCoordinator = Change | TraceQuery
+CoordinatorToGateway = ChangeResult | ChangeTicket | CoordinatorStatus | Traces
