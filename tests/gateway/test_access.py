@@ -33,7 +33,7 @@ def test_every_read_over_tls_needs_a_token_from_loopback(client):
     """This is the request of a reverse proxy that adds no header, and rewrites `Host`."""
     for path, operations in client.get("/openapi.json").json()["paths"].items():
         if "get" in operations and path not in ("/healthz", "/readyz"):
-            url = path.format(receiver_id=0, export_format="csv", incident_id="1-1")
+            url = path.format(receiver_id=0, export_format="csv", incident_id="1-1", frame=0)
             assert client.get(url).status_code == 401, path
     for path in "/", "/healthz", "/readyz":
         assert client.get(path).status_code == 200

@@ -277,7 +277,7 @@ def test_every_operation_is_described_and_guarded(client):
     references = set(re.findall(r"#/components/schemas/(\w+)", json.dumps(document)))
     assert "OccupancyMap" in references and references <= set(document["components"]["schemas"])
     for path, operations in document["paths"].items():
-        url = path.format(receiver_id=0, export_format="csv", incident_id="1-1")
+        url = path.format(receiver_id=0, export_format="csv", incident_id="1-1", frame=0)
         for method in operations:
             status = client.request(method, url, headers={"host": "rebound.example"}).status_code
             assert status == (200 if path in ("/healthz", "/readyz") else 401), path
