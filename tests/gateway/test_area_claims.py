@@ -7,6 +7,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from spectrum_watch.api import IncidentSettings
 from spectrum_watch.client.subscriber import Subscriber
@@ -19,15 +20,24 @@ from spectrum_watch.location.geodesy import compute_gaps_km
 from spectrum_watch.protocol.levels import (
     MAX_GAP_FRAME_COUNT,
     RUN_FORMAT,
+    LevelReport,
     LevelSummary,
     add_levels,
     decode_report,
+    encode_report,
 )
 from spectrum_watch.protocol.records import Status
-from tests.gateway.mock_cluster import BAND, RECEIVER_COUNT, MockCluster, create_record
+from tests.gateway.mock_cluster import (
+    BAND,
+    RECEIVER_COUNT,
+    MemoryLog,
+    MockCluster,
+    create_configuration,
+    create_record,
+)
 from tests.gateway.test_history import build_index
 from tests.gateway.test_licence_areas import LOCAL, add_window, compute_codes, create_log
-from tests.gateway.test_origins import LICENSED_SITE, OTHER_SITE, locate_receivers
+from tests.gateway.test_origins import LICENSED_SITE, OTHER_SITE, create_segment, locate_receivers
 from tests.gateway.test_recovery_order import list_alerts, list_incidents
 from tests.live_cluster import run_command
 
@@ -138,6 +148,24 @@ def test_lone_violator_has_one_alert_and_its_exact_extent(tmp_path, period, outa
     assert incident["start_frame"] == first_frame + offsets[0]
     assert incident["end_frame"] == first_frame + offsets[-1] + 1
     assert incident["active_frame_count"] == sum(item not in outage for item in offsets)
+
+
+@pytest.mark.parametrize("period_ms", [10, 100, 1000])
+def test_incident_advances_with_each_report_at_any_frame_period(tmp_path, period_ms):
+    """Each report makes up to a block of 1,000 frames run again, and reruns are rate-limited."""
+    band, frame_count = replace(BAND, frame_period_ms=period_ms), 1000 // period_ms
+    log = MemoryLog(locate_receivers(create_configuration(band=band)))
+    start_frame = log.append(attachments=[encode_attachment(licences=[LOCAL])]).end_frame
+    for _ in range(500):
+        log.append([CHANNEL])
+    for _ in range(30):
+        first_frame = log.end_frame - frame_count
+        segment = create_segment(CHANNEL, start_frame - first_frame, frame_count, OTHER_SITE)
+        report = encode_report(LevelReport(first_frame, b"\xff" * 5, [segment]))
+        for offset in range(frame_count):
+            log.append([CHANNEL], levels=report * (offset == 0))
+        (incident,) = list_incidents(build_index(log, tmp_path))
+        assert incident["end_frame"] >= first_frame
 
 
 @pytest.mark.parametrize("is_masked", [False, True])

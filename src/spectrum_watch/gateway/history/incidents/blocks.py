@@ -28,8 +28,11 @@ from spectrum_watch.gateway.history.recovered import iterate_best_records
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord, Status
 
-CREDIT_PER_FRAME, CREDIT_PER_RECOVERED_MAP = 8, 4
-"""Credit is the number of maps that reruns may read."""
+CREDIT_PER_FRAME, CREDIT_PER_RECOVERED_MAP, CREDIT_PER_CLAIMING_REPORT = 8, 4, 800
+"""Credit is the number of maps that reruns may read.
+
+A level report with area claims can cost a block. Reports come once a second at any frame period.
+"""
 MAX_CREDIT = 8000
 """Bounds the work at one log position, and so the delay of live alerts."""
 RESERVED_CREDIT = 4000
@@ -82,9 +85,10 @@ class BlockScheduler:
         self._database.execute("INSERT OR IGNORE INTO dirty_frames VALUES (?, ?)", row)
         self._has_work = True
 
-    def add_credit(self, record: MapRecord) -> None:
+    def add_credit(self, record: MapRecord, *, has_claims: bool) -> None:
         credit = CREDIT_PER_FRAME * record.frame_count
         credit += CREDIT_PER_RECOVERED_MAP * len(record.recovered)
+        credit += CREDIT_PER_CLAIMING_REPORT * bool(record.levels and has_claims)
         self._state.credit = min(self._state.credit + credit, MAX_CREDIT)
 
     def run_due(self, head: MapRecord) -> Iterator[Rerun]:

@@ -125,7 +125,7 @@ class IncidentTracker:
         if claims or record.attachments:
             self._pass.inputs = self._read_inputs(self._pass.get_state())
         self._advance_pass(record)
-        self._scheduler.add_credit(record)
+        self._scheduler.add_credit(record, has_claims=bool(claims))
         self._publish_reruns(self._scheduler.run_due(record))
 
     def import_ids(self, imported: list[ImportedId]) -> None:
