@@ -42,6 +42,16 @@ def test_watch_prints_consecutive_maps_from_the_past_into_the_future(live_cluste
     assert [(item["frame"], item["hash"]) for item in maps] == [(m.frame, m.hash) for m in expected]
 
 
+def test_explain_lists_a_new_frame_stages_and_metrics_count_them(live_cluster):
+    frame = next(live_cluster.subscriber.stream_maps()).frame
+    trace = live_cluster.subscriber.get_trace(frame)
+    assert {"measurement", "verification", "save", "delivery"} <= {s.stage for s in trace.spans}
+    text = " ".join(run_command("explain", frame, "-C", live_cluster.directory).stdout.split())
+    assert f"The map of frame {frame} reached this gateway" in text and "The largest part" in text
+    metrics = live_cluster.subscriber.open_response("GET", "/metrics", stream=False).text
+    assert re.search(r'frame_stage_seconds_bucket{le="\+Inf",stage="save"} [1-9]', metrics)
+
+
 def test_verify_compares_saved_maps_with_the_reference(live_cluster):
     report = json.loads(
         run_command("verify", live_cluster.directory, "--sample", 40, "--json").stdout
@@ -58,6 +68,8 @@ def test_verify_compares_saved_maps_with_the_reference(live_cluster):
         (["up", "{}/missing"], "`spectrum-watch init` writes it"),
         (["simulate", "{}", "--scenario", "unknown"], "unknown scenario"),
         (["simulate", "{}", "--duration", "nan"], "--duration must be"),
+        (["explain", "1", "-C", "{}"], "frame 1 has no trace: the log starts at frame"),
+        (["explain", str(2**47), "-C", "{}"], "it is not saved yet"),
         (["status"], "name a cluster"),
     ],
 )

@@ -195,5 +195,9 @@ def test_bench_reports_every_frame_and_removes_its_cluster(tmp_path):
     assert report["statuses"] == {"ok": 100}
     assert report["agreement"]["match_rate_over_contributors"] >= 0.95
     assert report["latency"]["p50_ms"] <= report["latency"]["p99_ms"]
+    slowest = report["stages"]["slowest"]
+    assert slowest["latency_ms"] == pytest.approx(report["latency"]["max_ms"], abs=0.1)
+    assert sum(slowest["stages_ms"].values()) == pytest.approx(slowest["latency_ms"], abs=0.2)
+    assert report["stages"]["median"]["frame_count"] == 11
     assert report["traffic_per_frame"]["receiver_bytes_to_aggregator"] > 32 * 200
     assert not list(tmp_path.iterdir())

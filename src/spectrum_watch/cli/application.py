@@ -19,6 +19,7 @@ _PANELS = {
         "node": "cluster.start_node",
         "provision": "cluster.provision_receiver",
         "status": "monitor.show_status",
+        "explain": "explain.explain_frame",
     },
     "Deploy to several machines": {
         "package": "cluster.package_machine",
