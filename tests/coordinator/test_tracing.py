@@ -80,6 +80,7 @@ def find_longest_span(trace):
 
 def test_every_frame_is_traced_and_counted_once(cluster):
     cluster.delays_s = dict.fromkeys(range(40), 0.02)
+    cluster.get_channel = lambda frame: frame % 100  # No hint predicts it.
     cluster.run_for(2)
     frame = cluster.current_frame
     cluster.run_for(2)
