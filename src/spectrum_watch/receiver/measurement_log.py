@@ -106,18 +106,18 @@ class MeasurementLog:
         extent = self.index.find_extent(frame)
         if extent is None or (valid_only and not extent.is_valid):
             return None
-        offset = extent.slot * self._slot_bytes
-        try:
-            data = self._files.get(self._file_name, b"")[offset : offset + self._slot_bytes]
-        except OSError as error:
-            raise LogReadError(f"cannot read {self._file_name} at byte {offset}: {error}") from None
-        for _, field, values in iterate_slots(data, self._measurement_bytes, self._seed):
-            if field == frame | extent.flags << _FRAME_BITS:
-                return values
+        for _, values in self._read_extent(extent):
+            return values
         self.damaged_count += 1
         self.index.remove_frames(frame, frame + 1)
         self._allocator.release_stale(extent.slot, extent.end_slot)
         return None
+
+    def iterate_valid(self, frames: range) -> Iterator[tuple[int, bytes]]:
+        """Yield the valid, intact ones of `frames` with their values, in one read per extent."""
+        for extent in self.index.iterate_extents(frames.start, frames.stop):
+            if extent.is_valid:
+                yield from self._read_extent(extent)
 
     def supersede_frame(self, frame: int) -> None:
         """Remove `frame` from the index and from the commit in progress, but keep its slot."""
@@ -191,6 +191,18 @@ class MeasurementLog:
                 self._allocator.release_leftovers(self._newest_slot, self._newest_slot + 1)
             self._newest_slot, self._is_newest_discarded = extents[-1].end_slot - 1, False
         self._allocation, self._slot_fields = None, {}
+
+    def _read_extent(self, extent: Extent) -> Iterator[tuple[int, bytes]]:
+        """Yield the frame and the values of each slot that holds what the index says."""
+        start, end = extent.slot * self._slot_bytes, extent.end_slot * self._slot_bytes
+        try:
+            data = self._files.get(self._file_name, b"")[start:end]
+        except OSError as error:
+            raise LogReadError(f"cannot read {self._file_name} at byte {start}: {error}") from None
+        first_field = extent.frame | extent.flags << _FRAME_BITS
+        for index, field, values in iterate_slots(data, self._measurement_bytes, self._seed):
+            if field == first_field + index:
+                yield extent.frame + index, values
 
     def _count_file_slots(self) -> int:
         return len(self._files.get(self._file_name, b"")) // self._slot_bytes

@@ -63,6 +63,13 @@ class Generation:
             or self.log.read_measurement(frame, valid_only=valid_only)
         )
 
+    def iterate_valid(self, frames: range) -> Iterator[tuple[int, bytes]]:
+        """Yield the valid ones of `frames` with their values, in any order."""
+        yield from self.log.iterate_valid(frames)
+        for frame, is_valid in self._iterate_buffered(frames.start, frames.stop):
+            if is_valid:
+                yield frame, self.valid.get(frame) or self.overflow[frame]
+
     def get_revision(self, frame: int) -> int | None:
         """Return None if the frame is not stored."""
         if frame in self.unwritten or frame in self.overflow:
@@ -130,9 +137,9 @@ class Generation:
         """Yield the stored frames that are not in `log`, and whether each is valid."""
         frames = range(start, end)
         for buffer, valid in (self.unwritten, self.valid), (self.overflow, self.overflow):
-            for frame in frames if len(frames) < len(buffer) else buffer:
-                if frame in frames and frame in buffer:
-                    yield frame, frame in valid
+            shorter, longer = (frames, buffer) if len(frames) < len(buffer) else (buffer, frames)
+            for frame in filter(longer.__contains__, shorter):
+                yield frame, frame in valid
 
     def _remove_buffered(self, frame: int) -> None:
         for buffer in self.unwritten, self.writing, self.valid, self.overflow, self.revisions:
