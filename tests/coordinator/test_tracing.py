@@ -209,7 +209,7 @@ def test_timeline_of_a_long_search_is_bounded():
     timeline = tracing.Timeline()
     for iteration in range(1, 1000):
         timeline.enter_stage(Stage.QUORUM, iteration, iteration)
-    timeline.finish_solving(1000)
+    timeline.enter_stage(Stage.EARLIER_FRAME, 1000)
     timeline.enter_stage(Stage.SAVE, 1001)
     assert [span.stage for span in timeline.spans[tracing.MAX_SPAN_COUNT :]] == [
         Stage.FURTHER_ITERATIONS,

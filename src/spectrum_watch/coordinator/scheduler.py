@@ -298,7 +298,7 @@ class Scheduler:
         usable = solver.get_usable_receivers(job)
         shortfall = classify_shortfall(job, usable, routing.stalled)
         deadline = self._get_quorum_deadline(job)
-        job.timeline.set_awaited(job.roster.enabled & ~job.replies.holding)
+        job.timeline.awaited = job.roster.enabled & ~job.replies.holding
         if shortfall is Shortfall.RESTART:
             self._counters["restarted_frames"] += 1
             if job.is_restarted:
@@ -371,7 +371,7 @@ class Scheduler:
     def _close_job(self, job: Job, now: float, *, is_recoverable: bool) -> None:
         job.record = job.create_insufficient_record(self._routing.linked)
         job.is_recoverable = is_recoverable
-        job.timeline.finish_solving(now)
+        job.timeline.enter_stage(Stage.EARLIER_FRAME, now)
         self.solver.abandon_attempt(job)
 
     def _split_range(self, job: Job) -> None:

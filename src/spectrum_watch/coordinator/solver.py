@@ -168,7 +168,7 @@ class Solver:
         if awaited:
             if is_oldest:
                 job.timeline.enter_stage(Stage.STRAGGLERS, now, len(job.exchanges))
-            job.timeline.set_awaited(awaited)
+            job.timeline.awaited = awaited
         if awaited and job.is_bulk and now >= self._get_bulk_deadline(exchange):
             self.wait_budget.stragglers |= awaited
         count, missing_count = replies.contributors.bit_count(), awaited.bit_count()
@@ -192,7 +192,6 @@ class Solver:
 
         def may_end() -> bool:
             if job.result and awaited and not (is_oldest or job.is_recovery):
-                job.timeline.enter_stage(Stage.EARLIER_FRAME, self._read_time(now))
                 return False  # Maps leave in order, so waiting costs nothing yet.
             return is_due or job.result is None or _is_cheap(job.result, missing_count)
 
@@ -200,6 +199,8 @@ class Solver:
             self._evaluate_answers(job, awaited, now, is_early=False)
         if job.result and may_end():
             self._finish_job(job, job.result, now)
+        elif job.result and (is_due or _is_cheap(job.result, missing_count)):
+            job.timeline.enter_stage(Stage.EARLIER_FRAME, self._read_time(now))
 
     def _finish_job(self, job: Job, result: Occupancy, now: float) -> None:
         """Set `job.record`, unless the healthy receivers that it lacks must be awaited."""
@@ -217,7 +218,7 @@ class Solver:
         self.wait_budget.note_map(contributors)
         job.record = job.create_map(result, contributors, self._routing.linked)
         job.unpooled_result = result
-        job.timeline.finish_solving(self._read_time(now))
+        job.timeline.enter_stage(Stage.EARLIER_FRAME, self._read_time(now))
         self.abandon_attempt(job)
 
     def _get_healthy_receivers(self) -> int:
@@ -232,7 +233,7 @@ class Solver:
             job.timeline.enter_stage(Stage.TICK, self._read_time(now), len(job.exchanges) + 1)
         elif awaited:
             job.timeline.enter_stage(Stage.STRAGGLERS, self._read_time(now), len(job.exchanges))
-            job.timeline.set_awaited(awaited)
+            job.timeline.awaited = awaited
 
     def _verify_or_plan(self, job: Job, awaited: int, *, is_early: bool) -> None:
         """Set the result or the next query, or neither if the awaited answers will probably do."""

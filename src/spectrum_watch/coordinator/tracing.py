@@ -16,7 +16,7 @@ from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.traces import MAX_TRACE_COUNT, Span, Stage, Trace, TraceQuery, Traces
 
 MAX_SPAN_COUNT = 64
-"""From then on, one `FURTHER_ITERATIONS` span covers the rest of the solving."""
+"""From then on, the stages of all further iterations are one `FURTHER_ITERATIONS` span."""
 RETAINED_COUNT = 1024
 """Gateways fetch the traces within a second, and keep them for longer."""
 
@@ -24,28 +24,24 @@ _encode = msgspec.msgpack.Encoder().encode
 
 
 class Timeline:
-    __slots__ = ("spans",)
+    __slots__ = ("awaited", "spans")
 
     def __init__(self) -> None:
         self.spans: list[Span] = []
+        self.awaited = 0
+        """The receivers that the last span awaits. The caller sets it."""
 
     def enter_stage(self, stage: Stage, time: float, iteration: int = 0) -> None:
         spans = self.spans
         if spans:
             last = spans[-1]
-            if len(spans) >= MAX_SPAN_COUNT and stage < Stage.STATUS:
+            if len(spans) >= MAX_SPAN_COUNT and iteration:
                 stage, iteration = Stage.FURTHER_ITERATIONS, 0
             if last.stage is stage and last.iteration == iteration:
                 return
-            time = max(time, last.started_at)
+            if self.awaited:
+                last.awaited, self.awaited = encode_bitmap(self.awaited), 0
         spans.append(Span(stage, time, iteration))
-
-    def finish_solving(self, time: float) -> None:
-        """From now on the frame awaits the earlier ones, if any."""
-        self.spans.append(Span(Stage.EARLIER_FRAME, max(time, self.spans[-1].started_at)))
-
-    def set_awaited(self, receivers: int) -> None:
-        self.spans[-1].awaited = encode_bitmap(receivers)
 
 
 class Tracer:
@@ -75,12 +71,11 @@ class Tracer:
     ) -> None:
         """Start the `SAVE` stage of those frames of the range that are not in it yet."""
         spans, frame = timeline.spans, max(frame, self._next_frame)
-        if now != self._proposed_at and spans[-1].stage is Stage.EARLIER_FRAME:
-            spans[-1].stage = Stage.SAVE  # No earlier frame leaves in this step.
-        if now != self._proposed_at:
-            self._blocking_frame, blocking_frame = frame, self._blocking_frame
-        else:
-            blocking_frame = self._blocking_frame
+        blocking_frame = self._blocking_frame
+        if now != self._proposed_at:  # The first frame of a step is what the others awaited.
+            self._blocking_frame = frame
+            if spans[-1].stage is Stage.EARLIER_FRAME:
+                spans[-1].stage = Stage.SAVE
         timeline.enter_stage(Stage.SAVE, self.read_time(now))
         ended_at = now + (self._band.get_start_time(frame + 1) - cluster_time)
         self._unsaved.append((frame, end_frame, ended_at, self._elected_at, spans, blocking_frame))

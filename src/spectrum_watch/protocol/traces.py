@@ -32,7 +32,7 @@ class Stage(IntEnum):
 
 
 class Span(Struct, array_like=True, gc=False):
-    """It lasts until the next one starts, so the spans have no gaps and do not overlap."""
+    """It lasts until the next one starts. One that starts before its predecessor starts with it."""
 
     stage: Stage
     started_at: Time
