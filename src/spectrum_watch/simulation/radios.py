@@ -1,7 +1,7 @@
 """Simulated radios in their own processes, on the public ingest protocol.
 
-Each process drives a few radios. It prepares a frame's measurements in advance and sends them when
-the frame ends, as a front end would.
+Each process drives a few radios. It wakes once per frame: at the frame's end it sends that frame's
+measurements, as a front end would, and then computes those of the next.
 """
 
 import gc
@@ -27,9 +27,8 @@ from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.sources import Signals, Source
 
 POLL_FRAME_INTERVAL = 25
+"""A process polls all of its radios at once, since only the first poll runs with cold caches."""
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
-PREPARATION_S = 0.003
-"""How long before a frame's end its measurements are computed. Earlier, a tick has the cores."""
 UNBOUNDED_FRAME_COUNT = 2**40
 MIN_CLOCK_STEP_S = 5.0
 
@@ -96,7 +95,7 @@ class RadioFleet:
         pipe.send(None)
         _poll_until(radios, pipe.poll)
         raise_priority(SIMULATED_RADIO_NICENESS)
-        self._send_frames(radios, signals, pipe.recv())
+        self._send_frames(radios, signals, pipe.recv(), poll_phase=receiver_ids[0])
         deadline = time.monotonic() + ACKNOWLEDGEMENT_TIMEOUT_S
         _poll_until(
             radios,
@@ -108,18 +107,19 @@ class RadioFleet:
         pipe.send(sum((radio.counters for radio in radios), Counter[str]()))
         _poll_until(radios, lambda: False)  # A restarted receiver may still need its matrix.
 
-    def _send_frames(self, radios: list[Radio], signals: Signals, frames: range) -> None:
+    def _send_frames(
+        self, radios: list[Radio], signals: Signals, frames: range, poll_phase: int
+    ) -> None:
         band = self._cluster.configuration.band
         for radio in radios:
             radio.skip_to(frames.start)
         for frame in iterate_frames(band, frames):
-            end_time = band.get_start_time(frame + 1)
-            _wait_until(radios, end_time - PREPARATION_S)
             index = self._source.get_index(frame, frames.start)
             measurements = list(signals.get_measurements(index))
-            for radio in radios[frame % POLL_FRAME_INTERVAL :: POLL_FRAME_INTERVAL]:
-                radio.poll()
-            _wait_until(radios, end_time)
+            if (frame + poll_phase) % POLL_FRAME_INTERVAL == 0:
+                for radio in radios:
+                    radio.poll()
+            _wait_until(radios, band.get_start_time(frame + 1))
             for radio, values in zip(radios, measurements, strict=True):
                 radio.send(frame, values)
 

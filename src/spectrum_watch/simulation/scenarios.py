@@ -157,37 +157,35 @@ class RadioArray:
         self._receiver_ids = np.array(receiver_ids, np.int64)
         exponent = self._conditions.path_loss_exponent
         self._terrain = None if exponent is None else Terrain(scenario.seed, receiver_ids, exponent)
-        shape = (len(receiver_ids), scenario.channel_count, scenario.projection_count)
+        # Channel first, so that a frame reads one contiguous block for each active channel.
+        shape = (scenario.channel_count, len(receiver_ids), scenario.projection_count)
         require_memory(4 * math.prod(shape), f"{len(receiver_ids)} matrices")
         self._columns = np.empty(shape, np.float32)
-        for columns, receiver_id in zip(self._columns, receiver_ids, strict=True):
-            columns[:] = scenario.generate_columns(receiver_id)
+        for row, receiver_id in enumerate(receiver_ids):
+            self._columns[:, row] = scenario.generate_columns(receiver_id)
         self._noise_factors = None
         if self._conditions.channel_noise:
             # White noise w in every channel reaches the radio as A w, with covariance A Aᵀ.
-            covariances = self.matrices @ self._columns
+            covariances = self.matrices @ self.matrices.mT
             covariances *= scenario.projection_count / scenario.channel_count
             self._noise_factors = np.linalg.cholesky(covariances)
 
     @property
     def matrices(self) -> NDArray[np.float32]:
         """Shape [radios, M, N]."""
-        return self._columns.transpose(0, 2, 1)
+        return self._columns.transpose(1, 2, 0)
 
     def generate_measurements(self, frame: int) -> NDArray[np.float32]:
         """Return shape [radios, M]. Each amplitude fades independently per radio and frame."""
         emitters = self.traffic.get_emitters(frame)
         count = len(emitters.channels)
-        fading, noise = np.split(
-            _draw_normals(
-                self._scenario.seed % 2**63,
-                frame,
-                self._receiver_ids,
-                count + self._scenario.projection_count,
-            ),
-            [count],
-            axis=1,
+        normals = _draw_normals(
+            self._scenario.seed % 2**63,
+            frame,
+            self._receiver_ids,
+            count + self._scenario.projection_count,
         )
+        fading, noise = normals[:, :count], normals[:, count:]
         snr_db = emitters.snr_db
         if self._terrain is not None:
             snr_db = snr_db + self._terrain.compute_gains_db(emitters.positions)
@@ -213,7 +211,7 @@ class RadioArray:
         has_spur = (self._receiver_ids % 200 == 11) & (
             self._receiver_ids < 200 * SPUR_RECEIVER_COUNT
         )
-        measurements[has_spur] += 1e3 * self._columns[has_spur, self._scenario.channel_count // 3]
+        measurements[has_spur] += 1e3 * self._columns[self._scenario.channel_count // 3, has_spur]
 
 
 @compile_cached()
@@ -242,8 +240,8 @@ def _add_signals(
     channels: NDArray[np.int64],
     amplitudes: NDArray[np.float64],
 ) -> None:
-    for row, measurement in enumerate(measurements):
-        for index, channel in enumerate(channels):
-            column, amplitude = columns[row, channel], amplitudes[row, index]
-            for projection in range(len(column)):
-                measurement[projection] += amplitude * column[projection]
+    for index, channel in enumerate(channels):
+        for row in range(len(measurements)):
+            amplitude = amplitudes[row, index]
+            for projection in range(measurements.shape[1]):
+                measurements[row, projection] += amplitude * columns[channel, row, projection]
