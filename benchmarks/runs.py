@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from spectrum_watch.configuration import Cluster
-from spectrum_watch.simulation.usage import measure_memory_mb
+from spectrum_watch.simulation.usage import measure_memory_mb, read_unused_seconds
 
 Result = dict[str, Any]
 
@@ -59,10 +59,10 @@ def _monitor_process(
 ) -> Result:
     steal_cores, memory_samples = [], []
     started_at = sampled_at = time.monotonic()
-    steal_s, is_interrupted = read_steal_seconds(), False
+    steal_s, is_interrupted = read_unused_seconds()["steal_cores"], False
     while process.poll() is None:
         time.sleep(1)
-        now, total_s = time.monotonic(), read_steal_seconds()
+        now, total_s = time.monotonic(), read_unused_seconds()["steal_cores"]
         steal_cores.append(round((total_s - steal_s) / (now - sampled_at), 2))
         sampled_at, steal_s = now, total_s
         if period_s and now - started_at >= period_s * (len(memory_samples) + 1):
@@ -83,9 +83,3 @@ def _sample_memory_mb(directory: Path) -> dict[str, int]:
         return measure_memory_mb(Cluster.load(path.parent))
     except (OSError, ValueError):  # The cluster has not started yet, or has stopped.
         return {}
-
-
-def read_steal_seconds() -> float:
-    """Return the CPU time, over all cores, that the hypervisor has given to other guests."""
-    with Path("/proc/stat").open() as file:
-        return int(file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")

@@ -9,7 +9,6 @@ Both start at once and print one JSON object. `record` subscribes to the maps of
 
 import argparse
 import csv
-import os
 import re
 import subprocess
 import time
@@ -29,7 +28,12 @@ from spectrum_watch.simulation.links import LinkClass
 from spectrum_watch.simulation.participation import Participation
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
-from spectrum_watch.simulation.usage import find_processes, measure_memory_mb, read_cpu_seconds
+from spectrum_watch.simulation.usage import (
+    find_processes,
+    measure_memory_mb,
+    read_cpu_seconds,
+    read_unused_seconds,
+)
 
 SOCKET = re.compile(r"pid=(\d+).*\n.*bytes_acked:(\d+) bytes_received:(\d+)")
 """One TCP connection in the output of `ss -tinp`."""
@@ -88,20 +92,12 @@ def read_node_totals(processes: dict[NodeId, Path]) -> dict[NodeId, Counter[str]
     return {node: totals[path.name] for node, path in processes.items()}
 
 
-def read_machine_totals() -> Counter[str]:
-    """Return the seconds in which the cores were idle, and in which the hypervisor took them."""
-    fields = Path("/proc/stat").read_text().split()
-    tick_s = 1 / os.sysconf("SC_CLK_TCK")
-    idle_count, steal_count = int(fields[4]) + int(fields[5]), int(fields[8])
-    return Counter(idle_cores=idle_count * tick_s, steal_cores=steal_count * tick_s)
-
-
 def measure_usage(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
     """Return rates per second: of each server process, and of all receivers together."""
     processes = find_processes(cluster)
-    before, machine_before = read_node_totals(processes), read_machine_totals()
+    before, machine_before = read_node_totals(processes), Counter(read_unused_seconds())
     time.sleep(arguments.duration)
-    totals = {"machine": read_machine_totals() - machine_before}
+    totals = {"machine": Counter(read_unused_seconds()) - machine_before}
     for node, after in read_node_totals(processes).items():
         name = "receivers" if node.role is Role.RECEIVER else str(node)
         totals.setdefault(name, Counter()).update(after - before[node])

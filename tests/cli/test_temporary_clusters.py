@@ -200,4 +200,7 @@ def test_bench_reports_every_frame_and_removes_its_cluster(tmp_path):
     assert sum(slowest["stages_ms"].values()) == pytest.approx(slowest["latency_ms"], abs=0.2)
     assert report["stages"]["median"]["frame_count"] == 11
     assert report["traffic_per_frame"]["receiver_bytes_to_aggregator"] > 32 * 200
+    assert report["cores"]["radios"] > 0
+    machine = report["machine"]
+    assert 0 <= machine["idle_cores"] + machine["steal_cores"] < machine["core_count"]
     assert not list(tmp_path.iterdir())

@@ -35,6 +35,7 @@ class RunFigures(msgspec.Struct):
     participation: dict[str, float]
     start_s: float
     cores: dict[str, float]
+    machine: dict[str, float]
     memory_mb: dict[str, int]
     traffic_per_frame: dict[str, float]
 
@@ -47,6 +48,15 @@ def run_bench(
     matrix_kind: MatrixKindOption = "gaussian",
     link_profile: LinksOption = "loopback",
     tls: Annotated[bool, typer.Option(help="Use mutual TLS on every link.")] = True,
+    server_core_count: Annotated[
+        int | None,
+        typer.Option(
+            "--server-cores",
+            min=0,
+            help="Cores that only the servers use. With 0, all processes share all cores. "
+            "Default: a quarter of 16 or more, else 0.",
+        ),
+    ] = None,
     sample_count: SampleOption = 1000,
     work_directory: Annotated[
         Path, typer.Option(help="Holds the temporary cluster. Its disk takes the fsyncs.")
@@ -62,6 +72,7 @@ def run_bench(
     from spectrum_watch.simulation.links import assign_links
     from spectrum_watch.simulation.network import Network
     from spectrum_watch.simulation.participation import Participation
+    from spectrum_watch.simulation.placement import IdleMeter, Placement
     from spectrum_watch.simulation.scenarios import Scenario
     from spectrum_watch.simulation.sources import ScenarioSource
     from spectrum_watch.simulation.stages import summarize_stages
@@ -72,15 +83,22 @@ def run_bench(
     tally = Tally(source, sample_count)
     network = Network(assign_links(link_profile, receiver_count, seed))
     participation = Participation(network.links)
+    placement = Placement(server_core_count)
     layout = network.assign_hosts(Layout(create_locations(range(receiver_count)), tls=tls))
     with tempfile.TemporaryDirectory(prefix=".bench-", dir=work_directory) as directory:
         cluster = create_cluster(Path(directory), layout)
         log_path = cluster.directory / "nodes.log"
         started_at = time.time()
-        with SimulatedCluster(cluster, source, log_path, network=network) as simulation:
+        simulation = SimulatedCluster(
+            cluster, source, log_path, placement.place_node, network=network
+        )
+        with placement, simulation:
+            placement.move_to_servers()  # This process is the subscriber.
             with show_progress("Starting receivers", receiver_count) as set_completed:
                 simulation.wait_until_ready(set_completed)
-            cpu_before = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
+            harness_pids = {"links": network.forwarder_pids, "radios": simulation.radios.pids}
+            cpu_before = usage.measure_cpu_seconds(cluster, harness_pids)
+            idle_meter = IdleMeter(placement)
             frames = simulation.start_radios(frame_count)
             with show_progress("Receiving maps", frame_count) as set_completed:
                 for item, latency_ms in simulation.follow_maps(frames):
@@ -89,7 +107,8 @@ def run_bench(
                         item.status, item.contributors, item.excluded.get("invalid", ())
                     )
                     set_completed(tally.totals["maps"])
-            cpu_after = usage.measure_cpu_seconds(cluster, network.forwarder_pids)
+            machine = idle_meter.compute_cores()
+            cpu_after = usage.measure_cpu_seconds(cluster, harness_pids)
             memory_mb = usage.measure_memory_mb(cluster)
             with connect_subscriber(cluster, TRACE_TIMEOUT_S) as subscriber:
                 stages = summarize_stages(subscriber, frames, tally.latencies_ms)
@@ -102,6 +121,7 @@ def run_bench(
         participation.compute_shares(),
         round(first_map_time - started_at, 2),
         {role: round((cpu_after[role] - cpu_before[role]) / duration, 2) for role in cpu_after},
+        machine,
         memory_mb,
         {name: round(count / frame_count, 1) for name, count in traffic.items()},
     )
@@ -121,6 +141,8 @@ def _describe_run(figures: RunFigures, receiver_count: int) -> dict[str, str]:
         "Links": f"{figures.links}, {'mutual' if figures.tls else 'no'} TLS",
         "Receiver uplink per frame": f"{uplink:.0f} B",
         "Cores in use": ", ".join(f"{role} {cores}" for role, cores in figures.cores.items()),
+        "Machine": "{core_count} cores, {server_core_count} of them for the servers; "
+        "{idle_cores} idle, {steal_cores} stolen by the host".format_map(figures.machine),
         "Memory": f"{sum(figures.memory_mb.values()):,} MB",
         "Start to first map": f"{figures.start_s} s",
         "Seed": str(figures.seed),

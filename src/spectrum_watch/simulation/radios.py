@@ -63,6 +63,10 @@ class RadioFleet:
         stop_children(self._pipes, 1)
 
     @property
+    def pids(self) -> list[int]:
+        return list(self._pipes)
+
+    @property
     def is_ready(self) -> bool:
         """Whether every radio's receiver has accepted its matrix."""
         if any(map(has_exited, self._pipes)):

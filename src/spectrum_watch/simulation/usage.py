@@ -1,8 +1,9 @@
 """What a local cluster's processes consume: CPU time, memory and traffic, by role."""
 
+import os
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,14 +17,31 @@ def read_cpu_seconds(process: Path) -> float:
     return sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
 
 
-def measure_cpu_seconds(cluster: Cluster, forwarder_pids: Sequence[int] = ()) -> dict[str, float]:
-    """Return each role's CPU time so far, and as `links` that of the emulated links."""
+def measure_cpu_seconds(
+    cluster: Cluster, other_pids: Mapping[str, Collection[int]]
+) -> dict[str, float]:
+    """Return the CPU time so far of each role, and of each named group in `other_pids`."""
     seconds: dict[str, float] = {}
-    forwarders = [("links", Path(f"/proc/{pid}")) for pid in forwarder_pids]
-    for role, process in _list_processes(cluster) + forwarders:
+    others = [(name, Path(f"/proc/{pid}")) for name, pids in other_pids.items() for pid in pids]
+    for role, process in _list_processes(cluster) + others:
         with suppress(OSError):
             seconds[role] = seconds.get(role, 0) + read_cpu_seconds(process)
     return seconds
+
+
+def read_unused_seconds(cores: Collection[int] | None = None) -> dict[str, float]:
+    """Return the time so far in which `cores`, by default all, were idle, and were stolen.
+
+    Steal is time in which the hypervisor ran other guests instead.
+    """
+    names = {"cpu"} if cores is None else {f"cpu{core}" for core in cores}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    rows = [[int(count) for count in counts] for name, *counts in lines if name in names]
+    tick_s = 1 / os.sysconf("SC_CLK_TCK")
+    return {
+        "idle_cores": tick_s * sum(row[3] + row[4] for row in rows),  # Also waits for a disk.
+        "steal_cores": tick_s * sum(row[7] for row in rows),
+    }
 
 
 def measure_memory_mb(cluster: Cluster) -> dict[str, int]:
