@@ -100,6 +100,7 @@ class Coordinator(StateMachine):
             self._proposer.round_trips.remove_peer(peer)
         else:
             self._gateways.remove(peer)
+            self._tracer.remove_gateway(peer)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
@@ -124,7 +125,7 @@ class Coordinator(StateMachine):
                 self._scheduler.backfill.handle_segment(peer, message, now)
                 self._scheduler.quiet_levels.handle_segment(peer, message, now)
         elif type(message) is TraceQuery:
-            self.send(peer, self._tracer.answer_query(message, now))
+            self._tracer.add_query(peer, message, now)
         elif type(message) is Change:
             self._accept_change(peer, message, now)
         else:
@@ -146,7 +147,7 @@ class Coordinator(StateMachine):
         self._tracer.complete_traces(self._proposer.saved_end_frame, now)
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
-            self._report_status()
+            self._report_status(now)
         return min(deadline, self._tick_time, self._overflow_time) if self._scheduler else deadline
 
     def _get_min_time(self, now: float) -> float | None:
@@ -268,7 +269,7 @@ class Coordinator(StateMachine):
             counts = self._scheduler.backfill.list_frame_counts()
             self._changes.accept(gateway, change, next_frame, counts)
 
-    def _report_status(self) -> None:
+    def _report_status(self, now: float) -> None:
         routing = self._routing
         keeper = self._scheduler.quiet_levels if self._scheduler else None
         quiet_levels = keeper.levels if keeper and keeper.is_loaded else None
@@ -284,7 +285,7 @@ class Coordinator(StateMachine):
             round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
             quiet_level_db=quiet_levels.level_db if quiet_levels else None,
             is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
-            traced_end_frame=self._tracer.end_frame,
+            has_traces=self._tracer.has_traces,
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
                 *self.node_list_problems,
@@ -292,4 +293,6 @@ class Coordinator(StateMachine):
             ],
         )
         status = self._health.add_reports(status, routing.linked, self.peer_versions)
-        self.outbox += [(gateway, status) for gateway in self._gateways]
+        traces = self._tracer.answer_queries(now)
+        for gateway in self._gateways:  # Both messages take one write, and one wake-up.
+            self.outbox += [(gateway, item) for item in (traces.get(gateway), status) if item]

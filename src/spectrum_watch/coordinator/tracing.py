@@ -4,21 +4,29 @@ Nothing here feeds back into scheduling. The code that solves a frame needs only
 """
 
 import math
-from bisect import bisect_right
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
-from operator import itemgetter
 
 import msgspec
 
-from spectrum_watch.configuration import Band
+from spectrum_watch.configuration import Band, NodeId
 from spectrum_watch.protocol.bitmaps import encode_bitmap
-from spectrum_watch.protocol.traces import MAX_TRACE_COUNT, Span, Stage, Trace, TraceQuery, Traces
+from spectrum_watch.protocol.traces import (
+    MAX_BATCH_COUNT,
+    Batch,
+    Histograms,
+    Span,
+    Stage,
+    Trace,
+    TraceQuery,
+    Traces,
+)
 
 MAX_SPAN_COUNT = 64
 """From then on, the stages of all further iterations are one `FURTHER_ITERATIONS` span."""
-RETAINED_COUNT = 1024
-"""Gateways fetch the traces within a second, and keep them for longer."""
+MAX_TRACE_COUNT = 256
+"""In one batch."""
+RETAINED_BATCH_COUNT = 40
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -53,9 +61,13 @@ class Tracer:
         self._next_frame = self._blocking_frame = 0
         self._proposed_at = -math.inf
         self._unsaved: deque[tuple[int, int, float, float, list[Span], int]] = deque()
-        self._saved: list[tuple[int, bytes]] = []
-        self.end_frame = 0
-        """That of the last saved trace."""
+        self._saved: list[Trace] = []
+        self._batches: deque[Batch] = deque(maxlen=RETAINED_BATCH_COUNT)
+        self._queries: dict[NodeId, tuple[TraceQuery, float]] = {}
+
+    @property
+    def has_traces(self) -> bool:
+        return bool(self._batches)
 
     def read_time(self, now: float) -> float:
         """Return the time within the step that began at `now`."""
@@ -63,6 +75,7 @@ class Tracer:
 
     def start_term(self, now: float) -> None:
         """Drop the unsaved traces, since another coordinator may save other maps."""
+        self._close_batch()
         self._unsaved.clear()
         self._elected_at, self._next_frame = now, 0
 
@@ -84,16 +97,41 @@ class Tracer:
     def complete_traces(self, saved_end_frame: int, now: float) -> None:
         unsaved = self._unsaved
         while unsaved and unsaved[0][1] <= saved_end_frame:
-            trace = Trace(*unsaved.popleft(), now)
-            if trace.frame < self.end_frame:  # The holders were restored from a backup.
-                self._saved.clear()
-            self._saved.append((trace.end_frame, _encode(trace)))
-            self.end_frame = trace.end_frame
-            if len(self._saved) > RETAINED_COUNT:
-                del self._saved[0]
+            self._saved.append(Trace(*unsaved.popleft(), now))
+            if len(self._saved) == MAX_TRACE_COUNT:
+                self._close_batch()
 
-    def answer_query(self, query: TraceQuery, now: float) -> Traces:
-        start = bisect_right(self._saved, query.from_frame, key=itemgetter(0))
-        entries = self._saved[start : start + MAX_TRACE_COUNT]
-        traces = [data for end_frame, data in entries if end_frame <= query.end_frame]
-        return Traces(query.sent_at, self.read_time(now), traces)
+    def add_query(self, gateway: NodeId, query: TraceQuery, now: float) -> None:
+        self._queries[gateway] = query, self.read_time(now)
+
+    def remove_gateway(self, gateway: NodeId) -> None:
+        self._queries.pop(gateway, None)
+
+    def answer_queries(self, now: float) -> dict[NodeId, Traces]:
+        self._close_batch()
+        replies = {}
+        for gateway, (query, received_at) in self._queries.items():
+            batches = [batch for batch in self._batches if batch.frame >= query.from_frame]
+            times = query.sent_at, received_at, self.read_time(now)
+            replies[gateway] = Traces(*times, batches[:MAX_BATCH_COUNT])
+        self._queries.clear()
+        return replies
+
+    def _close_batch(self) -> None:
+        traces, self._saved = self._saved, []
+        if not traces:
+            return
+        samples_s: defaultdict[Stage, list[float]] = defaultdict(list)
+        for trace in traces:
+            totals_s: dict[Stage, float] = {}
+            for span, duration_s in trace.measure_spans(trace.ended_at):
+                totals_s[span.stage] = totals_s.get(span.stage, 0.0) + duration_s
+            for stage, total_s in totals_s.items():
+                samples_s[stage].append(total_s)
+        histograms = Histograms()
+        for stage, durations_s in samples_s.items():
+            histograms.add_samples(stage, durations_s)
+        if self._batches and traces[0].frame < self._batches[-1].end_frame:
+            self._batches.clear()  # The holders were restored from a backup.
+        saves = [(trace.end_frame, trace.saved_at) for trace in traces]
+        self._batches.append(Batch(traces[0].frame, saves, histograms, _encode(traces)))

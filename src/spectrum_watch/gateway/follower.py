@@ -215,7 +215,7 @@ class Follower(StateMachine):
             case CoordinatorStatus():
                 self._coordinators.pop(peer.number, None)
                 self._coordinators[peer.number] = now, message
-                if query := self.traces.create_query(peer.number, message.traced_end_frame, now):
+                if message.has_traces and (query := self.traces.create_query(peer.number, now)):
                     self.send(peer, query)
             case Traces():
                 self.traces.add_traces(peer.number, message, now)
@@ -267,8 +267,8 @@ class Follower(StateMachine):
         end_frame = decode_record(segment.records[-1]).end_frame
         if segment.request_id in (0, self._gap_request_id) and end_frame > self.tail.end_frame:
             self.tail.extend(segment)
+            self.traces.note_arrival(self.tail.end_frame, max(end_frame, self.saved_end_frame), now)
         self._note_holder_end(holder_number, end_frame, now)
-        self.traces.note_arrival(self.tail.end_frame, self.saved_end_frame, now)
         if request is not None and isinstance(request.message, Read):
             if not decode_record(segment.records[0]).frame <= request.message.frame < end_frame:
                 raise ProtocolError(f"segment does not hold frame {request.message.frame}")

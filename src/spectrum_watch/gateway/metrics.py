@@ -24,7 +24,7 @@ from spectrum_watch.api import (
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_status
-from spectrum_watch.gateway.traces import BUCKET_BOUNDS_S, TraceStore
+from spectrum_watch.protocol.traces import BUCKET_BOUNDS_S, Histograms
 
 PREFIX = "spectrum_watch_"
 
@@ -43,7 +43,7 @@ class ClusterCollector(Collector):
         yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
         if latency := status.latency:
             yield _create_latency_summary(latency)
-        yield _create_stage_histograms(self._gateway.log.follower.traces)
+        yield _create_stage_histograms(self._gateway.log.follower.traces.histograms)
         fleet = build_fleet(self._gateway, now)
         yield from _collect_radios(fleet.receivers)
         coverage = {item.region: item.coverage for item in fleet.regions}
@@ -135,13 +135,13 @@ def _create_latency_summary(latency: LatencyReport) -> Metric:
     return family
 
 
-def _create_stage_histograms(store: TraceStore) -> Metric:
+def _create_stage_histograms(histograms: Histograms) -> Metric:
     description = "A frame's total time in each stage that it went through."
     family = HistogramMetricFamily(PREFIX + "frame_stage_seconds", description, labels=["stage"])
     bounds = [*map(str, BUCKET_BOUNDS_S), "+Inf"]
-    for stage, histogram in store.histograms.items():
-        buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
-        family.add_metric([STAGE_NAMES[stage]], buckets, histogram.sum_s)
+    for stage, name in STAGE_NAMES.items():
+        buckets = list(zip(bounds, accumulate(histograms.list_counts(stage)), strict=True))
+        family.add_metric([name], buckets, histograms.sums_s.get(stage, 0.0))
     return family
 
 

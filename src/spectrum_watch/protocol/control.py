@@ -109,8 +109,7 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """Of the connected aggregators and receivers, by node name, unless a receiver never had any."""
     quiet_level_db: float | None = None
     is_quiet_level_fixed: bool = False
-    traced_end_frame: int = 0
-    """The end of the last frame whose trace this coordinator has."""
+    has_traces: bool = False
 
 
 GatewayToCoordinator = Change | TraceQuery

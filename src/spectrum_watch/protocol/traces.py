@@ -3,15 +3,19 @@
 Every time in a `Trace` is read from the monotonic clock of the coordinator that saved the frame.
 """
 
+from bisect import bisect_left
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from spectrum_watch.protocol.framing import Message
 
-MAX_TRACE_COUNT = 256
+MAX_BATCH_COUNT = 8
 """In one message."""
+BUCKET_BOUNDS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0)
+BUCKET_COUNT = len(BUCKET_BOUNDS_S) + 1
 
 Time = Annotated[float, Meta(gt=-1e15, lt=1e15)]
 
@@ -52,18 +56,71 @@ class Trace(Struct, array_like=True, frozen=True, gc=False):
     """The frame that an `EARLIER_FRAME` span awaited."""
     saved_at: Time
 
+    def measure_spans(self, ended_at: float) -> Iterator[tuple[Span, float]]:
+        """Yield each span that lasted beyond `ended_at`, with its duration from then."""
+        span, time = _ELECTION, ended_at
+        opening, end = Span(_OPENING, self.elected_at), Span(_OPENING, self.saved_at)
+        for following in opening, *self.spans, end:
+            if following.started_at > time:
+                yield span, following.started_at - time
+                time = following.started_at
+            span = following
+
+
+_ELECTION, _OPENING = Span(Stage.ELECTION, 0.0), Stage.OPENING
+
+
+class Histograms(Struct, array_like=True):
+    """Of each trace's total time in a stage, if it had any."""
+
+    counts: dict[Annotated[int, Meta(ge=0, lt=len(Stage) * BUCKET_COUNT)], int] = field(
+        default_factory=dict
+    )
+    """By `stage * BUCKET_COUNT + bucket`. They are not cumulative."""
+    sums_s: dict[Stage, float] = field(default_factory=dict)
+
+    def add_samples(self, stage: Stage, durations_s: list[float]) -> None:
+        counts, first_key = self.counts, stage * BUCKET_COUNT
+        for duration_s in durations_s:
+            key = first_key + bisect_left(BUCKET_BOUNDS_S, duration_s)
+            counts[key] = counts.get(key, 0) + 1
+        self.sums_s[stage] = self.sums_s.get(stage, 0.0) + sum(durations_s)
+
+    def add_histograms(self, other: "Histograms") -> None:
+        for key, count in other.counts.items():
+            self.counts[key] = self.counts.get(key, 0) + count
+        for stage, sum_s in other.sums_s.items():
+            self.sums_s[stage] = self.sums_s.get(stage, 0.0) + sum_s
+
+    def list_counts(self, stage: Stage) -> list[int]:
+        return [self.counts.get(stage * BUCKET_COUNT + key, 0) for key in range(BUCKET_COUNT)]
+
+
+class Batch(Struct, array_like=True, frozen=True):
+    """The traces of consecutive frames. A gateway decodes `data` only for a request."""
+
+    frame: int
+    saves: Annotated[list[tuple[int, Time]], Meta(min_length=1)]
+    """Each trace's `end_frame` and `saved_at`."""
+    histograms: Histograms
+    data: bytes
+    """The encoded `list[Trace]`."""
+
+    @property
+    def end_frame(self) -> int:
+        return self.saves[-1][0]
+
 
 class TraceQuery(Message, frozen=True, tag=54):
-    """Ask for the oldest traces that end after `from_frame`, and no later than `end_frame`."""
+    """Ask for the oldest batches from `from_frame` on. The reply comes with the next status."""
 
     sent_at: float
     from_frame: int
-    end_frame: int
 
 
 class Traces(Message, frozen=True, tag=55):
     sent_at: Time
-    """Copied from the query. With `answered_at`, it relates the two monotonic clocks."""
+    """Copied from the query. With the next two times, it relates the two monotonic clocks."""
+    received_at: Time
     answered_at: Time
-    traces: Annotated[list[bytes], Meta(max_length=MAX_TRACE_COUNT)]
-    """Each is an encoded `Trace`."""
+    batches: Annotated[list[Batch], Meta(max_length=MAX_BATCH_COUNT)]

@@ -27,7 +27,7 @@ async def get_trace(
 ) -> Response:
     """Return the stages from a recent frame's end to this gateway, or status 404 with the reason.
 
-    A trace follows its map by about 250 ms, so the request waits for up to 2 s.
+    A trace follows its map by up to 0.5 s, so the request waits for up to 2 s.
     """
     log, store = gateway.log, gateway.log.follower.traces
     with suppress(TimeoutError):
