@@ -16,7 +16,7 @@ test: .venv/dev.stamp
 test-bounds: .venv/dev.stamp
 	NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(CURDIR)/.venv/bounds-checked-kernels \
 	    $(BIN)/pytest --numprocesses auto --dist loadfile \
-	    tests/recovery tests/location tests/receiver/test_express.py $(ARGS)
+	    tests/recovery tests/location tests/receiver/test_kernels.py $(ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .

@@ -9,7 +9,8 @@ from spectrum_watch.chaos import injection
 from spectrum_watch.chaos.injection import Injector, _corrupt_answers
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.receiver import server
-from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.receiver.ingest import Ingest
+from spectrum_watch.receiver.valid_measurements import ValidMeasurements
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import REPORT_SCAN, Query, State
 from spectrum_watch.recovery.sums import sum_payloads
@@ -29,7 +30,8 @@ def test_corrupted_answer_is_malformed_with_and_without_proposals(monkeypatch, r
     assert list_rejected_answers() == []
     monkeypatch.setattr(LocalPursuit, "answer_query", LocalPursuit.answer_query)  # Restores it.
     monkeypatch.setattr(server, "compile_kernels", server.compile_kernels)
-    monkeypatch.setattr(Receiver, "start_express", Receiver.start_express)
+    monkeypatch.setattr(Ingest, "get_window", Ingest.get_window)
+    monkeypatch.setattr(ValidMeasurements, "get_measurement", ValidMeasurements.get_measurement)
     size = len(pursuit.answer_query(query, matrix[:, 3].tobytes()))
     _corrupt_answers()
     assert list_rejected_answers() == [0]

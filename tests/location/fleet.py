@@ -11,6 +11,7 @@ from spectrum_watch.coordinator.levels import LevelCollector
 from spectrum_watch.protocol.levels import decode_report
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.receiver.levels import LevelMeter
+from spectrum_watch.receiver.measurement_ring import MeasurementRing
 from spectrum_watch.recovery.matrix import prepare_matrix
 
 BAND = Band(channel_count=256, projection_count=32)
@@ -25,7 +26,8 @@ class LevelFleet:
         self.generator = np.random.default_rng(0)
         self.matrices = self.generator.normal(matrix_mean, 1, (RECEIVER_COUNT, 32, 256)) / 32**0.5
         self.prepared = list(map(prepare_matrix, self.matrices))
-        self.meters = [LevelMeter(BAND, value) for value in calibrations_db]
+        self.rings = [MeasurementRing(BAND) for _ in calibrations_db]
+        self.meters = list(map(LevelMeter, self.rings, calibrations_db))
         self.mergers = [LevelMerger(self.create_sender(number)) for number in range(2)]
         assignments = {NodeId(Role.AGGREGATOR, number): 0x555555 << number for number in range(2)}
         self.collector = LevelCollector(BAND, self.create_sender(0), lambda: assignments)
@@ -42,8 +44,8 @@ class LevelFleet:
             for channel, level_db in levels_db.items():
                 amplitudes = self.generator.choice((-1, 1), RECEIVER_COUNT) * 10 ** (level_db / 20)
                 measurements += self.matrices[:, :, channel] * amplitudes[:, None]
-            for meter, measurement in zip(self.meters, measurements.astype("<f4"), strict=True):
-                meter.add_measurement(frame, measurement.tobytes())
+            for ring, measurement in zip(self.rings, measurements.astype("<f4"), strict=True):
+                ring.add_measurements([(frame, measurement.tobytes())])
             record = MapRecord(
                 frame, 1, Status.OK, ((0, RECEIVER_COUNT - 1),), (), tuple(sorted(levels_db))
             )

@@ -35,12 +35,15 @@ def test_invalid_measurement_is_acknowledged_and_reported(value):
     assert driver.get_outcome(5) is Outcome.INVALID
 
 
-def test_request_that_precedes_its_measurement_is_answered_once_when_it_arrives():
+@pytest.mark.parametrize(("pause_s", "expected"), [(0, {}), (0.5, {5: Outcome.IMMINENT})])
+def test_request_that_precedes_its_measurement_is_answered_once_when_it_arrives(pause_s, expected):
+    """While the radio is sending, its next frames need no outcome: the aggregator awaits them."""
     driver = Driver()
     driver.send_frames(4)
+    driver.now += pause_s
     (answer,) = driver.deliver(AGGREGATOR, create_request([3, 4, 5]))
     assert list(answer.payloads) == [4]
-    assert answer.outcomes == {3: Outcome.SKIPPED, 5: Outcome.IMMINENT}
+    assert answer.outcomes == {3: Outcome.SKIPPED} | expected
     driver.send_frames(5)
     (answer,) = driver.take_answers()
     assert (list(answer.payloads), answer.outcomes) == ([5], None)

@@ -299,13 +299,16 @@ def _filter_dialed_sockets(control: Any) -> None:
 
 def _corrupt_answers() -> None:
     from spectrum_watch.receiver import server
-    from spectrum_watch.receiver.machine import Receiver
+    from spectrum_watch.receiver.ingest import Ingest
+    from spectrum_watch.receiver.valid_measurements import ValidMeasurements
     from spectrum_watch.recovery.pursuit import LocalPursuit
     from spectrum_watch.recovery.sums import sum_payloads
 
     # The warm-up at a receiver's start would reject its own answer.
     vars(server)["compile_kernels"] = lambda: None
-    Receiver.start_express = lambda *_: None  # type: ignore[method-assign]
+    # With nothing in the ring, every task is answered by `LocalPursuit.answer_query`.
+    Ingest.get_window = lambda *_: None  # type: ignore[method-assign]
+    ValidMeasurements.get_measurement = lambda *_: None  # type: ignore[method-assign]
     answer = LocalPursuit.answer_query
 
     def corrupt_answer(self: LocalPursuit, query: bytes, measurement: bytes) -> bytes:

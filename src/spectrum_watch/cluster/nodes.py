@@ -36,7 +36,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     if role is Role.RECEIVER:
         import_module(RECEIVER_MIGRATION_MODULE)
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()
-        import_module("spectrum_watch.receiver.server").compile_express_loop()
+        import_module("spectrum_watch.receiver.server").compile_receiver_kernels()
     run: Callable[..., None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )

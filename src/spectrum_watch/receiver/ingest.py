@@ -52,6 +52,8 @@ class Window(NamedTuple):
     end_frame: int
     max_offset_s: float
     """The limit of a frame's start minus its arrival time `now`."""
+    preceding_values: bytes
+    """The first frame is invalid if it repeats these."""
 
 
 class Ingest:
@@ -90,9 +92,9 @@ class Ingest:
         self._replaced = FrameSet()
         """Frames whose measurement on disk may still be an unproven or early one."""
         self._clock_check = ClockCheck(configuration, self.clock, self._arrivals)
-        self._valid = valid = ValidMeasurements(band, self._store, self._arrivals)
+        self._valid = valid = ValidMeasurements(self._store, self._arrivals)
         self.find_measurement, self.get_measurement = valid.find_measurement, valid.get_measurement
-        self.join_measurements = valid.join_measurements
+        self.iterate_measurements = valid.iterate_measurements
         self._commit = GroupCommit(configuration, self._store, reply, self._refuse_frame, counters)
         self._restart_frame = FRAME_LIMIT
         """No earlier process can have stored a valid measurement of this frame or a later one."""
@@ -124,6 +126,11 @@ class Ingest:
         )
         read_error = "cannot read a part of the measurement log" * self.has_unreadable_files
         return self._disk_error or (reason and _PROBLEMS.get(reason)) or read_error or None
+
+    @property
+    def unproven(self) -> FrameSet:
+        """Any change replaces the object."""
+        return self._arrivals.unproven
 
     @property
     def has_unreadable_files(self) -> bool:
@@ -243,7 +250,9 @@ class Ingest:
             self._arrivals.remove_frames(frame, frame + 1)
             if arrival.label is not Label.PROVEN:
                 self._clock_check.add_unproven_frames(frame, frame + 1, arrival.arrived_at)
-            self._store_measurements(frame, [values])
+            is_new = values != self._sequence.find_preceding_values(frame)
+            is_valid = is_new and is_valid_measurement(values)
+            self._store_measurements({frame: values}, is_valid=is_valid)
         self._sequence.previous = frame, values
 
     def reload_unreadable_files(self) -> None:
@@ -271,14 +280,19 @@ class Ingest:
         if end_frame <= first_frame:
             return None
         end_frame = self._store.find_span(first_frame, end_frame).start
-        return Window(first_frame, end_frame, self._clock_check.get_max_offset(now))
+        preceding_values = self._sequence.find_preceding_values(first_frame)
+        max_offset_s = self._clock_check.get_max_offset(now)
+        return Window(first_frame, end_frame, max_offset_s, preceding_values)
 
     def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
-        """Store the first frames of the last `get_window`. No other call came in between."""
+        """Store the first frames of the last `get_window`, which are all valid.
+
+        No other call but `finish_commit` came in between.
+        """
         first_frame = self.newest_frame + 1
         end_frame = first_frame + len(measurements)
         self._clock_check.observe_proven_frames(first_frame, end_frame, radio_offset_s)
-        self._store_measurements(first_frame, measurements)
+        self._store_measurements(dict(enumerate(measurements, first_frame)), is_valid=True)
 
     def may_be_unindexed(self, frame: int) -> bool:
         """Return whether the frame may be in a log that cannot be read, or lacks its matrix."""
@@ -401,16 +415,15 @@ class Ingest:
         self._last_refusal = reason
         self._reply(Refusal(frame, reason))
 
-    def _store_measurements(self, first_frame: int, measurements: list[bytes]) -> None:
+    def _store_measurements(self, batch: dict[int, bytes], *, is_valid: bool) -> None:
+        """`batch` is in ascending order."""
         current = self._store.current
         assert current is not None
-        preceding = self._sequence.find_preceding_values(first_frame)
-        for frame, values in enumerate(measurements, first_frame):
-            current.unwritten[frame] = self._uninspected[frame] = values
-            if values != preceding and is_valid_measurement(values):
-                current.valid[frame] = values
-            preceding = values
-        self._sequence.previous = frame, values
+        current.unwritten |= batch
+        self._uninspected |= batch
+        if is_valid:
+            current.valid |= batch
+        frame, _ = self._sequence.previous = next(reversed(batch.items()))
         self.newest_frame = max(self.newest_frame, frame)
         self._sequence.note_stored_frame(frame)
         self._last_refusal = None

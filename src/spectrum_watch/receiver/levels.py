@@ -1,41 +1,29 @@
-"""Keeps a receiver's latest measurements, and answers level requests from them."""
+"""Answers level requests from a receiver's recent measurements."""
 
 import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.configuration import Band
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.location.powers import estimate_powers
-from spectrum_watch.protocol.levels import CODES_PER_DB, LevelAnswer, LevelRequest, get_window_size
+from spectrum_watch.protocol.levels import CODES_PER_DB, LevelAnswer, LevelRequest
+from spectrum_watch.receiver.measurement_ring import MeasurementRing
 from spectrum_watch.recovery.matrix import PreparedMatrix
-
-RETAINED_WINDOW_COUNT = 15
 
 
 class LevelMeter:
-    """The measurement log discards a frame once its map is saved, so this has its own ring."""
-
-    def __init__(self, band: Band, calibration_db: float) -> None:
-        self._calibration_db = calibration_db
-        self._missing = bytes(4 * band.projection_count)
-        self._ring = [(-1, self._missing)] * (RETAINED_WINDOW_COUNT * get_window_size(band))
-
-    def add_measurement(self, frame: int, measurement: bytes) -> None:
-        self._ring[frame % len(self._ring)] = frame, measurement
-
-    def clear_measurements(self) -> None:
-        self._ring = [(-1, self._missing)] * len(self._ring)
+    def __init__(self, ring: MeasurementRing, calibration_db: float) -> None:
+        self._ring, self._calibration_db = ring, calibration_db
 
     def answer_request(self, request: LevelRequest, matrix: PreparedMatrix) -> LevelAnswer:
         columns, whitening = matrix.columns, matrix.whitening
         supports = _decode_runs(request.supports, len(columns))
         segments = _decode_runs(request.segments, len(columns))
-        rows = [self._get_measurement(request.first_frame + item) for item in request.frame_offsets]
-        if 2 * rows.count(self._missing) >= len(rows):
+        frames = request.first_frame + np.array(request.frame_offsets, np.int64)
+        measurements, missing_count = self._ring.get_recent_measurements(frames)
+        if 2 * missing_count >= len(frames):
             return LevelAnswer(request.first_frame, [])
-        measurements = np.frombuffer(b"".join(rows), "<f4").astype(float).reshape(len(rows), -1)
         if whitening is not None:
             measurements = measurements @ whitening
         powers = estimate_powers(columns, measurements, supports, segments)
@@ -45,10 +33,6 @@ class LevelMeter:
             for power in powers.tolist()
         ]
         return LevelAnswer(request.first_frame, codes)
-
-    def _get_measurement(self, frame: int) -> bytes:
-        stored_frame, measurement = self._ring[frame % len(self._ring)]
-        return measurement if stored_frame == frame else self._missing
 
 
 def compile_level_kernel() -> None:

@@ -6,27 +6,25 @@ from pathlib import Path
 
 import numpy as np
 
-from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.receiver.disk import Disk
-from spectrum_watch.receiver.express import Express
-from spectrum_watch.receiver.express_kernel import INTERRUPTED, add_task
-from spectrum_watch.receiver.express_loop import (
+from spectrum_watch.configuration import Band, Cluster, NodeId
+from spectrum_watch.protocol.fusion import Progress, Request, Task
+from spectrum_watch.protocol.ingest import Measurement
+from spectrum_watch.receiver import kernels
+from spectrum_watch.receiver.compiled_loop import (
+    INPUT_BYTES,
+    MAX_PARTIAL_BYTES,
     REQUEST_TIMEOUT_S,
     LinkState,
     Output,
     follow_requests,
 )
-from spectrum_watch.receiver.machine import Receiver
+from spectrum_watch.receiver.disk import Disk
+from spectrum_watch.receiver.machine import Receiver, get_placeholder_pursuit
 from spectrum_watch.receiver.measurement_log import LogReadError
+from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
+from spectrum_watch.receiver.task_queue import TaskQueue
 from spectrum_watch.recovery.compilation import compile_kernels
-from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.transport.compiled_link import (
-    BUFFER_BYTES,
-    Bytes,
-    Handle,
-    create_error,
-    get_handle,
-)
+from spectrum_watch.transport.compiled_link import Bytes, Handle, create_error, get_handle
 from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 from spectrum_watch.transport.sockets import set_blocking_reads
@@ -50,8 +48,10 @@ class _ReceiverServer(Server):
             time.time,
             BOOT_ID_PATH.read_text().strip(),
         )
-        self._express_links: dict[Link, Handle] = {}
-        """The aggregator's link and the radio's, while `Receiver.express` is set."""
+        self._queue: TaskQueue | None = None
+        """Set if the compiled loop may serve `_busy_links`."""
+        self._busy_links: dict[Link, Handle] = {}
+        """An aggregator's link and the radio's."""
         self._has_handles = True
         self._buffers = _create_buffers()
         self._deadline = 0.0
@@ -69,53 +69,62 @@ class _ReceiverServer(Server):
         return now
 
     def step(self, timeout_s: float = 0) -> float:
-        # The compiled path reads and writes only whole messages.
-        is_aligned = not any(link.unsent or link.reader.buffer for link in self._express_links)
-        if (express := self._receiver.express) and timeout_s > 0 and is_aligned:
-            self._follow_requests(express, time.monotonic() + timeout_s)
+        is_ready = not any(
+            link.unsent or len(link.reader.buffer) > MAX_PARTIAL_BYTES for link in self._busy_links
+        )
+        if self._queue is not None and timeout_s > 0 and is_ready:
+            self._follow_requests(self._queue, time.monotonic() + timeout_s)
             timeout_s = 0
         return super().step(timeout_s)
 
-    def _follow_requests(self, express: Express, deadline: float) -> None:
-        aggregator, radio = links = self._express_links
+    def _follow_requests(self, queue: TaskQueue, deadline: float) -> None:
+        aggregator, radio = links = self._busy_links
+        receiver, pursuit = self._receiver, self._receiver.ingest.pursuit
+        assert pursuit is not None
+        unread_sizes = len(aggregator.reader.buffer), len(radio.reader.buffer)
+        for index, link in enumerate(links):
+            if link.reader.buffer:
+                self._buffers[index].data[: unread_sizes[index]] = link.reader.buffer
+                link.reader.buffer.clear()
         set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
         status, output_fields, link_states = follow_requests(
-            *express.arguments, *links.values(), self._buffers, deadline
+            *(receiver.ring.arrays, queue.arrays, pursuit.kernel_arguments, pursuit.output),
+            *(tuple(links.values()), self._buffers, unread_sizes, self.fileno(), deadline),
         )
         aggregator.socket.setblocking(False)
         output = Output(*output_fields)
         aggregator.sent_at = max(aggregator.sent_at, output.sent_at)
         aggregator.sent_messages += output.message_count
         aggregator.sent_bytes += output.byte_count
-        aggregator.unsent += express.pursuit.output.data[slice(*output.unsent)]
+        aggregator.unsent += pursuit.output.data[slice(*output.unsent)]
         self.update_interest(aggregator)
         now = time.monotonic()
-        if status == INTERRUPTED:
-            self._receiver.stop_express(now)
+        if status in (kernels.NEEDS_LOOKUP, kernels.OUTPUT_FULL):
+            receiver.collect_input(now)
         for index, link in ((1, radio), (0, aggregator)):
-            received_at, start, end = LinkState(*link_states[index])
+            received_at, size = LinkState(*link_states[index])
             link.note_external_reads(received_at)
-            if end < 0:
-                self.close_link(link, create_error(end), now)
-            elif start < end:
-                self.deliver_data(link, self._buffers[index, start:end].tobytes(), now)
+            if size < 0:
+                self.close_link(link, create_error(size), now)
+            elif size:
+                self.deliver_data(link, self._buffers[index, :size].tobytes(), now)
 
     def advance(self, now: float) -> float:
         receiver = self._receiver
         if self._disk.results:
             receiver.finish_commit(*self._disk.results.pop())
             self.send_outbox(now)
-        if not receiver.express or now >= self._deadline:
+        if self._queue is None or receiver.has_events or now >= self._deadline:
             self._advance_machine(now)
         # The disk thread cannot wake this one.
         return min(self._deadline, now + DISK_POLL_S) if receiver.is_committing else self._deadline
 
     def _advance_machine(self, now: float) -> None:
-        receiver = self._receiver
-        receiver.stop_express(now)
+        receiver, self._queue = self._receiver, None
         if receiver.ingest.has_unreadable_files and not receiver.is_committing:
             if self._disk.is_readable_again:
                 self._disk.is_readable_again = False
+                receiver.collect_input(now)
                 receiver.ingest.reload_unreadable_files()
             self._disk.retry_failed_reads()
         radio = self.peers.get(receiver.radio)
@@ -129,35 +138,44 @@ class _ReceiverServer(Server):
             receiver.writes = []
         if radio is None or receiver.radio not in self.peers:
             return
-        if self._has_handles and (peer := receiver.start_express(now)):
-            self._select_express_links((self.peers[peer], radio), now)
-        radio.is_deferred = bool(receiver.express) or not receiver.is_waiting_for_radio
+        if self._has_handles and not receiver.has_events and (busy := receiver.get_busy_queue()):
+            self._select_busy_links((self.peers[busy[0]], radio), busy[1])
+        radio.is_deferred = self._queue is not None or not receiver.is_waiting_for_radio
         self.update_interest(radio)
 
-    def _select_express_links(self, links: tuple[Link, Link], now: float) -> None:
-        if links != tuple(self._express_links):
-            self._express_links = {link: handle for link in links if (handle := get_handle(link))}
-        if not self._express_links:
+    def _select_busy_links(self, links: tuple[Link, Link], queue: TaskQueue) -> None:
+        if links != tuple(self._busy_links):
+            self._busy_links = {link: handle for link in links if (handle := get_handle(link))}
+        if self._busy_links:
+            self._queue = queue
+        else:
             logger.info("this Python hides its OpenSSL, so requests take twice the CPU time")
-            self._receiver.stop_express(now)
             self._has_handles = False
 
 
-def compile_express_loop() -> None:
+def compile_receiver_kernels() -> None:
     """Load the kernels before forking, so that no request waits for the compiler."""
-    express = Express(LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2)), 1, 1)
-    add_task(express.arguments[0], 0, 0, b"")
-    absent = Handle(-1, 0)
-    follow_requests(*express.arguments, absent, absent, _create_buffers(), 0.0)
+    ring, pursuit = MeasurementRing(Band()), get_placeholder_pursuit()
+    queue, absent = TaskQueue(ring), Handle(-1, 0)
+    ring.add_measurements([(0, bytes(4 * Band().projection_count))])
+    ring.remove_frame(0)
+    kernels.accept_measurements(ring.arrays, encode_for_kernel(Measurement(0, b"")), 0.0)
+    queue.add_request(Request(0, Progress(0, 0, 0), [Task(0, 0, b"")]), 0.0)
+    kernels.remove_tasks(ring.arrays, queue.arrays)
+    queue.answer_tasks(pursuit)
+    follow_requests(
+        *(ring.arrays, queue.arrays, pursuit.kernel_arguments, pursuit.output),
+        *((absent, absent), _create_buffers(), (0, 0), -1, 0.0),
+    )
 
 
 def _create_buffers() -> Bytes:
-    return np.empty((2, BUFFER_BYTES), np.uint8)
+    return np.empty((2, INPUT_BYTES), np.uint8)
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:
     compile_kernels()  # After a fork, these take the page faults that would delay the first frame.
-    compile_express_loop()
+    compile_receiver_kernels()
     try:
         _ReceiverServer(cluster, node).run()
     except LogReadError as error:

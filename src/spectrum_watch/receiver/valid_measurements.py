@@ -1,9 +1,8 @@
 """Reads the stored measurements that maps may use, by their time labels. No I/O."""
 
-import itertools
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from spectrum_watch.configuration import Band
 from spectrum_watch.receiver.arrivals import Arrivals
 from spectrum_watch.receiver.measurement_store import Generation, MeasurementStore
 
@@ -17,18 +16,15 @@ class FrameCounts(NamedTuple):
 
 
 class ValidMeasurements:
-    def __init__(self, band: Band, store: MeasurementStore, arrivals: Arrivals) -> None:
-        self._measurement_bytes = 4 * band.projection_count
+    def __init__(self, store: MeasurementStore, arrivals: Arrivals) -> None:
         self._store, self._arrivals = store, arrivals
 
-    def join_measurements(self, start: int, end: int) -> bytes:
-        """Return the frames from `start` up to `end`. Any but a usable, cached one is zeros."""
-        assert self._store.current is not None
-        valid, unproven = self._store.current.valid, self._arrivals.unproven
-        if unproven.intersect_range(start, end).range_count:
-            valid = {frame: values for frame, values in valid.items() if frame not in unproven}
-        missing = itertools.repeat(bytes(self._measurement_bytes))
-        return b"".join(map(valid.get, range(start, end), missing))
+    def iterate_measurements(self, frames: range) -> Iterator[tuple[int, bytes]]:
+        """Yield those of `frames` that `get_measurement` would return, with their values."""
+        current, unproven = self._store.current, self._arrivals.unproven
+        for frame, values in current.iterate_valid(frames) if current else ():
+            if frame not in unproven:
+                yield frame, values
 
     def find_measurement(
         self, frame: int, accepts_unproven: bool = False

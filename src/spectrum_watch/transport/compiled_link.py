@@ -35,7 +35,7 @@ _clock_gettime = types.ExternalFunction("clock_gettime", _INT(_INT, _WORD))
 _DONT_WAIT, _NO_SIGNAL, _READABLE = map(
     int, (socket.MSG_DONTWAIT, socket.MSG_NOSIGNAL, select.POLLIN)
 )
-_WANT_READ = int(ssl.SSL_ERROR_WANT_READ)
+_SSL_READING = 3
 
 _openssl = ctypes.CDLL(getattr(_ssl, "__file__", None))
 _IS_OPENSSL_VISIBLE = hasattr(_openssl, "SSL_read")  # A static build of Python may hide it.
@@ -55,7 +55,8 @@ _get_incoming, _get_outgoing, _count_pending = (
     _import_openssl_function(name, _WORD(_WORD))
     for name in ("SSL_get_rbio", "SSL_get_wbio", "BIO_ctrl_pending")
 )
-_get_error = _import_openssl_function("SSL_get_error", _INT(_WORD, _INT))
+# Unlike `SSL_get_error`, this needs no `ERR_clear_error` before each read.
+_get_blocked_operation = _import_openssl_function("SSL_want", _INT(_WORD))
 _clear_errors = _import_openssl_function("ERR_clear_error", types.void())
 
 _compile = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False)
@@ -108,10 +109,9 @@ def read_link(handle: Handle, buffer: Bytes) -> int:
     _bio_write(incoming, address, size)
     size = 0
     while _count_pending(incoming):
-        _clear_errors()  # `SSL_get_error` would report an earlier error of this thread.
         result = _ssl_read(connection, buffer[size:].ctypes.data, len(buffer) - size)
         if result <= 0:
-            is_partial = _get_error(connection, result) == _WANT_READ
+            is_partial = _get_blocked_operation(connection) == _SSL_READING
             _clear_errors()
             if is_partial or (size and not result):
                 break
@@ -140,10 +140,10 @@ def write_link(handle: Handle, buffer: Bytes, size: int) -> tuple[int, int]:
 
 
 @_compile
-def poll_links(first: Handle, second: Handle, timeout_s: float, scratch: Bytes) -> bool:
-    """Wait until either link is readable, and return whether the first is."""
+def poll_descriptors(first: int, second: int, timeout_s: float, scratch: Bytes) -> bool:
+    """Wait until either is readable, and return whether `first` is. -1 is never readable."""
     entries = scratch[:16].view(np.int32)
-    entries[0], entries[2] = first.descriptor, second.descriptor
+    entries[0], entries[2] = first, second
     entries[1] = entries[3] = _READABLE
     _poll(entries.ctypes.data, 2, int(1000 * timeout_s))
     return bool(entries[1] >> 16)

@@ -1,0 +1,144 @@
+"""The measurements that `kernels.py` answers from, and the frames that it may admit. No I/O.
+
+The ring caches the valid, proven measurements of the current matrix. While a window is open, the
+kernel appends the radio's measurements, and `Ingest` stores them as one batch when it closes.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.framing import Message, encode_message
+from spectrum_watch.protocol.ingest import Measurement
+from spectrum_watch.protocol.levels import get_window_size
+from spectrum_watch.receiver import kernels
+from spectrum_watch.receiver.ingest import Window
+from spectrum_watch.receiver.kernels import NO_FRAME, OLD_FRAME_COUNT
+
+LEVEL_WINDOW_COUNT = 15
+"""Levels are asked for after a frame's map is saved, when the log has discarded the frame."""
+MAX_BATCH_FRAME_COUNT = 256
+
+
+class ClusterProgress(NamedTuple):
+    """The arguments of `Ingest.observe_cluster`."""
+
+    clock_time_ms: int
+    closed_end_frame: int
+    saved_end_frame: int
+    now: float
+
+
+def encode_for_kernel(message: Message) -> NDArray[np.uint8]:
+    return np.frombuffer(bytearray(encode_message(message)), np.uint8)
+
+
+class MeasurementRing:
+    def __init__(self, band: Band, imminent_frame_count: int = 0) -> None:
+        self.recent_count = max(
+            LEVEL_WINDOW_COUNT * get_window_size(band), 2 * MAX_BATCH_FRAME_COUNT
+        )
+        self._row_bytes = 4 * band.projection_count
+        self._frames = np.full(self.recent_count + OLD_FRAME_COUNT, NO_FRAME)
+        self._rows = np.zeros((len(self._frames) + 1, self._row_bytes), np.uint8)
+        self._values = self._rows.reshape(-1).data
+        states = np.zeros(1, kernels.RING_TYPE)
+        self._state: Any = states[0]
+        self._state["frame_period_ms"] = self._frame_period_ms = band.frame_period_ms
+        self._state["imminent_frame_count"] = imminent_frame_count
+        self._state["request_offset_s"] = -math.inf
+        self._first_frame: int | None = None
+        """That of the open window."""
+        self.arrays: kernels.Ring = states, self._frames, self._rows
+
+    def __contains__(self, frame: int) -> bool:
+        return bool(kernels.find_row(self._frames, frame) >= 0)
+
+    @property
+    def is_window_open(self) -> bool:
+        return self._first_frame is not None
+
+    @property
+    def end_frame(self) -> int:
+        """`Ingest.end_frame`, including the measurements of the open window."""
+        return int(self._state["end_frame"])
+
+    @property
+    def clock_frame(self) -> int:
+        """The frame in which the last request was sent."""
+        return int(self._state["clock_time_ms"]) // self._frame_period_ms
+
+    def set_bounds(self, end_frame: int, saved_end_frame: int, window: Window | None) -> None:
+        """Open `window`, which starts at `end_frame`. The previous one must be closed."""
+        state = self._state
+        state["end_frame"], state["saved_end_frame"] = end_frame, saved_end_frame
+        if window:
+            self._first_frame, state["window_end_frame"] = end_frame, window.end_frame
+            state["limit_frame"] = min(window.end_frame, end_frame + MAX_BATCH_FRAME_COUNT)
+            state["max_offset_s"], state["radio_offset_s"] = window.max_offset_s, -math.inf
+            state["preceding_row"] = len(self._frames)
+            self._values[-self._row_bytes :] = window.preceding_values
+
+    def admit_measurement(self, measurement: Measurement, now: float) -> bool:
+        """Return whether the open window, if any, has taken `measurement`."""
+        return self.is_window_open and bool(
+            kernels.accept_measurements(self.arrays, encode_for_kernel(measurement), float(now))
+        )
+
+    def close_window(self) -> tuple[list[bytes], float]:
+        """Return the admitted measurements, and the largest frame start minus arrival time."""
+        state, first_frame, self._first_frame = self._state, self._first_frame, None
+        if first_frame is None:
+            return [], -math.inf
+        state["window_end_frame"] = state["limit_frame"] = 0
+        start = first_frame % self.recent_count
+        end = start + self.end_frame - first_frame
+        rows = self._rows.view(f"V{self._row_bytes}")[: self.recent_count, 0]
+        measurements = rows[start:end].tolist()
+        if end > len(rows):
+            measurements += rows[: end - len(rows)].tolist()
+        return measurements, float(state["radio_offset_s"])
+
+    def take_progress(self) -> ClusterProgress | None:
+        """Return what the requests since the last call have said, if there were any."""
+        if self._state["request_offset_s"] == -math.inf:
+            return None
+        self._state["request_offset_s"] = -math.inf
+        *_, now, clock_time_ms, closed_end_frame, saved_end_frame = self._state.item()
+        return ClusterProgress(clock_time_ms, closed_end_frame, saved_end_frame, now)
+
+    def add_measurements(self, measurements: Iterable[tuple[int, bytes]]) -> None:
+        """Cache pairs of a frame and its values. An open window must have admitted nothing."""
+        size = self._row_bytes
+        for frame, values in measurements:
+            offset = size * kernels.allocate_row(self._frames, frame)
+            self._values[offset : offset + size] = values
+
+    def find_gap(self, start: int, end: int) -> range:
+        """Return the frames from `start` up to `end` that precede every cached one of them."""
+        frames = self._frames
+        return range(start, int(frames[frames >= start].min(initial=end)))
+
+    def remove_frame(self, frame: int) -> None:
+        while (row := kernels.find_row(self._frames, frame)) >= 0:
+            self._frames[row] = NO_FRAME
+
+    def remove_frames(self, frames: FrameSet) -> None:
+        if bounds := list(itertools.chain(*frames.list_ranges())):
+            self._frames[np.searchsorted(bounds, self._frames, "right") % 2 == 1] = NO_FRAME
+
+    def clear_frames(self) -> None:
+        self._frames[:] = NO_FRAME
+
+    def get_recent_measurements(self, frames: NDArray[np.int64]) -> tuple[NDArray[np.float64], int]:
+        """Return the values of `frames` as rows, with zeros for the missing, and their count."""
+        rows = frames % self.recent_count
+        measurements, is_missing = self._rows[rows].view("<f4"), self._frames[rows] != frames
+        measurements[is_missing] = 0
+        return measurements.astype(float), int(np.count_nonzero(is_missing))
