@@ -1,9 +1,11 @@
 """Links skip ticks only where no frame waits for them, or while receivers queue for CPU."""
 
+import numpy as np
 import pytest
 
-from spectrum_watch.aggregation.credits import SAMPLE_COUNT, CreditWindow
+from spectrum_watch.aggregation.credits import SAMPLE_COUNT, CreditTable
 from spectrum_watch.aggregation.pacing import MAX_PERIOD, FleetPacing, LinkPacing
+from spectrum_watch.protocol.bitmaps import iterate_bits
 
 TICK_S = 0.01
 FIBRE, DSL, CELLULAR, UNMEASURED = 0, 5, 9, 10
@@ -17,7 +19,7 @@ def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected)
     pacing.set_round_trips(dict(enumerate([0.012] * 5 + [0.025] * 4 + [0.045])))
     links = FIBRE, DSL, CELLULAR, UNMEASURED
     assert [pacing.get_period(link, fleet_period) for link in links] == expected
-    assert pacing.tardy == {CELLULAR}
+    assert pacing.slow == 1 << CELLULAR
 
 
 def test_period_rises_with_queueing_at_once_and_falls_slowly():
@@ -29,11 +31,12 @@ def test_period_rises_with_queueing_at_once_and_falls_slowly():
 
 
 def measure_round_trip(samples_s):
-    window = CreditWindow()
+    table, ids = CreditTable(), np.array([0])
+    table.add_link(0)
     for sequence, sample_s in enumerate([0.02] * SAMPLE_COUNT + samples_s):
-        window.unanswered.append((sequence, sequence * TICK_S))
-        window.return_credits(sequence, sequence * TICK_S + sample_s)
-    return window.round_trip_s
+        table.take_credits(1, sequence, sequence * TICK_S)
+        table.return_credits(ids, np.array([sequence]), sequence * TICK_S + sample_s)
+    return table.get_round_trips_s(ids)[0]
 
 
 def test_round_trip_follows_a_slower_link_at_once_but_not_a_retransmission():
@@ -44,5 +47,5 @@ def test_round_trip_follows_a_slower_link_at_once_but_not_a_retransmission():
 def test_fast_links_take_turns_and_the_others_send_together():
     pacing = LinkPacing(TICK_S)
     pacing.set_round_trips(dict(enumerate([0.012] * 3 + [0.025] * 3)))
-    due = [set(range(6)) - pacing.get_skipping(2, tick - 1, tick) for tick in range(4)]
+    due = [set(iterate_bits(63 & ~pacing.get_skipping(2, tick - 1, tick))) for tick in range(4)]
     assert due == [{0, 3, 4, 5}, {1}, {2, 3, 4, 5}, {0}]

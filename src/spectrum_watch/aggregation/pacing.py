@@ -22,43 +22,44 @@ RELEASE_TIME_S = 4.0
 
 
 class LinkPacing:
-    """An aggregator's periods, in ticks."""
+    """An aggregator's periods, in ticks. Sets of receivers are bitmaps."""
 
     def __init__(self, tick_period_s: float) -> None:
         self._tick_period_s = tick_period_s
         self._slacks: dict[int, int] = {}
         """By how many whole ticks each link is faster than the reference. Negative if slower."""
-        self.tardy: set[int] = set()
+        self.slow = 0
         """The receivers that are not prompt."""
-        self._groups: dict[int, defaultdict[tuple[int, int], set[int]]] = {}
+        self._groups: dict[int, defaultdict[tuple[int, int], int]] = {}
         """By the fleet's period: the receivers of each period and phase."""
 
     def set_round_trips(self, round_trips_s: Mapping[int, float]) -> None:
         ordered_s = sorted(round_trips_s.values()) or [0.0]
         reference_s = ordered_s[int(REFERENCE_QUANTILE * len(ordered_s))]
         limit_s = PROMPT_FACTOR * reference_s
-        self.tardy = {key for key, value_s in round_trips_s.items() if value_s > limit_s}
-        self._groups = {}
-        self._slacks = {
+        slow = sum(1 << key for key, value_s in round_trips_s.items() if value_s > limit_s)
+        slacks = {
             key: round((reference_s - value_s) / self._tick_period_s)
             for key, value_s in round_trips_s.items()
         }
+        if (slow, slacks) != (self.slow, self._slacks):
+            self.slow, self._slacks, self._groups = slow, slacks, {}
 
     def get_period(self, receiver_id: int, fleet_period: int) -> int:
         slack = self._slacks.get(receiver_id, 0)
         if slack > 0:
             return min(fleet_period + 1, MAX_PERIOD)
-        return max(fleet_period + slack, 1) if receiver_id in self.tardy else fleet_period
+        return max(fleet_period + slack, 1) if self.slow >> receiver_id & 1 else fleet_period
 
-    def get_skipping(self, fleet_period: int, previous_tick: int, tick: int) -> set[int]:
+    def get_skipping(self, fleet_period: int, previous_tick: int, tick: int) -> int:
         """Return the receivers that get no request after `previous_tick` up to `tick`."""
         if fleet_period not in self._groups:
-            groups = self._groups[fleet_period] = defaultdict(set)
+            groups = self._groups[fleet_period] = defaultdict(int)
             for index, (receiver_id, slack) in enumerate(sorted(self._slacks.items())):
                 period = self.get_period(receiver_id, fleet_period)
                 # Links with slack take turns, so that their receivers do not wake together.
-                groups[period, index % period if slack > 0 else 0].add(receiver_id)
-        skipping: set[int] = set()
+                groups[period, index % period if slack > 0 else 0] |= 1 << receiver_id
+        skipping = 0
         for (period, phase), receivers in self._groups[fleet_period].items():
             if period > 1 and (tick - phase) // period == (previous_tick - phase) // period:
                 skipping |= receivers

@@ -1,34 +1,46 @@
 """The aggregator process. Receivers and coordinators connect to it."""
 
+import math
 import select
 import time
 from contextlib import closing
 
+from spectrum_watch.aggregation.credits import compile_credit_kernels
 from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.replication.runnable_time import RunnableClock
-from spectrum_watch.transport.server import Server
+from spectrum_watch.transport.batch_server import BatchServer, compile_batch_kernels
+from spectrum_watch.transport.link import Link
 
 STEP_INTERVAL_PER_PEER_S = 1e-5
 MAX_STEP_INTERVAL_S = 0.002
 
 
-class _AggregatorServer(Server):
+class _AggregatorServer(BatchServer[Answer]):
     """Wakes only for a coordinator soon after a step, since a wake-up costs more than an answer."""
 
     def __init__(self, cluster: Cluster, node: NodeId, clock: RunnableClock) -> None:
-        machine = Aggregator(cluster.configuration, time.time, clock.read_time, time.thread_time)
-        super().__init__(cluster, node, machine, listen=True)
-        self._coordinators = cluster.configuration.list_nodes(Role.COORDINATOR)
+        machine = Aggregator(
+            cluster.configuration, time.time, clock.read_time, time.thread_time, self.multicast
+        )
+        super().__init__(cluster, node, machine, Role.RECEIVER, Answer, machine.handle_answers)
+        self._coordinator_poll = select.poll()
         self._next_step_time = 0.0
+
+    def handle_open(self, peer: NodeId, now: float) -> None:
+        if peer.role is Role.COORDINATOR:
+            self._coordinator_poll.register(self.peers[peer].descriptor, select.POLLIN)
+        super().handle_open(peer, now)
+
+    def close_link(self, link: Link, error: Exception, now: float) -> None:
+        if link.peer and link.peer.role is Role.COORDINATOR:
+            self._coordinator_poll.unregister(link.descriptor)
+        super().close_link(link, error, now)
 
     def step(self, timeout_s: float = 0) -> float:
         if (delay_s := min(self._next_step_time - time.monotonic(), timeout_s)) > 0:
-            links = [self.peers[node] for node in self._coordinators if node in self.peers]
-            ticks = select.poll()
-            for link in links:
-                ticks.register(link.descriptor, select.POLLIN)
-            ticks.poll(int(1000 * delay_s + 0.5))
+            self._coordinator_poll.poll(math.ceil(1000 * delay_s))
             timeout_s -= delay_s
         return super().step(timeout_s)
 
@@ -38,6 +50,13 @@ class _AggregatorServer(Server):
         return super().advance(now)
 
 
+def compile_aggregator_kernels() -> None:
+    """Load the kernels before forking, so that no message waits for the compiler."""
+    compile_batch_kernels()
+    compile_credit_kernels()
+
+
 def run_aggregator(cluster: Cluster, node: NodeId) -> None:
+    compile_aggregator_kernels()
     with closing(RunnableClock()) as clock:
         _AggregatorServer(cluster, node, clock).run()

@@ -1,16 +1,24 @@
 """An aggregator's open tasks, and when their answers go to the coordinator. No I/O.
 
 Each answer enters exactly one sum. A frame is reported when most receivers have answered its latest
-task, so that the next query can be planned; when all have; and from the task's deadline on.
+task, so that the next query can be planned; when all have; and from the task's deadline on. Sets
+of receivers are bitmaps.
 """
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import takewhile
 
 from spectrum_watch.protocol.bitmaps import encode_bitmap
-from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Answer, Outcome, Sums, Task
+from spectrum_watch.protocol.fusion import (
+    MAX_TASK_COUNT,
+    PROVISIONAL_OUTCOMES,
+    Answer,
+    Outcome,
+    Sums,
+    Task,
+)
 from spectrum_watch.protocol.replication import Epoch
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import sum_payloads
@@ -31,9 +39,11 @@ class OpenTask:
     task: Task
     frame: int
     deadline: float
-    pending_receivers: set[int]
-    awaited_receivers: set[int]
-    """Those pending receivers that are not lagging, and are not known to lack the measurement."""
+    pending_receivers: int
+    unsent_receivers: int
+    timely_receivers: int
+    """Those that are not lagging, and not known to lack the measurement. If pending, they are
+    awaited."""
     report_count: int
     """The task is reported as soon as no more than this many receivers are awaited."""
     payloads: dict[int, bytes] = field(default_factory=dict)
@@ -48,7 +58,7 @@ class TaskTable:
     def __init__(self, shape: Shape, counters: Counter[str]) -> None:
         self._shape = shape
         self._counters = counters
-        self.next_id = 0
+        self._next_id = 0
         self.tasks: dict[int, OpenTask] = {}
         self._frames: dict[int, list[OpenTask]] = {}
         self._due_frames: set[int] = set()
@@ -57,29 +67,49 @@ class TaskTable:
         self,
         task: Task,
         frame: int,
-        receivers: set[int],
-        lagging: set[int],
-        tardy: set[int] | None,
+        receivers: int,
+        lagging: int,
+        slow: int | None,
         deadline: float,
     ) -> None:
-        """Without `tardy`, nothing is planned from part of the answers, so none is reported."""
-        awaited, report_count = receivers - lagging, 0
-        if tardy is not None:
-            prompt_count = len(awaited) - len(tardy & awaited)
-            reply_count = min(MIN_REPLY_FRACTION * len(awaited), MIN_PROMPT_FRACTION * prompt_count)
-            report_count = len(awaited) - math.ceil(reply_count)
-        entry = OpenTask(self.next_id, task, frame, deadline, receivers, awaited, report_count)
-        self.next_id += 1
+        """Without `slow`, nothing is planned from part of the answers, so none is reported."""
+        timely, report_count = receivers & ~lagging, 0
+        if slow is not None:
+            count, prompt_count = timely.bit_count(), (timely & ~slow).bit_count()
+            reply_count = min(MIN_REPLY_FRACTION * count, MIN_PROMPT_FRACTION * prompt_count)
+            report_count = count - math.ceil(reply_count)
+        entry = OpenTask(
+            self._next_id, task, frame, deadline, receivers, receivers, timely, report_count
+        )
+        self._next_id += 1
         if receivers:
             self.tasks[entry.id] = entry
             self._frames.setdefault(frame, []).append(entry)
         if len(self.tasks) > MAX_OPEN_TASK_COUNT:
             self._close_task(next(iter(self.tasks.values())))
 
-    def list_tasks(self, first_id: int) -> list[OpenTask]:
-        """Return the open tasks from `first_id` on, oldest first."""
-        newer = takewhile(lambda entry: entry.id >= first_id, reversed(self.tasks.values()))
-        return list(newer)[::-1]
+    def take_unsent_tasks(self, receivers: int) -> tuple[dict[int, list[OpenTask]], int]:
+        """Partition `receivers` by the tasks of their next request, which are oldest first.
+
+        Also return the receivers with more than MAX_TASK_COUNT.
+        """
+        groups: dict[int, list[OpenTask]] = {receivers: []} if receivers else {}
+        full = overflowing = 0
+        for entry in self.tasks.values():
+            if not (recipients := entry.unsent_receivers & receivers & entry.pending_receivers):
+                continue
+            overflowing |= recipients & full
+            recipients &= ~full
+            entry.unsent_receivers ^= recipients
+            for group in [group for group in groups if group & recipients]:
+                entries = groups.pop(group)
+                if others := group & ~recipients:
+                    groups[others] = entries.copy()
+                entries.append(entry)
+                groups[group & recipients] = entries
+                if len(entries) == MAX_TASK_COUNT:
+                    full |= group & recipients
+        return groups, overflowing
 
     def close_saved_tasks(self, saved_end_frame: int) -> None:
         for entry in list(self.tasks.values()):
@@ -89,24 +119,27 @@ class TaskTable:
     def close_all_tasks(self) -> None:
         self.tasks, self._frames = {}, {}
 
-    def add_answer(self, receiver_id: int, answer: Answer) -> None:
-        tasks = self.tasks
-        for task_id, payload in answer.payloads.items():
-            entry = tasks.get(task_id)
-            if entry is not None and receiver_id in entry.pending_receivers:
-                entry.payloads[receiver_id] = payload
-                entry.pending_receivers.remove(receiver_id)
-                self._stop_awaiting(entry, receiver_id)
-        if answer.outcomes:
-            for task_id, outcome in answer.outcomes.items():
-                entry = tasks.get(task_id)
-                if entry is not None and receiver_id in entry.pending_receivers:
-                    self._add_outcome(entry, receiver_id, outcome)
+    def add_answers(self, answers: Iterable[tuple[int, Answer]]) -> None:
+        """Take each answer with its receiver's id."""
+        tasks, updated = self.tasks, set()
+        for receiver_id, answer in answers:
+            receiver = 1 << receiver_id
+            for task_id, payload in answer.payloads.items():
+                if (entry := tasks.get(task_id)) and entry.pending_receivers & receiver:
+                    entry.pending_receivers ^= receiver
+                    entry.payloads[receiver_id] = payload
+                    updated.add(entry)
+            if answer.outcomes:
+                for task_id, outcome in answer.outcomes.items():
+                    if (entry := tasks.get(task_id)) and entry.pending_receivers & receiver:
+                        self._add_outcome(entry, receiver, outcome)
+        for entry in updated:
+            self._update_due_frames(entry)
 
     def remove_receiver(self, receiver_id: int) -> None:
         for entry in self.tasks.values():
-            entry.pending_receivers.discard(receiver_id)
-            self._stop_awaiting(entry, receiver_id)
+            entry.pending_receivers &= ~(1 << receiver_id)
+            self._update_due_frames(entry)
 
     def expire_deadlines(self, time: float) -> None:
         """Make the frames due whose latest task has a deadline up to `time`."""
@@ -128,18 +161,18 @@ class TaskTable:
         self._due_frames.clear()
         return message if message.sums or message.outcomes else None
 
-    def _add_outcome(self, entry: OpenTask, receiver_id: int, outcome: Outcome) -> None:
-        entry.outcomes[outcome] = entry.outcomes.get(outcome, 0) | 1 << receiver_id
+    def _add_outcome(self, entry: OpenTask, receiver: int, outcome: Outcome) -> None:
+        entry.outcomes[outcome] = entry.outcomes.get(outcome, 0) | receiver
         if not (entry.task.is_live and outcome in PROVISIONAL_OUTCOMES):
-            entry.pending_receivers.remove(receiver_id)
+            entry.pending_receivers ^= receiver
         elif outcome is Outcome.IMMINENT:
             return
-        self._stop_awaiting(entry, receiver_id)
+        entry.timely_receivers &= ~receiver
+        self._update_due_frames(entry)
 
-    def _stop_awaiting(self, entry: OpenTask, receiver_id: int) -> None:
-        awaited = entry.awaited_receivers
-        awaited.discard(receiver_id)
-        if len(awaited) <= entry.report_count or not entry.pending_receivers:
+    def _update_due_frames(self, entry: OpenTask) -> None:
+        awaited = entry.pending_receivers & entry.timely_receivers
+        if awaited.bit_count() <= entry.report_count or not entry.pending_receivers:
             entry.report_count = 0 if awaited else -1
             if entry is self._frames[entry.frame][-1]:
                 self._due_frames.add(entry.frame)

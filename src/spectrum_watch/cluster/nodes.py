@@ -31,6 +31,8 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     """
     if role in (Role.RECEIVER, Role.AGGREGATOR):
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
+    if role is Role.AGGREGATOR:
+        import_module("spectrum_watch.aggregator.server").compile_aggregator_kernels()
     if role is Role.COORDINATOR:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:

@@ -12,6 +12,7 @@ from spectrum_watch.errors import ProtocolError
 
 HEADER_BYTES = 4
 HEARTBEAT = bytes(HEADER_BYTES)
+DECODE_ERRORS = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 _pack_header, _unpack_header = struct.Struct(">I").pack, struct.Struct(">I").unpack_from
 _encode = msgspec.msgpack.Encoder().encode
@@ -47,7 +48,7 @@ class MessageReader:
                     return [self.decode(data[HEADER_BYTES:])]
             self.buffer += data
             return self._split_buffer()
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except DECODE_ERRORS as error:
             raise ProtocolError(f"malformed message: {error}") from None
 
     def _split_buffer(self) -> list[Message]:

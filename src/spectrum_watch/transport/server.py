@@ -61,10 +61,10 @@ class Server:
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._epoll = select.epoll()
-        self._links: dict[int, Link] = {}
+        self.links: dict[int, Link] = {}
         self.maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
         self._warned_at -= WARNING_INTERVAL_S
-        self._traffic: Counter[str] = Counter()
+        self.traffic: Counter[str] = Counter()
         self._client_context = self._server_context = None
         if configuration.tls:
             paths = cluster.authority_path, cluster.get_certificate_path(node)
@@ -89,13 +89,13 @@ class Server:
             timeout_s = deadline - time.monotonic()
             deadline = self.step(timeout_s if timeout_s > 0 else 0)
         signals.ignore_sigterm()
-        for link in self._links.values():
+        for link in self.links.values():
             self._record_traffic(link)
-        fields = {"traffic": self._traffic, "counters": self.machine.counters}
+        fields = {"traffic": self.traffic, "counters": self.machine.counters}
         logger.debug("stopped", extra={"fields": fields})
 
     def close(self) -> None:
-        for link in self._links.values():
+        for link in self.links.values():
             link.socket.close()
         for listener in self._listeners.values():
             listener.close()
@@ -105,9 +105,18 @@ class Server:
         """Handle one batch of events, and return the latest time for the next step."""
         events = self._epoll.poll(timeout_s, MAX_EVENT_COUNT)
         now = time.monotonic()
+        if events:
+            self.serve_events(events, now)
+        # Running a little early lets maintenance share a wake-up with a timer of equal period.
+        if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
+            self.maintain_links(now)
+        deadline = self.advance(now)
+        return deadline if deadline < self.maintenance_time else self.maintenance_time
+
+    def serve_events(self, events: list[tuple[int, int]], now: float) -> None:
         opening = []
         for descriptor, _ in events:
-            if (link := self._links.get(descriptor)) is not None and link.peer is not None:
+            if (link := self.links.get(descriptor)) is not None and link.peer is not None:
                 self.serve_link(link, now)
             elif link is not None or descriptor in self._listeners:  # Not closed in this step.
                 opening.append(descriptor)
@@ -115,11 +124,6 @@ class Server:
             # A handshake takes a millisecond, so a step serves only one. The choice is random so
             # that a flood of unauthenticated connections cannot starve the others.
             self._serve_handshake(secrets.choice(opening), now)
-        # Running a little early lets maintenance share a wake-up with a timer of equal period.
-        if now >= self.maintenance_time or now >= self._maintained_at + self._link_timeout_s / 5:
-            self._maintain_links(now)
-        deadline = self.advance(now)
-        return deadline if deadline < self.maintenance_time else self.maintenance_time
 
     def advance(self, now: float) -> float:
         deadline = self.machine.advance(now)
@@ -192,7 +196,7 @@ class Server:
         if len(outbox) == 1:  # What a radio or a receiver has in nearly every step.
             peer, message = outbox.pop()
             if (link := self.peers.get(peer)) is not None:
-                self._send(link, encode_message(message), now, 1)
+                self.send_data(link, encode_message(message), now, 1)
         if not outbox:
             return
         previous, data, batch = None, b"", []
@@ -203,11 +207,11 @@ class Server:
                     previous, data = message, encode_message(message)
                 batch.append(data)  # Consecutive messages to one peer take one system call.
                 if index == len(outbox) or outbox[index][0] != peer:
-                    self._send(link, b"".join(batch), now, len(batch))
+                    self.send_data(link, b"".join(batch), now, len(batch))
                     batch.clear()
         outbox.clear()
 
-    def _send(self, link: Link, data: bytes, now: float, message_count: int = 1) -> None:
+    def send_data(self, link: Link, data: bytes, now: float, message_count: int = 1) -> None:
         link.sent_at = now
         link.sent_bytes += len(data)
         link.sent_messages += message_count
@@ -219,7 +223,7 @@ class Server:
             self.close_link(link, error, now)
 
     def _serve_handshake(self, descriptor: int, now: float) -> None:
-        link = self._links.get(descriptor)
+        link = self.links.get(descriptor)
         if link is None:
             self._accept(self._listeners[descriptor], now)
         elif link.dialed is not None and link.is_connecting:
@@ -230,17 +234,17 @@ class Server:
             else:
                 link.is_connecting = False
                 self.update_interest(link)
-                self._send(link, encode_message(self._create_hello(link.dialed.role)), now)
+                self.send_data(link, encode_message(self._create_hello(link.dialed.role)), now)
         else:
             self.serve_link(link, now)
-            if descriptor in self._links:  # A read during the TLS handshake also writes.
+            if descriptor in self.links:  # A read during the TLS handshake also writes.
                 self.update_interest(link)
 
     def _accept(self, listener: socket.socket, now: float) -> None:
         with suppress(OSError):
             connection, _ = listener.accept()
-            if len(self._links) - len(self.peers) >= MAX_HANDSHAKE_COUNT:
-                oldest = next(link for link in self._links.values() if link.peer is None)
+            if len(self.links) - len(self.peers) >= MAX_HANDSHAKE_COUNT:
+                oldest = next(link for link in self.links.values() if link.peer is None)
                 self.close_link(oldest, ProtocolError("too many pending handshakes"), now)
             self._add_link(connection, now, None)
 
@@ -258,7 +262,7 @@ class Server:
             link = Link(connection, now, dialed)
         link.event_mask = select.EPOLLOUT if dialed else select.EPOLLIN
         self._epoll.register(link.descriptor, link.event_mask)
-        self._links[link.descriptor] = link
+        self.links[link.descriptor] = link
 
     def _open(self, link: Link, hello: Hello, now: float) -> None:
         own_hello = self._create_hello(hello.role)
@@ -293,7 +297,7 @@ class Server:
         if is_refusal := isinstance(error, ProtocolError | ssl.SSLError):
             self._report_refusal(link, error, now)
         self._record_traffic(link)
-        del self._links[link.descriptor]
+        del self.links[link.descriptor]
         self._epoll.unregister(link.descriptor)
         link.socket.close()
         if link.dialed is not None:
@@ -322,12 +326,12 @@ class Server:
             with suppress(OSError):
                 link.write(encode_message(Goodbye(str(error)[:512])))
 
-    def _maintain_links(self, now: float) -> None:
+    def maintain_links(self, now: float) -> None:
         """Dial, send heartbeats, and close links that have been silent for the timeout."""
         interval = self._link_timeout_s / 4
         was_paused = now - self._maintained_at > 2 * interval  # Then silence proves nothing.
         self._maintained_at, self.maintenance_time = now, now + 1.2 * interval
-        for link in list(self._links.values()):
+        for link in list(self.links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
             is_handshaking = link.peer is None and not link.is_connecting
             timeout = HANDSHAKE_TIMEOUT_S if is_handshaking else self._link_timeout_s
@@ -335,7 +339,7 @@ class Server:
                 self.machine.counters["link_timeouts"] += 1
                 self.close_link(link, TimeoutError(f"silent for {timeout} s"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
-                self._send(link, HEARTBEAT, now)
+                self.send_data(link, HEARTBEAT, now)
         for peer, refused_at in list(self._refusal_times.items()):
             if now - refused_at > REFUSAL_LIFETIME_S or peer in self.peers:
                 del self._refusal_times[peer], self.machine.peer_refusals[peer]
@@ -347,9 +351,9 @@ class Server:
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
         missing_roles = frozenset(peer.role for peer in self.dialers if peer not in self.peers)
         for peer, message in self._node_lists.update_problems(missing_roles):
-            self._send(self.peers[peer], encode_message(message), now)
+            self.send_data(self.peers[peer], encode_message(message), now)
 
     def _record_traffic(self, link: Link) -> None:
         if link.peer is not None:
-            self._traffic[f"bytes_to_{link.peer.role}"] += link.sent_bytes
-            self._traffic[f"messages_to_{link.peer.role}"] += link.sent_messages
+            self.traffic[f"bytes_to_{link.peer.role}"] += link.sent_bytes
+            self.traffic[f"messages_to_{link.peer.role}"] += link.sent_messages
