@@ -24,7 +24,10 @@ class Workload:
         self._co_sited_bounds = allocate_shared((2,), np.int64)
 
     def set_co_sited_frames(self, frames: range) -> None:
-        """`frames` must not have begun. Radios that were forked earlier see the change too."""
+        """Radios that were forked earlier see the change too.
+
+        They compute `BATCH_FRAME_COUNT` frames in advance, so `frames` must begin after those.
+        """
         self._co_sited_bounds[:] = frames.start, frames.stop
 
     def get_index(self, frame: int, first_frame: int) -> int:

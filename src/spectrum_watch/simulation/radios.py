@@ -1,7 +1,7 @@
 """Simulated radios in their own processes, on the public ingest protocol.
 
-Each process drives a few radios. It wakes once per frame: at the frame's end it sends that frame's
-measurements, as a front end would, and then computes those of the next.
+Each process drives a few radios. It computes measurements a few frames in advance, and sends each
+when its frame ends, as a front end would.
 """
 
 import gc
@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import islice
 from multiprocessing.connection import Connection
 from typing import Self
 
@@ -26,8 +27,9 @@ from spectrum_watch.simulation.links import LOOPBACK
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.sources import Signals, Source
 
+BATCH_FRAME_COUNT = 5
 POLL_FRAME_INTERVAL = 25
-"""A process polls all of its radios at once, since only the first poll runs with cold caches."""
+"""Measurements and polls are batched, since only the first of a batch runs with cold caches."""
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
 UNBOUNDED_FRAME_COUNT = 2**40
 MIN_CLOCK_STEP_S = 5.0
@@ -117,15 +119,17 @@ class RadioFleet:
         band = self._cluster.configuration.band
         for radio in radios:
             radio.skip_to(frames.start)
-        for frame in iterate_frames(band, frames):
-            index = self._source.get_index(frame, frames.start)
-            measurements = list(signals.get_measurements(index))
-            if (frame + poll_phase) % POLL_FRAME_INTERVAL == 0:
-                for radio in radios:
-                    radio.poll()
-            _wait_until(radios, band.get_start_time(frame + 1))
-            for radio, values in zip(radios, measurements, strict=True):
-                radio.send(frame, values)
+        remaining_frames = iterate_frames(band, frames)
+        while batch := list(islice(remaining_frames, BATCH_FRAME_COUNT)):
+            indices = [self._source.get_index(frame, frames.start) for frame in batch]
+            measurements = [list(signals.get_measurements(index)) for index in indices]
+            for frame, rows in zip(batch, measurements, strict=True):
+                if (frame + poll_phase) % POLL_FRAME_INTERVAL == 0:
+                    for radio in radios:
+                        radio.poll()
+                _wait_until(radios, band.get_start_time(frame + 1))
+                for radio, values in zip(radios, rows, strict=True):
+                    radio.send(frame, values)
 
 
 def iterate_frames(band: Band, frames: range) -> Iterator[int]:
