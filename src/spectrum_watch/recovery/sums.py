@@ -10,6 +10,7 @@ bytes, each of which advances the index and adds to that vote: in units of 256 i
 
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -94,17 +95,14 @@ def sum_payloads(
     answer_format, moment_count, scan_count = _describe_answer(query)
     moments = np.zeros(moment_count, np.uint64)
     votes = np.zeros((scan_count, shape.channel_count), np.uint32)
-    sizes = np.fromiter(map(len, answers.values()), np.int64, len(answers))
-    malformed = []
-    if add_answers(answer_format, b"".join(answers.values()), sizes, moments, votes):
-        malformed = [receiver for receiver, size in zip(answers, sizes, strict=True) if size < 0]
-        answers = {key: answers[key] for key in answers.keys() - malformed}
-    contributors, rows = 0, list[bytes]()
-    codes = slice(answer_format[0], answer_format[0] + 2 * answer_format[1])
-    for receiver, payload in answers.items():
-        contributors |= 1 << receiver
-        rows += receiver.to_bytes(2, "little"), payload[codes]
-    total = ScoreSum(contributors, moments, votes.ravel(), b"".join(rows))
+    senders = np.fromiter(chain(answers, map(len, answers.values())), np.int64, 2 * len(answers))
+    bitmap = bytearray(max(answers, default=0) // 8 + 1)
+    levels = bytearray(2 * (1 + answer_format[1]) * len(answers))
+    payloads = b"".join(answers.values())
+    size = add_answers(answer_format, payloads, senders, moments, votes, bitmap, levels)
+    contributors = int.from_bytes(bitmap, "little")
+    malformed = [key for key in answers if not contributors >> key & 1] if levels[size:] else []
+    total = ScoreSum(contributors, moments, votes.ravel(), bytes(levels[:size]))
     return total if contributors else None, malformed
 
 

@@ -18,26 +18,40 @@ Votes = NDArray[np.uint32]
 AnswerFormat = tuple[int, int, int, int]
 """The counts of coarse codes, levels and precise codes, and the Rice parameter."""
 
+_BATCH_PROPOSAL_COUNT = 5
+_BATCH_BIT_COUNT = 48
+"""With MAX_RICE_BITS and a stop bit, no shift reaches 64."""
+
 
 @compile_entry_point
 def add_answers(
-    answer_format: AnswerFormat, payloads: bytes, sizes: Integers, moments: Moments, votes: Votes
+    answer_format: AnswerFormat,
+    payloads: bytes,
+    senders: Integers,
+    moments: Moments,
+    votes: Votes,
+    bitmap: bytearray,
+    levels: bytearray,
 ) -> int:
     """Add the well-formed answers in `payloads` to `moments` and `votes[scan, channel]`.
 
-    Returns the number of malformed answers, and sets their `sizes` to -1.
+    `senders` has the answers' receiver ids and then their sizes. Set the bit of each well-formed
+    one in `bitmap`, write its row of `ScoreSum.levels`, and return the size of those rows.
     """
-    data = np.frombuffer(payloads, np.uint8)
-    malformed_count = 0
-    for index, size in enumerate(sizes):
-        # Parsing is deterministic, so a second pass subtracts exactly what a failed one added.
-        for sign in (1, -1):
-            if _add_answer(answer_format, data[:size], sign, moments, votes) == size:
-                break
-            sizes[index] = -1
-        malformed_count += sizes[index] < 0
-        data = data[size:]
-    return malformed_count
+    data, count, offset = np.frombuffer(payloads, np.uint8), len(senders) // 2, 0
+    for index in range(count):
+        receiver, answer = senders[index], data[: senders[count + index]]
+        data = data[len(answer) :]
+        if _add_answer(answer_format, answer, 1, moments, votes) != len(answer):
+            # Parsing is deterministic, so this subtracts exactly what the failed pass added.
+            _add_answer(answer_format, answer, -1, moments, votes)
+            continue
+        bitmap[receiver >> 3] |= 1 << (receiver & 7)
+        levels[offset], levels[offset + 1] = receiver & 255, receiver >> 8
+        for byte in range(2 * answer_format[1]):
+            levels[offset + 2 + byte] = answer[answer_format[0] + byte]
+        offset += 2 + 2 * answer_format[1]
+    return offset
 
 
 @compile_leaf
@@ -78,7 +92,24 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> tupl
     and the sum of its squared weights."""
     position = square_sum = 0
     channel = -1
+    remainder_mask = (1 << rice_bits) - 1
     while True:
+        # Short codes share one load, whose latency would otherwise dominate.
+        bits, length = _peek_bits(data, position) & (1 << _BATCH_BIT_COUNT) - 1, 0
+        for _ in range(_BATCH_PROPOSAL_COUNT):
+            quotient = trailing_zeros(bits)
+            remainder, rest = bits >> (quotient + 1 & 63), bits >> (quotient + 1 + rice_bits & 63)
+            following = channel + (quotient << rice_bits | remainder & remainder_mask) + 1
+            if not rest or following >= len(votes):
+                break
+            excess = trailing_zeros(rest)
+            channel, weight, bits = following, MIN_WEIGHT + excess, rest >> excess + 1
+            votes[np.uint64(channel)] += sign * weight
+            square_sum += weight * weight
+            length += quotient + rice_bits + excess + 2
+        position += length
+        if length:
+            continue
         bits = _peek_bits(data, position)
         while not bits & 0xFFFF:  # A unary quotient of 16 or more.
             if position >= 8 * len(data):
@@ -88,7 +119,7 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> tupl
             bits = _peek_bits(data, position)
         quotient = trailing_zeros(bits)
         bits >>= quotient + 1
-        channel += (quotient << rice_bits | bits & (1 << rice_bits) - 1) + 1
+        channel += (quotient << rice_bits | bits & remainder_mask) + 1
         position += quotient + 1 + rice_bits
         if channel >= len(votes):
             is_complete = channel == len(votes) and position <= 8 * len(data)
