@@ -5,13 +5,15 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.recovery.kernels.algebra import (
+from spectrum_watch.recovery.kernels.algebra import compile_entry_point, compile_subroutine
+from spectrum_watch.recovery.kernels.fit import (
     Fit,
-    allocate_aligned,
-    compile_entry_point,
-    compile_subroutine,
+    compute_fit_size,
+    compute_gram,
+    copy_row,
     create_fit,
     push_member,
+    solve_fit,
 )
 
 _SIGNIFICANCE_SIGMA = 4.0
@@ -31,8 +33,9 @@ def estimate_powers(
     """
     sums = np.zeros((len(segments), 3))
     channels = np.empty(len(supports), np.int64)
-    for sample, measurement in enumerate(measurements):
-        count = 0
+    workspace = np.empty(compute_fit_size(columns.shape[1]))
+    for sample in range(len(measurements)):
+        count, measurement = 0, measurements[sample]  # Unlike iteration, this keeps the layout.
         for channel, start, end in supports:
             if start <= sample < end:
                 channels[count] = channel
@@ -42,13 +45,14 @@ def estimate_powers(
             is_zero &= value == 0
         if count >= len(measurement) or is_zero:
             continue
-        fit = _fit_channels(columns, channels[:count], measurement)
-        noise_variance = max(fit.products[count, count], 0) / (len(measurement) - count)
+        fit = create_fit(workspace, count + 1, len(measurement))
+        _fit_channels(columns, channels[:count], measurement, fit)
+        noise_variance = max(fit.products[count], 0) / (len(measurement) - count)
         for row, (channel, start, end) in enumerate(segments):
             for index in range(count if start <= sample < end else 0):
                 if channels[index] == channel:
-                    sums[row, 0] += fit.coefficients[count, index] ** 2
-                    sums[row, 1] += fit.variances[count, index] * noise_variance
+                    sums[row, 0] += fit.coefficients[index] ** 2
+                    sums[row, 1] += fit.variances[index] * noise_variance
                     sums[row, 2] += 1
     powers = np.zeros(len(segments))
     for row, (energy, noise_energy, sample_count) in enumerate(sums):
@@ -63,15 +67,15 @@ def estimate_powers(
 
 @compile_subroutine
 def _fit_channels(
-    columns: NDArray[np.float32], channels: NDArray[np.int64], measurement: NDArray[np.float64]
-) -> Fit:
-    vectors = allocate_aligned(len(channels) + 1, len(measurement))
-    for projection, value in enumerate(measurement):
-        vectors[-1, projection] = value
+    columns: NDArray[np.float32],
+    channels: NDArray[np.int64],
+    measurement: NDArray[np.float64],
+    fit: Fit,
+) -> None:
+    copy_row(fit.vectors[len(channels)], measurement)
     for row, channel in enumerate(channels):
-        for projection in range(len(measurement)):
-            vectors[row, projection] = columns[channel, projection]
-    fit: Fit = create_fit(vectors)
+        copy_row(fit.vectors[row], columns[channel])
+    compute_gram(fit.vectors, fit.gram)
     for index in range(len(channels)):
         push_member(fit, index, index)
-    return fit
+    solve_fit(fit, len(channels))

@@ -75,7 +75,7 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
     """Return a decorator to use in place of `njit(cache=True, **options)`."""
 
     def decorate(function: Callable[..., Any]) -> Any:
-        function.__qualname__ += f"_{_compute_digest(function.__module__)}"
+        function.__qualname__ += f"_{compute_source_digest(function.__module__)}"
         kernel = njit(**options)(function)
         with suppress(RuntimeError):  # No cache directory is writable.
             kernel._cache = _KernelCache(function)
@@ -85,12 +85,12 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
 
 
 @cache
-def _compute_digest(module_name: str) -> str:
+def compute_source_digest(module_name: str) -> str:
     """Hash a module's source and, recursively, its top-level imports from the same package."""
     source = inspect.getsource(sys.modules[module_name])
     package = module_name.partition(".")[0]
     digests = [
-        _compute_digest(name)
+        compute_source_digest(name)
         for name in _list_imports(source)
         if name.startswith(f"{package}.") and name in sys.modules
         if not hasattr(sys.modules[name], "__path__")  # An `__init__.py` here defines nothing.

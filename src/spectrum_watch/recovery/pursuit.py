@@ -12,21 +12,23 @@ from numpy.typing import NDArray
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.coherence import compute_sketch_codes
 from spectrum_watch.recovery.dependence import compute_dependence_code
+from spectrum_watch.recovery.kernels.answers import KernelArguments as KernelArguments
 from spectrum_watch.recovery.kernels.answers import (
     answer_encoded_query,
     compute_max_answer_size,
+    compute_workspace_size,
 )
-from spectrum_watch.recovery.kernels.proposals import pack_columns
+from spectrum_watch.recovery.kernels.proposals import (
+    compute_scan_size,
+    get_packed_shape,
+    pack_columns,
+)
 from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.recovery.query import MAX_SKETCH_COUNT
 from spectrum_watch.recovery.receiver_levels import encode_front_end
 
 LOCAL_STEP_COUNT = 3
 OUTPUT_HEADROOM_BYTES = 1 << 16
-
-KernelArguments = tuple[
-    NDArray[np.float32], NDArray[np.uint16], float, NDArray[np.float64], NDArray[np.uint8], int
-]
-"""The arguments of `write_answer` that describe the receiver."""
 
 _HUGE_PAGE_SIZE = 2 << 20
 _CACHE_LINE_SIZE = 64
@@ -46,35 +48,47 @@ def is_valid_measurement(measurement: bytes) -> bool:
 class LocalPursuit:
     """Holds one receiver's prepared matrix. It keeps no state between calls."""
 
-    def __init__(self, matrix: NDArray[np.float32], step_count: int = LOCAL_STEP_COUNT) -> None:
+    def __init__(
+        self,
+        matrix: NDArray[np.float32],
+        step_count: int = LOCAL_STEP_COUNT,
+        codes: NDArray[np.uint8] | None = None,
+    ) -> None:
+        """`codes`, which are slow to compute, are those of an instance with the same `matrix`."""
         prepared = prepare_matrix(matrix)
         self.shape = prepared.shape
         channel_count, projection_count = prepared.columns.shape
-        packed_shape = (-(-projection_count // 8) * 2 + 1, channel_count)
+        packed_shape = get_packed_shape(channel_count, projection_count)
+        sizes = [
+            prepared.columns.nbytes,
+            4 * math.prod(packed_shape),
+            (channel_count + 1) * MAX_SKETCH_COUNT,
+            8 * compute_workspace_size(projection_count),
+            2 * compute_scan_size(channel_count, projection_count),
+        ]
         output_size = compute_max_answer_size(channel_count) + OUTPUT_HEADROOM_BYTES
-        columns, packed, output = _allocate_huge_pages(
-            [prepared.columns.nbytes, 2 * math.prod(packed_shape)], output_size
+        columns, packed, code_bytes, workspace, scan_workspace, output = _allocate_huge_pages(
+            sizes, output_size
         )
         exact = columns.view(np.float32).reshape(prepared.columns.shape)
         exact[:] = prepared.columns
         self.matrix = replace(prepared, columns=exact)
-        nibbles = packed.view(np.uint16).reshape(packed_shape)
+        nibbles = packed.view(np.int32).reshape(packed_shape)
+        pack_columns(exact, nibbles)
         whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
-        self._codes = np.pad(
-            compute_sketch_codes(exact),
-            ((0, 1), (0, 0)),
-            constant_values=compute_dependence_code(exact),
-        )
+        self.codes = code_bytes.reshape(-1, MAX_SKETCH_COUNT)
+        """Each channel's sketches, and then a row with the dependence and the front end's code."""
+        if codes is None:
+            self.codes[:-1] = compute_sketch_codes(exact)
+            self.codes[-1] = compute_dependence_code(exact)
+        else:
+            self.codes[:] = codes
         self._calibration_db = math.nan
         self.set_calibration(0.0)
         self.kernel_arguments: KernelArguments = (
-            exact,
-            nibbles,
-            pack_columns(exact, nibbles),
-            whitening,
-            self._codes,
-            step_count,
-        )
+            exact, nibbles, whitening, self.codes, step_count,
+            workspace.view(np.float64), scan_workspace.view(np.int16),
+        )  # fmt: skip
         self.output = output
         """Scratch space with room for any answer after `OUTPUT_HEADROOM_BYTES`."""
 
@@ -82,12 +96,12 @@ class LocalPursuit:
         """Set what converts this receiver's levels to dBm. Every later answer states it."""
         if calibration_db != self._calibration_db:
             self._calibration_db = calibration_db
-            code = encode_front_end(self.matrix, self._codes, calibration_db)
-            self._codes[-1, 1:3] = code & 255, code >> 8
+            code = encode_front_end(self.matrix, self.codes, calibration_db)
+            self.codes[-1, 1:3] = code & 255, code >> 8
 
     def answer_query(self, query: bytes, measurement: bytes) -> bytes:
         """Answer one encoded query from M little-endian float32 values."""
-        size = answer_encoded_query(query, measurement, *self.kernel_arguments, self.output)
+        size = answer_encoded_query(query, measurement, self.kernel_arguments, self.output)
         if size < 0:
             raise ProtocolError(
                 f"the query ({len(query)} bytes) is malformed, or the measurement "

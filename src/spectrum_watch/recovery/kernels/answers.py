@@ -11,25 +11,36 @@ import numpy as np
 from spectrum_watch.recovery.kernels.algebra import (
     Bytes,
     Columns,
-    Fit,
     Floats,
     Words,
-    allocate_aligned,
     compile_entry_point,
+    compile_inline,
     compile_leaf,
-    compile_subroutine,
-    compute_dot,
-    create_fit,
+    compile_macro,
     invert_norm,
-    push_member,
-    subtract_members,
 )
 from spectrum_watch.recovery.kernels.audit import replace_with_noise, write_studentized_scan
+from spectrum_watch.recovery.kernels.fit import (
+    Fit,
+    add_scaled_row,
+    compute_fit_size,
+    compute_gram,
+    copy_row,
+    create_fit,
+    multiply_rows,
+    pad_length,
+    push_member,
+    solve_fit,
+    subtract_members,
+)
 from spectrum_watch.recovery.kernels.proposals import (
-    get_residual_norm,
+    UNIT_MAGNITUDE,
+    Nibbles,
+    Shorts,
     pursue_residual,
     write_proposals,
 )
+from spectrum_watch.recovery.kernels.simd import prefetch_element
 from spectrum_watch.recovery.query import (
     CANDIDATE_SKETCH_LIMIT,
     HEADER_FIELD_COUNT,
@@ -57,50 +68,47 @@ from spectrum_watch.recovery.query import (
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
+KernelArguments = tuple[Columns, Nibbles, Floats, Bytes, int, Floats, Shorts]
+"""The arguments of `write_answer` that belong to the receiver."""
+
+_LINE_FLOAT_COUNT = 16
 _MAX_SKETCHED_UNORDERED_COUNT = 24
 """A query lists those that stand out first. Each one adds noise to the candidate sketches."""
 
 
 def compute_max_answer_size(channel_count: int) -> int:
     """Return an upper bound in bytes on the answer to one query that passes validation."""
-    scan_size = (channel_count + 1) * (MAX_RICE_BITS + MAX_WEIGHT + 1) // 8 + 8
+    scan_size = (channel_count + 1) * (MAX_RICE_BITS + MAX_WEIGHT + 1) // 8 + 16
     return MAX_TERM_BYTE_COUNT + MAX_SCAN_COUNT * scan_size
+
+
+def compute_workspace_size(projection_count: int) -> int:
+    """Return the length of `write_answer`'s workspace: two padded rows and a fit."""
+    return int(2 * pad_length(projection_count) + compute_fit_size(projection_count))
 
 
 @compile_entry_point
 def answer_encoded_query(
-    query: bytes,
-    measurement: bytes,
-    columns: Columns,
-    packed: Words,
-    packed_norm: float,
-    whitening: Floats,
-    sketches: Bytes,
-    step_count: int,
-    output: Bytes,
+    query: bytes, measurement: bytes, arguments: KernelArguments, output: Bytes
 ) -> int:
     """Call `write_answer` on byte strings."""
     if len(query) % 2 or len(measurement) % 4:
         return -1
-    words = np.frombuffer(query, np.uint16)
-    values = np.frombuffer(measurement, np.float32)
-    return int(
-        write_answer(
-            words, values, columns, packed, packed_norm, whitening, sketches, step_count, output
-        )
-    )
+    words, values = np.frombuffer(query, np.uint16), np.frombuffer(measurement, np.float32)
+    return int(write_answer(words, values, *arguments, output))
 
 
-@compile_subroutine
+@compile_leaf
 def write_answer(
     words: Words,
     values: Columns,
     columns: Columns,
-    packed: Words,
-    packed_norm: float,
+    packed: Nibbles,
     whitening: Floats,
     sketches: Bytes,
     step_count: int,
+    workspace: Floats,
+    scan_workspace: Shorts,
     output: Bytes,
 ) -> int:
     """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
@@ -109,46 +117,58 @@ def write_answer(
     if size < 0 or len(values) != projection_count:
         return -1
     ordered, unordered, states = split_query(words)
-    vectors = _gather_vectors(ordered, values, columns, whitening)
-    floor = RESIDUAL_ENERGY_FLOOR * compute_dot(vectors[-1], vectors[-1])
+    _prefetch_candidates(words, len(ordered) + len(unordered), columns, sketches)
+    depth = coarse_offset = last = len(ordered)
+    length, rice_bits = pad_length(projection_count), words[4] + 0
+    residual, scratch = workspace[:length], workspace[length : 2 * length]
+    fit = create_fit(workspace[2 * length :], last + 1, projection_count)
+    _gather_vectors(ordered, values, columns, whitening, fit.vectors)
+    compute_gram(fit.vectors, fit.gram)
+    energy = fit.gram[last, last]
+    floor = RESIDUAL_ENERGY_FLOOR * energy
     if not 0 < floor < math.inf:
         return -1
-    fit = create_fit(vectors)
-    depth = coarse_offset = last = len(ordered)
     for index in range(last):
-        scale = invert_norm(fit.products[index, last], floor)
-        output[index] = _encode_term(fit.products[index, index] * scale, MAX_COARSE_CODE)
-        push_member(fit, index, index)
+        product, removed_energy = push_member(fit, index, index)
+        output[index] = _encode_term(product * invert_norm(energy, floor), MAX_COARSE_CODE)
+        energy -= removed_energy
 
-    residual = np.empty(projection_count)
-    unit = get_residual_norm(projection_count) * packed_norm
-    threshold = words[3] / THRESHOLD_CODES_PER_TERM * unit * unit / projection_count
+    threshold = words[3] / THRESHOLD_CODES_PER_TERM * UNIT_MAGNITUDE**2
     exact_fit_loss = 0.0
-    for state in states:
+    for row in range(len(states)):
+        state, reports = states[row], states[row, 0]
         depth = _fit_state(fit, depth, state)
-        exact_fit_loss = max(exact_fit_loss, _compute_exact_fit_loss(fit, depth, floor))
-        if state[0] & REPORT_MEMBERS:
-            _write_level(fit, depth, floor, output[level_offset:])
+        energy = fit.products[last]
+        if energy <= floor:
+            loss = _compute_exact_fit_loss(fit, depth, projection_count, floor)
+            exact_fit_loss = max(exact_fit_loss, loss)
+        if reports & REPORT_MEMBERS:
+            _write_level(energy, projection_count - depth, floor, output[level_offset:])
             _write_member_terms(fit, depth, floor, output[coarse_offset:])
             level_offset, coarse_offset = level_offset + 2, coarse_offset + depth
-        if state[0] & REPORT_NON_MEMBERS:
-            _write_non_member_terms(fit, depth, state, floor, output[precise_offset:])
+        if reports & REPORT_NON_MEMBERS:
+            _write_non_member_terms(fit, state, floor, output[precise_offset:])
             precise_offset += 3 * (last - depth)
-        if state[0] & (REPORT_UNORDERED | REPORT_SCAN):
-            for row in range(projection_count):
-                residual[row] = vectors[last, row]
-            subtract_members(fit, fit.coefficients[depth, :depth], residual)
-        if state[0] & REPORT_UNORDERED:
+        if reports & (REPORT_UNORDERED | REPORT_SCAN):
+            subtract_members(fit, fit.coefficients[:depth], fit.vectors[last], residual)
+        if reports & REPORT_UNORDERED:
             _write_unordered_terms(residual, columns, unordered, floor, output[coarse_offset:])
             coarse_offset += len(unordered)
-        if state[0] & REPORT_SCAN and state[0] & SCAN_STUDENTIZED:
-            size += write_studentized_scan(residual, floor, columns, words[4] + 0, output[size:])
-        elif state[0] & REPORT_SCAN:
-            if state[0] & SCAN_OF_NOISE:
-                replace_with_noise(fit, depth, whitening, residual)
-            count = 1 if state[0] & SCAN_WITHOUT_STEPS else step_count
-            correlations = pursue_residual(fit, depth, residual, floor, columns, packed, count)
-            size += write_proposals(correlations, threshold, words[4] + 0, output[size:])
+        if reports & REPORT_SCAN and reports & SCAN_STUDENTIZED:
+            size += write_studentized_scan(
+                residual, scratch.view(np.float32), floor, columns, rice_bits, scan_workspace,
+                output[size:],
+            )  # fmt: skip
+        elif reports & REPORT_SCAN:
+            if reports & SCAN_OF_NOISE:
+                replace_with_noise(fit, depth, whitening, residual, scratch[:projection_count])
+            count = 1 if reports & SCAN_WITHOUT_STEPS else step_count
+            pursue_residual(
+                fit, depth, residual, scratch, floor, columns, packed, count, scan_workspace
+            )
+            size += write_proposals(
+                scan_workspace, channel_count, threshold, rice_bits, output[size:]
+            )
     for channel in ordered:
         for index in range(words[5]):
             output[coarse_offset], coarse_offset = sketches[channel, index], coarse_offset + 1
@@ -161,7 +181,7 @@ def write_answer(
     return int(size)
 
 
-@compile_subroutine
+@compile_macro
 def split_query(words: Words) -> tuple[Words, Words, Words]:
     """Return the ordered candidates, the unordered candidates and one row per state."""
     ordered_end = HEADER_FIELD_COUNT + words[0]
@@ -170,12 +190,12 @@ def split_query(words: Words) -> tuple[Words, Words, Words]:
     return words[HEADER_FIELD_COUNT:ordered_end], words[ordered_end:unordered_end], states
 
 
-@compile_leaf
+@compile_inline
 def is_member(state: Words, index: int) -> bool:
     return bool(state[1 + (index >> 4)] >> (index & 15) & 1)
 
 
-@compile_subroutine
+@compile_leaf
 def _measure_answer(
     words: Words, projection_count: int, channel_count: int
 ) -> tuple[int, int, int]:
@@ -217,26 +237,34 @@ def _measure_answer(
     return coarse_count, coarse_count + 2 * level_count, size
 
 
-@compile_subroutine
-def _gather_vectors(ordered: Words, values: Columns, columns: Columns, whitening: Floats) -> Floats:
-    """Return the ordered candidates' columns and, in the last row, the whitened measurement."""
-    projection_count = columns.shape[1]
+@compile_inline
+def _prefetch_candidates(words: Words, count: int, columns: Columns, sketches: Bytes) -> None:
+    """Overlap the cache misses of the first `count` candidates, which are scattered in memory."""
+    for channel in words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + count]:
+        for row in range(0, columns.shape[1], _LINE_FLOAT_COUNT):
+            prefetch_element(columns, (channel, row))
+    for channel in words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + words[0]]:
+        prefetch_element(sketches, (channel, 0))
+
+
+@compile_inline
+def _gather_vectors(
+    ordered: Words,
+    values: Columns,
+    columns: Columns,
+    whitening: Floats,
+    vectors: Floats,
+) -> None:
+    """Copy the ordered candidates' columns and, to the last row, the whitened measurement."""
     last = len(ordered)
-    vectors: Floats = allocate_aligned(last + 1, projection_count)
-    for index, channel in enumerate(ordered):
-        for row in range(projection_count):
-            vectors[index, row] = columns[channel, row]
-    for row in range(projection_count):
-        vectors[last, row] = values[row]
+    copy_row(vectors[last], values)
     for row in range(len(whitening)):
-        total = 0.0
-        for other in range(projection_count):
-            total += whitening[row, other] * values[other]
-        vectors[last, row] = total
-    return vectors
+        vectors[last, row] = multiply_rows(whitening[row], values)
+    for index in range(last):
+        copy_row(vectors[index], columns[ordered[index]])
 
 
-@compile_leaf
+@compile_inline
 def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
     """Fit the members of `state`, keeping those at the bottom of the stack. Return their count."""
     depth = 0
@@ -246,66 +274,60 @@ def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
                 push_member(fit, depth, index)
                 previous_depth = 0
             depth += 1
+    solve_fit(fit, depth)
     return depth
 
 
-@compile_leaf
+@compile_inline
 def _encode_term(cosine: float, max_code: int) -> int:
     """Return the code of the term M * cosine^2."""
     return int(np.int32((abs(cosine) if abs(cosine) < 1 else 1.0) * max_code + 0.5))
 
 
 @compile_leaf
-def _compute_exact_fit_loss(fit: Fit, depth: int, floor: float) -> float:
+def _compute_exact_fit_loss(fit: Fit, depth: int, projection_count: int, floor: float) -> float:
     """Return how far an exact fit, in this state or a subset, can lower a term.
 
     A channel that is still in an exact fit's residual has at most that residual's energy. So its
     share of any residual over `floor` is at most energy / `floor`.
     """
-    count, projection_count = fit.vectors.shape
-    energy = fit.products[depth, count - 1]
-    if energy > floor:
-        return 0.0
+    energy = fit.products[len(fit.vectors) - 1]
     max_energy = max(energy, 0.0)
     for index in range(depth):
-        coefficient, variance = fit.coefficients[depth, index], fit.variances[depth, index]
+        coefficient, variance = fit.coefficients[index], fit.variances[index]
         leave_one_out_energy = energy + (coefficient * coefficient / variance if variance else 0.0)
         if leave_one_out_energy <= floor:
             max_energy = max(max_energy, leave_one_out_energy)
     return float(1 + (projection_count - 1) * max_energy / floor)
 
 
-@compile_leaf
-def _write_level(fit: Fit, depth: int, floor: float, output: Bytes) -> None:
-    count, projection_count = fit.vectors.shape
-    power = max(fit.products[depth, count - 1], floor) / (projection_count - depth)
-    is_exact = int(fit.products[depth, count - 1] <= floor)
+@compile_inline
+def _write_level(energy: float, dimension: int, floor: float, output: Bytes) -> None:
+    power, is_exact = max(energy, floor) / dimension, int(energy <= floor)
     code = (10 * math.log10(power) + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
     level = int((code - is_exact) / 2 + 0.5) * 2 + is_exact
     output[0], output[1] = level & 255, level >> 8
 
 
-@compile_leaf
+@compile_inline
 def _write_member_terms(fit: Fit, depth: int, floor: float, output: Bytes) -> None:
-    energy = fit.products[depth, len(fit.vectors) - 1]
+    energy = fit.products[len(fit.vectors) - 1]
     for index in range(depth):
         # Leaving a member out adds coefficient^2 / variance to the energy.
-        coefficient, variance = fit.coefficients[depth, index], fit.variances[depth, index]
+        coefficient, variance = fit.coefficients[index], fit.variances[index]
         correlation = coefficient / variance if variance else 0.0
         scale = invert_norm(energy + coefficient * correlation, floor)
         output[index] = _encode_term(correlation * scale, MAX_COARSE_CODE)
 
 
-@compile_leaf
-def _write_non_member_terms(
-    fit: Fit, depth: int, state: Words, floor: float, output: Bytes
-) -> None:
+@compile_inline
+def _write_non_member_terms(fit: Fit, state: Words, floor: float, output: Bytes) -> None:
     last = len(fit.vectors) - 1
-    scale = invert_norm(fit.products[depth, last], floor)
+    scale = invert_norm(fit.products[last], floor)
     size = 0
     for index in range(last):
         if not is_member(state, index):
-            code = _encode_term(fit.products[depth, index] * scale, MAX_PRECISE_CODE)
+            code = _encode_term(fit.products[index] * scale, MAX_PRECISE_CODE)
             output[size], output[size + 1] = code & 255, code >> 8 & 255
             output[size + 2], size = code >> 16, size + 3
 
@@ -314,9 +336,9 @@ def _write_non_member_terms(
 def _write_unordered_terms(
     residual: Floats, columns: Columns, unordered: Words, floor: float, output: Bytes
 ) -> None:
-    scale = invert_norm(compute_dot(residual, residual), floor)
+    scale = invert_norm(multiply_rows(residual, residual), floor)
     for index in range(len(unordered)):
-        cosine = compute_dot(residual, columns[unordered[index]]) * scale
+        cosine = multiply_rows(residual, columns[unordered[index]]) * scale
         output[index] = _encode_term(cosine, MAX_COARSE_CODE)
 
 
@@ -334,17 +356,15 @@ def _write_candidate_sketches(words: Words, columns: Columns, total: Floats, out
         for row in range(len(total)):
             total[row] = 0
         for index, channel in enumerate(channels):
-            sign, column = _get_sign(index, sketch), columns[channel]
-            for row in range(len(total)):
-                total[row] += sign * column[row]
+            add_scaled_row(total, _get_sign(index, sketch), columns[channel])
         for index in range(ordered_count):
-            value = compute_dot(total, columns[channels[index]]) - _get_sign(index, sketch)
+            value = multiply_rows(total, columns[channels[index]]) - _get_sign(index, sketch)
             fraction = max(value / CANDIDATE_SKETCH_LIMIT + 1, 0.0) / 2
             code = _encode_term(math.sqrt(fraction), MAX_COARSE_CODE)
             output[index * sketch_count + sketch] = code
 
 
-@compile_leaf
+@compile_inline
 def _get_sign(index: int, sketch: int) -> float:
     bits = index & (2 * sketch + 1)
     return 1.0 - 2 * ((bits ^ bits >> 1 ^ bits >> 2 ^ bits >> 3) & 1)

@@ -9,62 +9,66 @@ import math
 
 import numpy as np
 
-from spectrum_watch.recovery.kernels.algebra import (
-    Bytes,
-    Columns,
-    Fit,
-    Floats,
-    compile_leaf,
-    compile_subroutine,
-    compute_dot,
-)
-from spectrum_watch.recovery.kernels.proposals import project_column, write_proposals
+from spectrum_watch.recovery.kernels.algebra import Bytes, Columns, Floats, compile_leaf
+from spectrum_watch.recovery.kernels.fit import Fit, multiply_rows, remove_span
+from spectrum_watch.recovery.kernels.proposals import Shorts, write_proposals
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
 _UNIT_MAGNITUDE = 100
 
 
-@compile_subroutine
+@compile_leaf
 def write_studentized_scan(
-    residual: Floats, floor: float, columns: Columns, rice_bits: int, output: Bytes
+    residual: Floats,
+    direction: Columns,
+    floor: float,
+    columns: Columns,
+    rice_bits: int,
+    workspace: Shorts,
+    output: Bytes,
 ) -> int:
     """Propose each channel with its studentized term as the mean weight. Return the byte count.
 
     Weights are rounded to multiples of MIN_WEIGHT with a dither, since a threshold would make their
     mean depend on the term's law. A column whose rows hold no residual gets no weight.
+    `direction` is scratch space.
     """
-    energy = compute_dot(residual, residual)
+    energy = multiply_rows(residual, residual)
     scale = 1 / math.sqrt(energy) if energy > floor else 0.0
-    direction = np.empty(len(residual), np.float32)
     for row in range(len(residual)):
         direction[row] = residual[row] * scale
-    magnitudes = np.empty(len(columns), np.int16)
     _seed_generator(residual, 0)
     for channel in range(len(columns)):
         total = squares = np.float32(0)
-        for row in range(len(direction)):
+        for row in range(columns.shape[1]):
             product = columns[channel, row] * direction[row]
             total, squares = total + product, squares + product * product
         term = total * total / squares if squares > RESIDUAL_ENERGY_FLOOR else 0.0
         level = min(int(term / MIN_WEIGHT + np.random.random()), MAX_WEIGHT // MIN_WEIGHT)
-        magnitudes[channel] = int(_UNIT_MAGNITUDE * math.sqrt(level)) + 1
-    return int(write_proposals(magnitudes, float(_UNIT_MAGNITUDE**2), rice_bits, output))
+        workspace[channel] = int(_UNIT_MAGNITUDE * math.sqrt(level)) + 1
+    threshold = float(_UNIT_MAGNITUDE**2)
+    return int(write_proposals(workspace, len(columns), threshold, rice_bits, output))
 
 
-@compile_subroutine
-def replace_with_noise(fit: Fit, depth: int, whitening: Floats, residual: Floats) -> None:
-    """Replace `residual` by that of a measurement of white noise, at the same energy."""
+@compile_leaf
+def replace_with_noise(
+    fit: Fit, depth: int, whitening: Floats, residual: Floats, noise: Floats
+) -> None:
+    """Replace `residual` by that of a measurement of white noise, at the same energy.
+
+    `noise` is scratch space for M values.
+    """
     _seed_generator(residual, 1)
-    noise, whitened = np.empty(len(residual)), np.empty(len(residual), np.float32)
+    energy = multiply_rows(residual, residual)
     for row in range(len(noise)):
         noise[row] = np.random.standard_normal()
     for row in range(len(noise)):
-        whitened[row] = compute_dot(whitening[row], noise) if len(whitening) else noise[row]
-    direction = project_column(fit, depth, whitened)
-    scale = math.sqrt(compute_dot(residual, residual) / compute_dot(direction, direction))
+        residual[row] = multiply_rows(whitening[row], noise) if len(whitening) else noise[row]
+    remove_span(fit, depth, residual)
+    scale = math.sqrt(energy / multiply_rows(residual, residual))
     for row in range(len(residual)):
-        residual[row] = direction[row] * scale
+        residual[row] *= scale
 
 
 @compile_leaf
@@ -73,5 +77,5 @@ def _seed_generator(residual: Floats, stream: int) -> None:
     total = 0.0
     for value in residual:
         total += abs(value)
-    norm = math.sqrt(len(residual) * compute_dot(residual, residual))
+    norm = math.sqrt(len(residual) * multiply_rows(residual, residual))
     np.random.seed((int(total / norm * 2**24) if norm else 0) * 2 + stream)
