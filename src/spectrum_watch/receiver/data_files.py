@@ -1,7 +1,7 @@
 """The files of a receiver's data directory, and the format of its matrix. No I/O.
 
-`matrix` is one JSON header line followed by the radio's matrix. A further matrix and its
-measurements take the first unused pair of `GENERATION_FILES`.
+`matrix` is one JSON header line followed by the radio's matrix. A further matrix, its
+measurements and its analysis take the first unused entry of `GENERATION_FILES`.
 """
 
 import hashlib
@@ -15,6 +15,7 @@ from spectrum_watch.errors import InputError
 FORMAT_VERSION = 3
 MATRIX_FILE = "matrix"
 LOG_FILE = "measurements"
+ANALYSIS_FILE = "analysis"
 MAX_GENERATION_COUNT = 16
 
 
@@ -42,10 +43,12 @@ class Write(NamedTuple):
 class GenerationFiles(NamedTuple):
     matrix: str
     log: str
+    analysis: str
+    """A cache. See `matrix_analysis.py`."""
 
 
-GENERATION_FILES = [GenerationFiles(MATRIX_FILE, LOG_FILE)] + [
-    GenerationFiles(f"{MATRIX_FILE}.{index}", f"{LOG_FILE}.{index}")
+GENERATION_FILES = [GenerationFiles(MATRIX_FILE, LOG_FILE, ANALYSIS_FILE)] + [
+    GenerationFiles(f"{MATRIX_FILE}.{index}", f"{LOG_FILE}.{index}", f"{ANALYSIS_FILE}.{index}")
     for index in range(1, MAX_GENERATION_COUNT)
 ]
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
-from spectrum_watch.receiver.data_files import GENERATION_FILES, Write
+from spectrum_watch.receiver.data_files import ANALYSIS_FILE, GENERATION_FILES, Write
 from spectrum_watch.receiver.state_file import STATE_FILES
 
 READ_RETRY_PERIOD_S = 5.0
@@ -97,9 +97,13 @@ class DataDirectory:
 
     def perform_writes(self, writes: list[Write]) -> None:
         for name, group in groupby(writes, key=lambda write: write.file_name):
-            for _, offset, data in group:
-                self.files[name].write(offset, data)
-            self.files[name].sync()
+            try:
+                for _, offset, data in group:
+                    self.files[name].write(offset, data)
+                self.files[name].sync()
+            except OSError:
+                if not name.startswith(ANALYSIS_FILE):  # A cache must not fail a commit.
+                    raise
 
     def close(self) -> None:
         for file in self.files.values():

@@ -13,10 +13,9 @@ from spectrum_watch.protocol.fusion import FingerprintRanges
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import data_files
 from spectrum_watch.receiver.data_files import GENERATION_FILES, Files, GenerationFiles, Write
+from spectrum_watch.receiver.matrix_analysis import load_analysis
 from spectrum_watch.receiver.measurement_log import MeasurementLog
 from spectrum_watch.receiver.slot_index import MAX_REVISION
-from spectrum_watch.recovery.matrix import compute_fingerprint
-from spectrum_watch.recovery.pursuit import LocalPursuit
 
 CACHED_FRAME_COUNT = 256
 """How many written measurements stay in memory. Older ones are read from the log."""
@@ -37,9 +36,10 @@ class Generation:
     def __init__(self, band: Band, files: Files, names: GenerationFiles, values: bytes) -> None:
         matrix = np.frombuffer(values, "<f4").reshape(band.projection_count, -1)
         self.names = names
-        self.pursuit = LocalPursuit(matrix)
-        self.fingerprint = compute_fingerprint(matrix)
         self.digest = hashlib.sha256(values).digest()
+        self.pursuit, self.fingerprint, self._analysis_writes = load_analysis(
+            files, names.analysis, matrix, self.digest
+        )
         self.log = MeasurementLog(files, names.log, 4 * band.projection_count, self.digest)
         self.unwritten: dict[int, bytes] = {}
         """The accepted measurements that are not in `log`, in order of arrival."""
@@ -121,10 +121,10 @@ class Generation:
 
     def prepare_writes(self, capacity: int) -> list[Write]:
         writes = self.log.prepare_writes(self.writing, self.valid, self.revisions, capacity)
-        return self.matrix_writes + writes
+        return self.matrix_writes + writes + self._analysis_writes
 
     def confirm_writes(self) -> None:
-        self.matrix_writes = []
+        self.matrix_writes, self._analysis_writes = [], []
         self.log.confirm_writes()
         for frame in self.writing:
             del self.unwritten[frame]
