@@ -8,7 +8,6 @@ retransmits and reduces its window. The namespaces have no names, and end with t
 import ctypes
 import fcntl
 import itertools
-import math
 import os
 import socket
 import struct
@@ -27,8 +26,7 @@ from spectrum_watch.simulation.links import LOOPBACK, LinkClass
 
 SERVER_ADDRESS = IPv4Address("10.99.0.1")
 RECEIVERS_PER_GROUP = 50
-RECEIVERS_PER_FORWARDER = 200
-"""Each forwarder pays for its own wake-ups, and a busy one delays its packets."""
+"""A forwarder for more uses less CPU in all, but waits longer for a core and so adds delay."""
 DEVICE_QUEUE_LENGTH = 10_000
 
 _CLONE_NEWUSER, _CLONE_NEWNET = 0x10000000, 0x40000000
@@ -95,23 +93,16 @@ class Network:
         if os.geteuid():
             _create_user_namespace()
         self._create_namespace([None])
-        forwarder_count = math.ceil(len(self.links) / RECEIVERS_PER_FORWARDER)
-        for first in range(forwarder_count):
-            # A forwarder gets groups of every link class, whose bursts come at different times.
-            indices = range(first, len(self.groups), forwarder_count)
+        for index, group in enumerate(self.groups):
+            site_address = SERVER_ADDRESS + 1 + index
             with ExitStack() as stack:
-                routes = [route for index in indices for route in self._create_site(stack, index)]
+                devices = [_create_device(stack, f"site{index}", SERVER_ADDRESS, site_address)]
+                self._create_namespace(group)
+                devices.append(_create_device(stack, "uplink", site_address, SERVER_ADDRESS))
+                self.enter_namespace(None)
+                link = self.links[group[0]]
+                routes = [Route(*pair, link) for pair in itertools.permutations(devices, 2)]
                 self.forwarder_pids.append(start_forwarder(routes))
-
-    def _create_site(self, stack: ExitStack, index: int) -> list[Route]:
-        """Create the namespace of group `index`, and its devices, which `stack` closes."""
-        group, site_address = self.groups[index], SERVER_ADDRESS + 1 + index
-        devices = [_create_device(stack, f"site{index}", SERVER_ADDRESS, site_address)]
-        self._create_namespace(group)
-        devices.append(_create_device(stack, "uplink", site_address, SERVER_ADDRESS))
-        self.enter_namespace(None)
-        link = self.links[group[0]]
-        return [Route(*pair, link) for pair in itertools.permutations(devices, 2)]
 
     def _create_namespace(self, members: Sequence[int | None]) -> None:
         _check_result(_libc.unshare(_CLONE_NEWNET))
