@@ -14,6 +14,7 @@ from spectrum_watch.protocol.fusion import (
     Outcome,
 )
 from spectrum_watch.protocol.ingest import Acknowledgement, Matrix, Refusal, Setup, Skip
+from spectrum_watch.protocol.levels import LevelRequest
 from spectrum_watch.receiver import commit
 from spectrum_watch.receiver.machine import COMMIT_SLACK_S, SETUP_DELAY_S, STALLED_WRITE_S
 from spectrum_watch.recovery.query import REPORT_UNORDERED, Query, State
@@ -140,6 +141,17 @@ def test_failing_disk_is_retried_once_per_period_however_long_the_resend(monkeyp
     driver.send_frames(*range(350))
     assert driver.commit("full") + driver.commit("full") == []
     assert driver.machine.commit_time > driver.now + COMMIT_SLACK_S
+
+
+@pytest.mark.parametrize(("delay_s", "is_shared"), [(0.1, False), (0.6, True)])
+def test_level_request_starts_a_commit_unless_one_has_just_run(delay_s, is_shared):
+    driver = Driver(timing=Timing())
+    driver.commit()
+    driver.now += delay_s
+    driver.send_frames(5)
+    driver.deliver(AGGREGATOR, LevelRequest(5, [0], b"", b""))
+    assert bool(driver.machine.writes) == is_shared
+    assert driver.machine.commit_time == pytest.approx(driver.now + 1, abs=1e-4)
 
 
 def test_task_that_precedes_its_frames_end_waits_without_an_outcome():

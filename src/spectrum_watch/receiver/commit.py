@@ -81,7 +81,7 @@ class GroupCommit:
             frames = list(generation.writing)
             if is_written:
                 self._store.confirm_writes(generation)
-                if frames := list(filter(self._take_awaited_frame, frames)):
+                if frames := self._take_awaited_frames(frames):
                     self._reply(Acknowledgement(frames))
                 continue
             for frame in frames:
@@ -101,9 +101,10 @@ class GroupCommit:
         free_count = capacity - self._store.written_count
         self.is_log_full = free_count <= 0
         overdue, self._deferred_frames = self._deferred_frames, set()
+        has_room = sum(len(item.unwritten) for item in self._committing) <= free_count
         for generation in self._committing:
-            batch = {}
             candidates = itertools.islice(generation.unwritten.items(), MAX_COMMIT_FRAME_COUNT)
+            batch = dict(candidates) if has_room else {}  # This exhausts `candidates`.
             for frame, values in list(candidates):
                 if frame in closed or (
                     frame in generation.revisions and self._store.has_superseded_slot(frame)
@@ -119,13 +120,13 @@ class GroupCommit:
                     self.is_log_full = True
             generation.writing = batch
 
-    def _take_awaited_frame(self, frame: int) -> bool:
-        """Return whether the radio awaits an answer for `frame`, which is no longer unwritten."""
-        is_awaited = frame not in self._previous_link_frames
-        self._previous_link_frames.discard(frame)
-        return is_awaited
+    def _take_awaited_frames(self, frames: list[int]) -> list[int]:
+        """Return those of `frames`, which are no longer unwritten, that the radio's link sent."""
+        awaited = list(itertools.filterfalse(self._previous_link_frames.__contains__, frames))
+        self._previous_link_frames.difference_update(frames)
+        return awaited
 
     def _drop_unwritten(self, generation: Generation, frame: int, reason: RefusalReason) -> None:
         generation.drop_unwritten(frame, is_usable=reason is RefusalReason.LOG_FULL)
-        if self._take_awaited_frame(frame):
+        if self._take_awaited_frames([frame]):
             self._refuse_frame(frame, reason)

@@ -24,7 +24,7 @@ SAMPLE_DURATION_MS = 8000
 SAMPLE_STRIDE_MS = 80
 CONFIRMATION_STRIDE_MS = 20
 EVENT_REPORT_S = 5.0
-BLOCK_CHANNEL_COUNT = 128
+BLOCK_CHANNEL_COUNT = 256
 """The terms of one block of channels fit the CPU's cache."""
 
 MIN_OFFSET_POWER_RATIO = 2.0
@@ -75,15 +75,19 @@ def classify_measurements(
         refined = _classify_mean(matrix.columns, dc_direction, values, projection, min_ratio)
         return refined or condition
     directions = (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
-    channel_sums, frame_peaks = [], np.zeros(frame_count, np.float32)
-    for start in range(0, len(matrix.columns), BLOCK_CHANNEL_COUNT):
-        terms = np.square(matrix.columns[start : start + BLOCK_CHANNEL_COUNT] @ directions.T)
-        channel_sums.append(terms.sum(axis=1))
-        np.maximum(frame_peaks, terms.max(axis=0), out=frame_peaks)
     # A steady channel raises its mean term, and a hopping one each frame's largest term.
-    scores = np.concatenate(channel_sums) * projection_count / frame_count
-    steady_deviations = (scores.max() - 1) / math.sqrt(2 / frame_count)
+    scores = _compute_energies(matrix.columns, directions.T @ directions)
+    steady_deviations = (scores.max() * projection_count / frame_count - 1) / math.sqrt(
+        2 / frame_count
+    )
     if steady_deviations < MIN_SIGNAL_DEVIATIONS:
+        frame_peaks = np.max(
+            [
+                np.square(block @ directions.T).max(axis=0)
+                for block in _split_columns(matrix.columns)
+            ],
+            0,
+        )
         deviations = max(steady_deviations, _standardize_peaks(matrix.shape, frame_peaks))
         if deviations >= MIN_SIGNAL_DEVIATIONS:
             return RadioCondition.SIGNAL
@@ -109,13 +113,26 @@ def classify_measurements(
     return f"{RadioCondition.SPUR}:{min(tones)}" if tones else RadioCondition.SIGNAL
 
 
+def _split_columns(columns: NDArray[np.float32]) -> list[NDArray[np.float32]]:
+    starts = range(0, len(columns), BLOCK_CHANNEL_COUNT)
+    return [columns[start : start + BLOCK_CHANNEL_COUNT] for start in starts]
+
+
+def _compute_energies(
+    columns: NDArray[np.float32], moments: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return each column's quadratic form with `moments`."""
+    blocks = _split_columns(columns)
+    return np.concatenate([np.einsum("ij,ij->i", block @ moments, block) for block in blocks])
+
+
 def _select_channels(
     columns: NDArray[np.float32], values: NDArray[np.float64]
 ) -> tuple[list[int], NDArray[np.float64]]:
     """Return the channels that explain the variance, and the projection that removes them."""
     frame_count, projection_count = values.shape
     covariance, projection = np.cov(values, rowvar=False), np.eye(projection_count)
-    energies = np.einsum("ij,ij->i", columns @ covariance.astype(np.float32), columns)
+    energies = _compute_energies(columns, covariance.astype(np.float32))
     squared_norms = np.ones(len(columns), np.float32)
     min_score = 1 + MIN_SIGNAL_DEVIATIONS * math.sqrt(2 / frame_count)
     channels: list[int] = []

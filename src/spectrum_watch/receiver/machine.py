@@ -168,8 +168,8 @@ class Receiver(StateMachine):
             self._evict_stale_frames()
             if self.ingest.pursuit:
                 self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
-            if self.commit_time < now + self._level_period_s:  # Share this wake-up.
-                self.commit_time, self.phase = now, now / self._commit_period_s % 1
+            if self.commit_time < now + self._level_period_s:
+                self._align_commits(now)
             return
         self.ingest.handle_message(message, now - self.slew_s)
         if not self.ingest.is_radio_ahead:  # Its refused frames are lost, not delayed.
@@ -253,6 +253,12 @@ class Receiver(StateMachine):
         self.has_events = False
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
+
+    def _align_commits(self, now: float) -> None:
+        """Let this and later commits share a level request's wake-up, but repeat no recent one."""
+        period_s = self._commit_period_s
+        is_recent = now < min(self.commit_time, self._maintained_at + period_s / 4)
+        self.commit_time, self.phase = now + period_s * is_recent, now / period_s % 1
 
     def _run_maintenance(self, now: float) -> None:
         self._maintained_at = now

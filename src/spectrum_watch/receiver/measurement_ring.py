@@ -6,6 +6,7 @@ kernel appends the radio's measurements, and `Ingest` stores them as one batch w
 
 import itertools
 import math
+import mmap
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -35,6 +36,11 @@ class ClusterProgress(NamedTuple):
     now: float
 
 
+def allocate_pages(size: int) -> NDArray[np.uint8]:
+    """Return `size` zeros, of which only the written pages take memory."""
+    return np.frombuffer(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE), np.uint8)
+
+
 def encode_for_kernel(message: Message) -> NDArray[np.uint8]:
     return np.frombuffer(bytearray(encode_message(message)), np.uint8)
 
@@ -46,8 +52,8 @@ class MeasurementRing:
         )
         self._row_bytes = 4 * band.projection_count
         self._frames = np.full(self.recent_count + OLD_FRAME_COUNT, NO_FRAME)
-        self._rows = np.zeros((len(self._frames) + 1, self._row_bytes), np.uint8)
-        self._values = self._rows.reshape(-1).data
+        values = allocate_pages((len(self._frames) + 1) * self._row_bytes)
+        self._values, self._rows = values.data, values.reshape(-1, self._row_bytes)
         states = np.zeros(1, kernels.RING_TYPE)
         self._state: Any = states[0]
         self._state["frame_period_ms"] = self._frame_period_ms = band.frame_period_ms

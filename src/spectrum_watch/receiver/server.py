@@ -1,10 +1,9 @@
 """The receiver process: sockets on the main thread, `fdatasync` on a second one."""
 
+import ctypes
 import logging
 import time
 from pathlib import Path
-
-import numpy as np
 
 from spectrum_watch.configuration import Band, Cluster, NodeId
 from spectrum_watch.protocol.fusion import Progress, Request, Task
@@ -21,7 +20,11 @@ from spectrum_watch.receiver.compiled_loop import (
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.machine import Receiver, get_placeholder_pursuit
 from spectrum_watch.receiver.measurement_log import LogReadError
-from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
+from spectrum_watch.receiver.measurement_ring import (
+    MeasurementRing,
+    allocate_pages,
+    encode_for_kernel,
+)
 from spectrum_watch.receiver.task_queue import TaskQueue
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.compiled_link import Bytes, Handle, create_error, get_handle
@@ -55,6 +58,7 @@ class _ReceiverServer(Server):
         self._has_handles = True
         self._buffers = _create_buffers()
         self._deadline = 0.0
+        self._trimmed_fingerprint: bytes | None = None
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
 
@@ -114,6 +118,9 @@ class _ReceiverServer(Server):
         if self._disk.results:
             receiver.finish_commit(*self._disk.results.pop())
             self.send_outbox(now)
+            if self._trimmed_fingerprint != receiver.ingest.fingerprint:
+                self._trimmed_fingerprint = receiver.ingest.fingerprint
+                _trim_heap()
         if self._queue is None or receiver.has_events or now >= self._deadline:
             self._advance_machine(now)
         # The disk thread cannot wake this one.
@@ -169,8 +176,14 @@ def compile_receiver_kernels() -> None:
     )
 
 
+def _trim_heap() -> None:
+    """Release what receiving and preparing a matrix has freed: a third of the process's memory."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
+        trim(ctypes.c_size_t(0))
+
+
 def _create_buffers() -> Bytes:
-    return np.empty((2, INPUT_BYTES), np.uint8)
+    return allocate_pages(2 * INPUT_BYTES).reshape(2, -1)
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:

@@ -9,7 +9,11 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import HEADER_BYTES
 from spectrum_watch.protocol.fusion import MAX_TASK_COUNT, Answer, Outcome, Request
 from spectrum_watch.receiver import kernels
-from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
+from spectrum_watch.receiver.measurement_ring import (
+    MeasurementRing,
+    allocate_pages,
+    encode_for_kernel,
+)
 from spectrum_watch.recovery.pursuit import LocalPursuit
 
 MAX_QUEUED_COUNT = 2048
@@ -48,8 +52,10 @@ class TaskQueue:
         states = np.zeros(1, kernels.QUEUE_TYPE)
         self._state: Any = states[0]
         self._state["sequence"] = -1
-        self._tasks = np.empty(MAX_QUEUED_COUNT, kernels.TASK_TYPE)
-        self._queries = np.empty(MAX_QUERY_BYTES, np.uint8)
+        self._tasks = allocate_pages(MAX_QUEUED_COUNT * kernels.TASK_TYPE.itemsize).view(
+            kernels.TASK_TYPE
+        )
+        self._queries = allocate_pages(MAX_QUERY_BYTES)
         self.arrays: kernels.Queue = states, self._tasks, self._queries
         self._payloads: dict[int, bytes] = {}
         self._outcomes: dict[int, Outcome] = {}
