@@ -12,11 +12,11 @@ FIBRE, DSL, CELLULAR, UNMEASURED = 0, 5, 9, 10
 
 
 @pytest.mark.parametrize(
-    ("fleet_period", "expected"), [(1, [2, 1, 1, 1]), (2, [3, 2, 1, 2]), (4, [5, 4, 2, 4])]
+    ("fleet_period", "expected"), [(1, [2, 2, 1, 1]), (2, [3, 2, 1, 2]), (4, [5, 4, 2, 4])]
 )
 def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected):
     pacing = LinkPacing(TICK_S)
-    pacing.set_round_trips(dict(enumerate([0.012] * 5 + [0.025] * 4 + [0.045])))
+    pacing.set_round_trips(dict(enumerate([0.012] * 5 + [0.025] * 4 + [0.045])), 0.045)
     links = FIBRE, DSL, CELLULAR, UNMEASURED
     assert [pacing.get_period(link, fleet_period) for link in links] == expected
     assert pacing.slow == 1 << CELLULAR
@@ -46,6 +46,22 @@ def test_round_trip_follows_a_slower_link_at_once_but_not_a_retransmission():
 
 def test_fast_links_take_turns_and_the_others_send_together():
     pacing = LinkPacing(TICK_S)
-    pacing.set_round_trips(dict(enumerate([0.012] * 3 + [0.025] * 3)))
+    pacing.set_round_trips(dict(enumerate([0.012] * 3 + [0.025] * 3)), 0.035)
     due = [set(iterate_bits(63 & ~pacing.get_skipping(2, tick - 1, tick))) for tick in range(4)]
     assert due == [{0, 3, 4, 5}, {1}, {2, 3, 4, 5}, {0}]
+
+
+def test_links_ahead_of_the_deadline_take_turns_and_the_slowest_skip_no_tick():
+    pacing = LinkPacing(TICK_S)
+    pacing.set_round_trips(dict(enumerate([0.025] * 4 + [0.045])), 0.045)
+    due = [set(iterate_bits(31 & ~pacing.get_skipping(1, tick - 1, tick))) for tick in range(3)]
+    assert due == [{0, 2, 4}, {1, 3, 4}, {0, 2, 4}]
+
+
+def test_skipped_ticks_do_not_sustain_the_deadline_that_allowed_them():
+    pacing, deadline_s, periods = LinkPacing(TICK_S), 0.06, []
+    for _ in range(3):
+        pacing.set_round_trips(dict.fromkeys(range(4), 0.02), deadline_s)
+        periods.append(pacing.get_period(0, 1))
+        deadline_s = 0.02 + (periods[-1] - 1) * TICK_S
+    assert periods == [2, 1, 1]

@@ -54,3 +54,34 @@ made it far worse (2,040 against 321): the load balancer crowded the radios onto
 Giving a backlog frame the deadline for cheap exclusions shortened a failover, but after a power loss it left
 out 0.06% of the acknowledged measurements, so it was reverted. The limit of twice the round trip after the
 query made marginal frames the tail (200 to 230 ms); it is now 1.5 times, and 0.7 of the budget.
+
+## Skipping ticks ahead of the deadline
+
+**Problem.** Without queueing, only fibre links skipped a tick, so `field` cost 0.75 requests per receiver and frame. The rule compared each link with
+the 70th percentile, which is a DSL link, although the last iteration waits for the cellular ones.
+
+`python -m experiments.pacing_rules RULE` runs 100 receivers for 12 s of virtual time, and gives every 20th frame a third iteration. One seed; the
+draws of the losses differ between rows, which moves p99 by about 10 ms. CPU time is not simulated.
+
+| Periods of fibre, DSL, cellular (s: in turns) | Requests | Answers | p10 / p50 / p90 / p99, ms | Participation |
+|---|---|---|---|---|
+| 1, 1, 1 (5 s, without third iterations) | 1.01 | 1.02 | 66 / 90 / 96 / 120 | 99.31% |
+| 2s, 1, 1 (before; the same 5 s) | 0.75 | 0.77 | 76 / 92 / 102 / 130 | 99.40% |
+| 2s, 1, 1 (before) | 0.75 | 0.77 | 76 / 92 / 130 / 167 | 99.38% |
+| 2s, 2s, 1 (kept) | 0.55 | 0.57 | 76 / 92 / 128 / 160 | 99.40% |
+| 2s, 2, 1 | 0.55 | 0.57 | 76 / 92 / 126 / 152 | 99.51% |
+| 3s, 2s, 1 | 0.47 | 0.49 | 86 / 92 / 140 / 170 | 99.27% |
+| 3s, 2, 1 (a fleet period of 2) | 0.47 | 0.49 | 86 / 92 / 137 / 160 | 99.28% |
+| 4s, 3, 1 (a fleet period of 3) | 0.36 | 0.38 | 87 / 98 / 136 / 160 | 99.43% |
+
+A DSL link's skipped tick is hidden in the first iteration, because the second query waits for a tick anyway, and in the last one behind the cellular
+links. It should cost a tick in each iteration between them, but retransmissions and the deadline of 90 ms hid that here. Measure it again if the
+deadlines get shorter. Turns won over common ticks only by argument: they keep the number of woken receivers equal in all ticks.
+
+**Failed:** turns for these links at every fleet period. The deadline includes skipped ticks, so at a period of five every link of a uniformly throttled
+fleet seemed early, and with spread phases recovery missed its pace (`test_lasting_defects.py`). Unmeasured links must not count as early either.
+
+**Open: the fleet's period overshoots.** One sample of 25 ms or more holds it at 4 or 5 for seconds. With 120 receivers on six cores, a period fixed at 1 or 2
+had a p50 of 308 and 319 ms against 431, for 12 and 6% more CPU in the receivers. With 130 receivers, a mean over 1 s in place of the decaying
+peak had 2,169 ms against 720, in a run where the same work took a fifth more CPU. All are single runs on a shared host, of a fleet that needs three
+iterations, so the rule stays until it is compared at 800.

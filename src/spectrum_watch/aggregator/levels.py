@@ -31,9 +31,21 @@ class _OpenQuery:
     unsent: list[int]
     batch_size: int
     due_time: float
-    strongest: list[Strongest]
     pending: set[int] = field(default_factory=set)
-    responders: int = 0
+    codes: dict[int, list[int | None]] = field(default_factory=dict)
+    """By receiver id."""
+
+    @property
+    def segment_count(self) -> int:
+        return len(self.request.segments) // 4
+
+    def create_summary(self) -> LevelSummary:
+        strongest: list[Strongest] = [[] for _ in range(self.segment_count)]
+        for levels, codes in zip(strongest, zip(*self.codes.values(), strict=True), strict=False):
+            pairs = zip(codes, self.codes, strict=True)
+            add_levels(levels, [(code, key) for code, key in pairs if code is not None])
+        responders = sum(1 << receiver_id for receiver_id in self.codes)
+        return LevelSummary(self.request.first_frame, encode_bitmap(responders), strongest)
 
 
 class LevelMerger:
@@ -46,9 +58,8 @@ class LevelMerger:
         request, receivers = query.request, list(iterate_bits(decode_bitmap(query.assigned)))
         if len(self._queries) < MAX_OPEN_QUERY_COUNT and request.first_frame not in self._queries:
             batch_size = math.ceil(len(receivers) * FORWARDING_PERIOD_S / FORWARDING_DURATION_S)
-            strongest: list[Strongest] = [[] for _ in range(len(request.segments) // 4)]
             self._queries[request.first_frame] = _OpenQuery(
-                coordinator, request, receivers, batch_size, now, strongest
+                coordinator, request, receivers, batch_size, now
             )
 
     def handle_answer(self, receiver_id: int, answer: LevelAnswer) -> None:
@@ -58,12 +69,9 @@ class LevelMerger:
         query.pending.remove(receiver_id)
         if not answer.codes:
             return
-        if len(answer.codes) != len(query.strongest):
-            raise ProtocolError(f"{len(answer.codes)} levels for {len(query.strongest)} segments")
-        query.responders |= 1 << receiver_id
-        for strongest, code in zip(query.strongest, answer.codes, strict=True):
-            if code is not None:
-                add_levels(strongest, [(code, receiver_id)])
+        if len(answer.codes) != query.segment_count:
+            raise ProtocolError(f"{len(answer.codes)} levels for {query.segment_count} segments")
+        query.codes[receiver_id] = answer.codes
 
     def advance(self, now: float) -> float:
         """Do the work that is due, and return the time of the next."""
@@ -75,10 +83,7 @@ class LevelMerger:
                 due_time = min(due_time, query.due_time)
             else:
                 del self._queries[first_frame]
-                summary = LevelSummary(
-                    first_frame, encode_bitmap(query.responders), query.strongest
-                )
-                self._send(query.coordinator, summary)
+                self._send(query.coordinator, query.create_summary())
         return due_time
 
     def _forward_batch(self, query: _OpenQuery, now: float) -> None:

@@ -91,7 +91,8 @@ class Aggregator(StateMachine):
         self._epoch = NO_EPOCH
         self._sequence = self._forwarded_tick = 0
         self._pacing = LinkPacing(self._tick_period_s)
-        self._request_period = 1
+        self._request_period, self._deadline_s = 1, 0.0
+        """Those of the last tick."""
         self._has_new_round_trips = False
         self._progress: Progress | None = None
         """That of the last tick, until it is forwarded. The ticks of one step share a request."""
@@ -198,6 +199,7 @@ class Aggregator(StateMachine):
 
     def _open_tasks(self, tick: Tick, now: float) -> None:
         self._progress = progress = tick.progress
+        self._deadline_s = tick.deadline_s
         if tick.request_period != self._request_period:
             self._request_period = tick.request_period
             self._record_round_trips(self._credits.find_measured_ids(_list_ids(self._assigned)))
@@ -250,7 +252,8 @@ class Aggregator(StateMachine):
     def _update_pacing(self) -> None:
         if self._has_new_round_trips:
             self._has_new_round_trips = False
-            self._pacing.set_round_trips(self._credits.get_round_trips_s(_list_ids(self._assigned)))
+            round_trips_s = self._credits.get_round_trips_s(_list_ids(self._assigned))
+            self._pacing.set_round_trips(round_trips_s, self._deadline_s)
 
     def _record_change(self, receiver_id: int, health: Health | None) -> None:
         for unreported in self._unreported.values():
