@@ -12,11 +12,13 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway import traces
 from spectrum_watch.gateway.follower import Follower
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import Status, decode_record
 from spectrum_watch.protocol.traces import Stage, Traces
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.peers import COORDINATOR
-from tests.simulator.world import Process
+from tests.simulator.cluster import Settings, SimulatedCluster
+from tests.simulator.world import UNIX_OFFSET_S, Process
 
 GATEWAY = NodeId(Role.GATEWAY, 1)
 CLOCK_OFFSET_S = 86_400.0
@@ -220,3 +222,26 @@ def test_timeline_of_a_long_search_is_bounded():
 def test_traces_without_a_query_are_refused(cluster):
     with pytest.raises(ProtocolError, match="without a query"):
         traces.TraceStore(cluster.configuration).add_traces(0, Traces(0, 0, 0, []), 1)
+
+
+def test_traces_of_two_leaders_add_up_across_a_failover():
+    cluster = SimulatedCluster(0, Settings(True, 3, 2))
+    world, band, arrival_times = cluster.world, cluster.configuration.band, {}
+
+    def note_arrival(sender, recipient, segment):
+        for record in map(decode_record, segment.records if recipient == GATEWAY else ()):
+            arrival_times.setdefault(record.frame, UNIX_OFFSET_S + world.now)
+
+    world.receive_observers[Segment].append(note_arrival)
+    cluster.start_processes()
+    world.run_for(3)
+    follower = world.processes[GATEWAY].machine
+    world.processes[NodeId(Role.COORDINATOR, follower.get_active_coordinator(world.now))].pause(1.5)
+    world.run_for(4)
+    frames = [frame for frame in arrival_times if frame < follower.traces.end_frame][1:]
+    found = [follower.traces.get_trace(frame) for frame in frames]
+    assert {trace.coordinator for trace in found} == {0, 1}
+    assert any(trace.spans[0].stage == "election" for trace in found)
+    for trace in found:
+        expected_ms = 1000 * (arrival_times[trace.frame] - band.get_start_time(trace.frame + 1))
+        assert trace.latency_ms == pytest.approx(expected_ms, abs=TOLERANCE_MS)
