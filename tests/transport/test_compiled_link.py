@@ -22,7 +22,7 @@ def read_compiled(link):
     assert select.select([link.socket], [], [], TIMEOUT_S)[0]
     buffer = np.empty(BUFFER_BYTES, np.uint8)
     size = read_link(get_handle(link), buffer)
-    link.note_external_reads(0)
+    link.record_external_reads(0)
     return size if size < 0 else buffer[:size].tobytes()
 
 

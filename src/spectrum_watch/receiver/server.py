@@ -107,7 +107,7 @@ class _ReceiverServer(Server):
             receiver.collect_input(now)
         for index, link in ((1, radio), (0, aggregator)):
             received_at, size = LinkState(*link_states[index])
-            link.note_external_reads(received_at)
+            link.record_external_reads(received_at)
             if size < 0:
                 self.close_link(link, create_error(size), now)
             elif size:

@@ -100,7 +100,7 @@ class BatchServer(Server, Generic[BatchedMessage]):
         return is_open
 
     def serve_link(self, link: Link, now: float) -> bool:
-        link.note_external_reads(link.received_at)
+        link.record_external_reads(link.received_at)
         return super().serve_link(link, now)
 
     def maintain_links(self, now: float) -> None:

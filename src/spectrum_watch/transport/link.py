@@ -54,7 +54,7 @@ class Link:
             raise ConnectionResetError("closed by the peer")
         return data
 
-    def note_external_reads(self, received_at: float) -> None:
+    def record_external_reads(self, received_at: float) -> None:
         """Continue after `compiled_link.read_link`, which last had data at `received_at`."""
         self.received_at = max(self.received_at, received_at)
 
@@ -115,8 +115,8 @@ class TlsLink(Link):
             self._is_partial = True
         return data
 
-    def note_external_reads(self, received_at: float) -> None:
-        super().note_external_reads(received_at)
+    def record_external_reads(self, received_at: float) -> None:
+        super().record_external_reads(received_at)
         self._is_partial = True
 
     def write(self, data: bytes | memoryview) -> None:
