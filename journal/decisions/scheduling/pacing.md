@@ -81,7 +81,22 @@ deadlines get shorter. Turns won over common ticks only by argument: they keep t
 **Failed:** turns for these links at every fleet period. The deadline includes skipped ticks, so at a period of five every link of a uniformly throttled
 fleet seemed early, and with spread phases recovery missed its pace (`test_lasting_defects.py`). Unmeasured links must not count as early either.
 
-**Open: the fleet's period overshoots.** One sample of 25 ms or more holds it at 4 or 5 for seconds. With 120 receivers on six cores, a period fixed at 1 or 2
-had a p50 of 308 and 319 ms against 431, for 12 and 6% more CPU in the receivers. With 130 receivers, a mean over 1 s in place of the decaying
-peak had 2,169 ms against 720, in a run where the same work took a fifth more CPU. All are single runs on a shared host, of a fleet that needs three
-iterations, so the rule stays until it is compared at 800.
+## Sustained queueing sets the fleet's period
+
+**Problem.** With 400 receivers and 20 idle cores, a quorum for the second query took 47 ms where the links need 25. The period was not recorded, but
+would explain it: it followed the peak of 40 samples a second for 4 s, from 6 ms on, of which jitter and the aggregator's batching are about 3. Logs of smaller
+fleets showed periods of 3 to 5 beside samples of 2 to 5 ms. A period of three saves 0.19 requests per frame and costs up to 20 ms per iteration.
+
+**Choice.** The period follows the median of the last second, and adds one tick per tick of queueing. It still falls slowly. Routing needs the first
+sign of an overload, so it keeps the peak, with its old threshold. The price is that a real overload gets its longer period 0.5 s later.
+
+| 64 receivers on six cores; single runs of 8 s | p50 / p99, ms | Receivers' cores |
+|---|---|---|
+| The decaying peak | 580 / 1,412 | 1.21 |
+| The median of a second (kept) | 554 / 1,379 | 1.19 |
+| A period fixed at one | 373 / 1,031 | 1.38 |
+
+**These runs do not test the choice.** So small a fleet needs three wide iterations, and its answers queue for 13 to 38 ms even at a period of one, so
+both rules reach a period of 4 or 5. The choice rests on the argument above, and needs a comparison at 400 or 800 receivers. The last row suggests a lower
+`MAX_PERIOD`, but with 120 receivers a period fixed at two gave 343 / 551 against 315 / 650 for the peak. An exponential mean over 1 s was tried only on
+a faulty version of the link emulator, so its result says nothing.
