@@ -4,7 +4,8 @@ See journal/decisions/scheduling/pacing.md.
 python -m experiments.pacing_rules RULE [RULE ...]
 
 A RULE gives the periods of the fibre, DSL and cellular links, such as 3s,2,1. With an s, the links
-of that class take turns. A single number is a fleet period for the product's own rule. It prints
+of that class take turns. A single number is a fleet period for the product's own rule, and
+`stalls` lets it adapt while all answers stall for 100 ms every 3 s. It prints
 requests and answers per receiver and frame; p10, p50, p90 and p99 in ms; participation; iterations.
 """
 
@@ -51,6 +52,8 @@ def deliver_lazily(process, end, message, deliver=ReceiverProcess.deliver):
 
 
 def patch_rule(stack, rule, access_links):
+    if rule == "stalls":
+        return
     if rule.isdecimal():
         stack.enter_context(patch.object(FleetPacing, "period", int(rule)))
         return
@@ -101,7 +104,12 @@ def measure_rule(rule):
         saved_maps.record_observers.append(observe_record)
         for kind in (Request, Answer):
             world.send_observers[kind] = [lambda _, __, message: counts.update([type(message)])]
-        world.run_for(DURATION_S)
+        for _ in range(4):
+            if rule == "stalls":
+                for receiver in configuration.list_nodes(Role.RECEIVER):
+                    for aggregator in configuration.get_aggregators(receiver.number):
+                        world.stall(receiver, aggregator, 0.1)
+            world.run_for(DURATION_S / 4)
     latencies_ms, contributor_counts, iteration_counts = np.transpose(maps)
     percentiles = " / ".join(f"{x:.0f}" for x in np.percentile(latencies_ms, [10, 50, 90, 99]))
     requests, answers = (counts[kind] / len(maps) / RECEIVER_COUNT for kind in (Request, Answer))

@@ -83,12 +83,20 @@ fleet seemed early, and with spread phases recovery missed its pace (`test_lasti
 
 ## Sustained queueing sets the fleet's period
 
-**Problem.** With 400 receivers and 20 idle cores, a quorum for the second query took 47 ms where the links need 25. The period was not recorded, but
-would explain it: it followed the peak of 40 samples a second for 4 s, from 6 ms on, of which jitter and the aggregator's batching are about 3. Logs of smaller
-fleets showed periods of 3 to 5 beside samples of 2 to 5 ms. A period of three saves 0.19 requests per frame and costs up to 20 ms per iteration.
+**Problem.** The period followed the peak of 40 samples a second for 4 s, from 6 ms on, of which jitter and the aggregator's batching are about 3. Logs
+showed periods of 3 to 5 beside samples of 2 to 5 ms. A period of three saves 0.19 requests per frame and costs up to 20 ms per iteration. The work began with
+a trace of 400 receivers whose second quorum took 47 ms instead of 25, but a faulty version of the link emulator had inflated that figure.
 
 **Choice.** The period follows the median of the last second, and adds one tick per tick of queueing. It still falls slowly. Routing needs the first
 sign of an overload, so it keeps the peak, with its old threshold. The price is that a real overload gets its longer period 0.5 s later.
+
+| `pacing_rules stalls`: all answers stall for 100 ms every 3 s | Requests | p10 / p50 / p90 / p99, ms |
+|---|---|---|
+| The decaying peak | 0.32 | 92 / 110 / 151 / 200 |
+| The median of a second (kept) | 0.55 | 76 / 92 / 131 / 204 |
+
+So it trades requests for latency, and leaves the stalled frames themselves as they were. Pausing all receivers for 60 ms moved neither rule, since a
+receiver answers its queued requests together, which gives one short sample.
 
 | 64 receivers on six cores; single runs of 8 s | p50 / p99, ms | Receivers' cores |
 |---|---|---|
@@ -96,7 +104,7 @@ sign of an overload, so it keeps the peak, with its old threshold. The price is 
 | The median of a second (kept) | 554 / 1,379 | 1.19 |
 | A period fixed at one | 373 / 1,031 | 1.38 |
 
-**These runs do not test the choice.** So small a fleet needs three wide iterations, and its answers queue for 13 to 38 ms even at a period of one, so
-both rules reach a period of 4 or 5. The choice rests on the argument above, and needs a comparison at 400 or 800 receivers. The last row suggests a lower
+**These real runs do not test the choice.** So small a fleet needs three wide iterations, and its answers queue for 13 to 38 ms even at a period of one, so
+both rules reach a period of 4 or 5. The choice rests on virtual time, which has no CPU limit, and needs a comparison at 400 or 800 receivers. The last row suggests a lower
 `MAX_PERIOD`, but with 120 receivers a period fixed at two gave 343 / 551 against 315 / 650 for the peak. An exponential mean over 1 s was tried only on
 a faulty version of the link emulator, so its result says nothing.
