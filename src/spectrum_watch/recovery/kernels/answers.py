@@ -40,7 +40,7 @@ from spectrum_watch.recovery.kernels.proposals import (
     pursue_residual,
     write_proposals,
 )
-from spectrum_watch.recovery.kernels.simd import prefetch_element
+from spectrum_watch.recovery.kernels.simd import keep_loops_compact, prefetch_element
 from spectrum_watch.recovery.query import (
     CANDIDATE_SKETCH_LIMIT,
     HEADER_FIELD_COUNT,
@@ -112,6 +112,7 @@ def write_answer(
     output: Bytes,
 ) -> int:
     """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
+    keep_loops_compact()
     channel_count, projection_count = columns.shape
     level_offset, precise_offset, size = _measure_answer(words, projection_count, channel_count)
     if size < 0 or len(values) != projection_count:
@@ -200,6 +201,7 @@ def _measure_answer(
     words: Words, projection_count: int, channel_count: int
 ) -> tuple[int, int, int]:
     """Return the offsets of the levels, precise terms and scans, or -1 for a malformed query."""
+    keep_loops_compact()
     if not (
         len(words) >= HEADER_FIELD_COUNT
         and words[0] < projection_count
@@ -240,6 +242,7 @@ def _measure_answer(
 @compile_inline
 def _prefetch_candidates(words: Words, count: int, columns: Columns, sketches: Bytes) -> None:
     """Overlap the cache misses of the first `count` candidates, which are scattered in memory."""
+    keep_loops_compact()
     for channel in words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + count]:
         for row in range(0, columns.shape[1], _LINE_FLOAT_COUNT):
             prefetch_element(columns, (channel, row))
@@ -256,6 +259,7 @@ def _gather_vectors(
     vectors: Floats,
 ) -> None:
     """Copy the ordered candidates' columns and, to the last row, the whitened measurement."""
+    keep_loops_compact()
     last = len(ordered)
     copy_row(vectors[last], values)
     for row in range(len(whitening)):
@@ -267,6 +271,7 @@ def _gather_vectors(
 @compile_inline
 def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
     """Fit the members of `state`, keeping those at the bottom of the stack. Return their count."""
+    keep_loops_compact()
     depth = 0
     for index in range(len(fit.vectors) - 1):
         if is_member(state, index):
@@ -322,6 +327,7 @@ def _write_member_terms(fit: Fit, depth: int, floor: float, output: Bytes) -> No
 
 @compile_inline
 def _write_non_member_terms(fit: Fit, state: Words, floor: float, output: Bytes) -> None:
+    keep_loops_compact()
     last = len(fit.vectors) - 1
     scale = invert_norm(fit.products[last], floor)
     size = 0
@@ -336,6 +342,7 @@ def _write_non_member_terms(fit: Fit, state: Words, floor: float, output: Bytes)
 def _write_unordered_terms(
     residual: Floats, columns: Columns, unordered: Words, floor: float, output: Bytes
 ) -> None:
+    keep_loops_compact()
     scale = invert_norm(multiply_rows(residual, residual), floor)
     for index in range(len(unordered)):
         cosine = multiply_rows(residual, columns[unordered[index]]) * scale
@@ -349,6 +356,7 @@ def _write_candidate_sketches(words: Words, columns: Columns, total: Floats, out
     The signs are odd Walsh functions of the index. They sum to about 0, which cancels the
     correlation of 1 / M that all whitened non-negative columns have. `total` is scratch space.
     """
+    keep_loops_compact()
     ordered_count, sketch_count = words[0] + 0, words[5] + 0
     count = ordered_count + min(words[1] + 0, _MAX_SKETCHED_UNORDERED_COUNT)
     channels = words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + count]

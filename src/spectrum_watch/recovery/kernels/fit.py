@@ -21,6 +21,7 @@ from spectrum_watch.recovery.kernels.simd import (
     Vector,
     convert_lanes,
     fill_vector,
+    keep_loops_compact,
     load_vector,
     store_vector,
     sum_lanes,
@@ -70,6 +71,7 @@ def _load_floats(values: Floats | Columns, index: int | tuple[int, int]) -> Vect
 @compile_inline
 def multiply_rows(left: Floats, right: Floats | Columns) -> float:
     """Return the inner product over the length of `right`."""
+    keep_loops_compact()
     totals, end = fill_vector(0.0, LANE_COUNT), len(right) & -LANE_COUNT
     for index in range(0, end, LANE_COUNT):
         totals += _load_floats(left, index) * _load_floats(right, index)
@@ -82,6 +84,7 @@ def multiply_rows(left: Floats, right: Floats | Columns) -> float:
 @compile_inline
 def add_scaled_row(target: Floats, weight: float, source: Floats | Columns) -> None:
     """Add `weight` times `source` to the start of `target`."""
+    keep_loops_compact()
     end = len(source) & -LANE_COUNT
     for index in range(0, end, LANE_COUNT):
         total = _load_floats(target, index) + _load_floats(source, index) * weight
@@ -93,6 +96,7 @@ def add_scaled_row(target: Floats, weight: float, source: Floats | Columns) -> N
 @compile_inline
 def copy_row(target: Floats, source: Floats | Columns) -> None:
     """Copy `source` to `target`, which has its padded length, and zero the padding."""
+    keep_loops_compact()
     end = len(source) & -LANE_COUNT
     store_vector(target, len(target) - LANE_COUNT, fill_vector(0.0, LANE_COUNT))
     for index in range(0, end, LANE_COUNT):
@@ -115,6 +119,7 @@ def create_fit(workspace: Floats, count: int, projection_count: int) -> Fit:
 
 @compile_leaf
 def compute_gram(vectors: Floats, gram: Floats) -> None:
+    keep_loops_compact()
     count, length = vectors.shape
     zeros = fill_vector(0.0, LANE_COUNT)
     for row in range(count):
@@ -141,6 +146,7 @@ def push_member(fit: Fit, depth: int, pivot: int) -> tuple[float, float]:
 
     Return its inner product with the previous residual, and the energy that it removes.
     """
+    keep_loops_compact()
     factor, inverse, last = fit.factor, fit.inverse, len(fit.vectors) - 1
     fit.members[depth] = pivot
     energy, product = fit.gram[pivot, pivot], fit.gram[pivot, last]
@@ -163,6 +169,7 @@ def push_member(fit: Fit, depth: int, pivot: int) -> tuple[float, float]:
 @compile_inline
 def solve_fit(fit: Fit, depth: int) -> None:
     """Set the products, coefficients and variances to those of the first `depth` members."""
+    keep_loops_compact()
     last = len(fit.vectors) - 1
     for index in range(0, fit.factor.shape[1], LANE_COUNT):
         products = _load_floats(fit.gram, (last, index))
@@ -181,6 +188,7 @@ def solve_fit(fit: Fit, depth: int) -> None:
 @compile_inline
 def subtract_members(fit: Fit, weights: Floats, source: Floats, target: Floats) -> None:
     """Set `target` to `source` less `weights[i]` times member i. Both have the padded length."""
+    keep_loops_compact()
     for index in range(0, len(target), LANE_COUNT):
         total = _load_floats(source, index)
         for row in range(len(weights)):
@@ -191,6 +199,7 @@ def subtract_members(fit: Fit, weights: Floats, source: Floats, target: Floats) 
 @compile_leaf
 def remove_span(fit: Fit, depth: int, target: Floats) -> None:
     """Project the first `depth` members out of `target`. It overwrites `solve_fit`'s results."""
+    keep_loops_compact()
     overlaps, weights = fit.products, fit.coefficients
     for index in range(len(weights)):
         overlaps[index] = weights[index] = 0.0

@@ -32,6 +32,7 @@ from spectrum_watch.recovery.kernels.simd import (
     convert_lanes,
     count_bits,
     fill_vector,
+    keep_loops_compact,
     load_vector,
     pack_mask,
     prefetch_element,
@@ -109,6 +110,7 @@ def pursue_residual(
     Removing such a channel uncovers those that it masks. Every channel that far beyond keeps its
     correlation, since the step also removes any other channel with a similar column.
     """
+    keep_loops_compact()
     channel_count, projection_count = columns.shape
     # The share of the residual's energy that an idle channel exceeds in about 1% of scans.
     min_share = 1 - (0.1 / channel_count) ** (2 / (projection_count - 1))

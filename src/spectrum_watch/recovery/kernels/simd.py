@@ -224,6 +224,20 @@ def pack_mask(_: Any, mask: Any) -> Any:
 
 
 @intrinsic
+def keep_loops_compact(_: Any) -> Any:
+    """Stop LLVM from unrolling or vectorising the calling function's loops.
+
+    For a few iterations, the expanded code costs more in branches and instruction cache misses than
+    it saves. A function that inlines this one's caller must call it too.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        builder.function.attributes.add("optsize")
+
+    return types.none(), generate
+
+
+@intrinsic
 def count_bits(_: Any, mask: Any) -> Any:
     return mask(mask), lambda context, builder, signature, arguments: builder.ctpop(arguments[0])
 
