@@ -69,6 +69,10 @@ class Stage(NamedTuple):
     max_state_byte_count: int
     min_presence: float = 0.5
     """A candidate that is less likely to be occupied is measured in few states."""
+    state_price_factor: float = 1.0
+    scan_price_factor: float = 1.0
+    """Factors on an iteration's price when states, or scans, are chosen. They correct the
+    forecast's probabilities of failure (journal/decisions/fusion/answer-bytes.md)."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,6 +104,12 @@ _COSTLY_STAGES = (
 )
 CHEAP_ROUND_TRIP_BUDGET = Budget(400, 3, 1 / 128, 3.1, 0.005, _CHEAP_STAGE, _CHEAP_STAGE)
 COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, *_COSTLY_STAGES)
+_LARGE_FLEET_BUDGET = replace(
+    COSTLY_ROUND_TRIP_BUDGET,
+    second_stage=_COSTLY_STAGES[0]._replace(state_price_factor=0.25, scan_price_factor=2.0),
+)
+_MIN_LARGE_FLEET_COUNT = 500
+"""Those factors save third iterations with 800 receivers, and add some with 100."""
 _FIRST_LATE_ITERATION = 6
 _LATE_STAGE = Stage(Effort(3.0, 64, 800, 96), 2000)
 
@@ -112,7 +122,10 @@ class Policy:
 
     @property
     def budget(self) -> Budget:
-        return COSTLY_ROUND_TRIP_BUDGET if self.is_round_trip_costly else CHEAP_ROUND_TRIP_BUDGET
+        if not self.is_round_trip_costly:
+            return CHEAP_ROUND_TRIP_BUDGET
+        is_large = self.expected_count >= _MIN_LARGE_FLEET_COUNT
+        return _LARGE_FLEET_BUDGET if is_large else COSTLY_ROUND_TRIP_BUDGET
 
 
 @dataclass(frozen=True)
@@ -170,18 +183,19 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     criterion = derive_criterion(shape, iterations, count)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
-    effort, max_byte_count, min_presence = budget.get_stage(number)
+    effort, max_byte_count, min_presence, state_factor, scan_factor = budget.get_stage(number)
+    state_price, scan_price = state_factor * price, scan_factor * price
     model = _build_model(shape, criterion, iterations, budget, 0.0 if start else budget.turnover)
     candidates, paths = forecast_paths(
         criterion, model, np.array(start.channels if start else (), np.int64),
-        _NORMALS[number % _NOISE_OFFSET_COUNT :], effort, _STATE_BYTE_COUNT / price,
+        _NORMALS[number % _NOISE_OFFSET_COUNT :], effort, _STATE_BYTE_COUNT / state_price,
     )  # fmt: skip
     if criterion.is_coherent and start and (previous := iterations[-1].query.start):
         _limit_depth(paths, 3 * len(start.channels) - 2 * len(previous.channels) + _MIN_DEPTH)
     widths, width_table = get_widths(shape, count)
     channels, states, reports, width_index = assemble_query(
         criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
-        shape.channel_count, price, max_byte_count, number > 2, min_presence,
+        shape.channel_count, state_price, scan_price, max_byte_count, number > 2, min_presence,
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)

@@ -50,7 +50,8 @@ def assemble_query(
     scan_records: bytes,
     widths: Floats,
     channel_count: int,
-    price: float,
+    state_price: float,
+    scan_price: float,
     max_state_byte_count: int,
     is_trunk_likely: bool,
     min_presence: float,
@@ -69,7 +70,7 @@ def assemble_query(
     is_crowded = occupied_count > criterion.max_support_size + 1
     trunk_weight = 0.25 if is_trunk_likely and not is_crowded else 1.0
     selection = select_states(
-        criterion, paths, candidates, price, max_state_byte_count, trunk_weight, min_presence
+        criterion, paths, candidates, state_price, max_state_byte_count, trunk_weight, min_presence
     )
     is_suspect = np.zeros(channel_count, np.bool_)
     scans = np.frombuffer(scan_records, SCAN_TYPE)
@@ -78,7 +79,7 @@ def assemble_query(
     for row in range(len(stakes)):
         if open_rows[row] == 0:  # However unlikely the predicted result is, a scan there informs.
             stakes[row] = max(stakes[row], _MIN_RESULT_PROBABILITY)
-        stakes[row] *= _OWN_SCAN_PRICE if criterion.is_coherent else SCAN_PRICE_FACTOR * price
+        stakes[row] *= _OWN_SCAN_PRICE if criterion.is_coherent else SCAN_PRICE_FACTOR * scan_price
     requirements = (
         criterion, take_rows(selection.states, open_rows),
         take_items(selection.ceilings, open_rows), stakes, widths, channel_count,
