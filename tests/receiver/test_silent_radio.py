@@ -5,7 +5,7 @@ import pytest
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement
 from tests.peers import AGGREGATOR
-from tests.receiver.driver import Driver, create_request
+from tests.receiver.driver import CLOCK_FRAME, Driver, create_request
 
 
 def ask_frames(driver, frames, is_live):
@@ -63,3 +63,16 @@ def test_held_task_is_answered_again_when_the_radio_times_out():
     assert ask_frames(driver, [], is_live=True) == {50: Outcome.WAITING}
     driver.commit()
     assert ask_frames(driver, [], is_live=True) == {}
+
+
+def test_timeout_of_the_radio_is_reported_after_the_probe_that_tasks_awaited():
+    driver = Driver()
+    assert ask_frames(driver, [50], is_live=True) == {50: Outcome.DELAYED}
+    driver.finish_writes()
+    driver.is_probe_answered = False
+    driver.now += 3
+    driver.send_frames(100 * CLOCK_FRAME)
+    driver.now += driver.configuration.timing.link_timeout_ms / 1000
+    assert ask_frames(driver, [], is_live=True) == {}
+    driver.is_probe_answered = True
+    assert ask_frames(driver, [], is_live=True) == {50: Outcome.WAITING}

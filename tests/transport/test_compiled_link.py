@@ -105,3 +105,8 @@ def test_modified_record_is_refused(links):
     stream[50] ^= 1
     peer.socket.send(stream)
     assert read_compiled(link) == CORRUPT
+
+
+def test_error_of_a_modified_record_has_a_plain_message():
+    message = str(compiled_link.create_error(CORRUPT))
+    assert message == "received an invalid TLS record or an alert"

@@ -124,7 +124,7 @@ class Aggregator(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Answer:
-            if peer.number not in self._healths:
+            if not self.has_health(peer.number):
                 raise ProtocolError(f"{peer} sent an answer before its health")
             self.handle_answers(np.array([peer.number], np.int64), [message], now)
         elif type(message) is Tick:
@@ -151,8 +151,11 @@ class Aggregator(StateMachine):
         elif type(message) is Health:
             self._handle_health(peer, message, now)
 
+    def has_health(self, receiver_id: int) -> bool:
+        return receiver_id in self._healths
+
     def handle_answers(self, ids: Integers, answers: list[Answer], now: float) -> None:
-        """Handle the answers of the receivers `ids`, in order."""
+        """Handle the answers of the receivers `ids`, in order. Each must satisfy `has_health`."""
         sequences = np.array([answer.sequence for answer in answers], np.int64)
         self._credits.return_credits(ids, sequences, now)
         self._table.add_answers(zip(ids.tolist(), answers, strict=True))

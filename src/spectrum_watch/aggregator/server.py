@@ -21,12 +21,15 @@ class _AggregatorServer(BatchServer[Answer]):
     """Wakes only for a coordinator soon after a step, since a wake-up costs more than an answer."""
 
     def __init__(self, cluster: Cluster, node: NodeId, clock: RunnableClock) -> None:
-        machine = Aggregator(
+        self._aggregator = machine = Aggregator(
             cluster.configuration, time.time, clock.read_time, time.thread_time, self.multicast
         )
         super().__init__(cluster, node, machine, Role.RECEIVER, Answer, machine.handle_answers)
         self._coordinator_poll = select.poll()
         self._next_step_time = 0.0
+
+    def is_batch_allowed(self, number: int) -> bool:
+        return self._aggregator.has_health(number)
 
     def handle_open(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.COORDINATOR:

@@ -215,7 +215,9 @@ class Receiver(StateMachine):
             self._newest_frame = self.ingest.newest_frame
             self._sending_until = now + self._sending_timeout_s
         self._open_window(now)
-        was_silent, self._was_radio_silent = self._was_radio_silent, self._is_radio_silent(now)
+        was_silent = self._was_radio_silent
+        if not self.ingest.has_leading_run:  # Otherwise no task could report the change.
+            self._was_radio_silent = self._is_radio_silent(now)
         for aggregator, queue in self._queues.items():
             if not self.ingest.has_leading_run:
                 self._answer_tasks(queue, now, includes_held=self._was_radio_silent > was_silent)

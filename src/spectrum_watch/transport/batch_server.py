@@ -79,6 +79,10 @@ class BatchServer(Server, Generic[BatchedMessage]):
         """Queue `message` for the nodes of the bitmap `numbers`. It precedes the outbox."""
         self._multicasts.append((numbers, message))
 
+    def is_batch_allowed(self, number: int) -> bool:
+        """Return whether the node's messages may bypass the checks of `handle_message`."""
+        return True
+
     def handle_open(self, peer: NodeId, now: float) -> None:
         if peer.role is self._role and (handle := get_handle(link := self.peers[peer])):
             self._numbers[link.descriptor] = peer.number
@@ -127,7 +131,8 @@ class BatchServer(Server, Generic[BatchedMessage]):
 
     def _update_table(self, link: Link) -> None:
         if (number := self._numbers.get(link.descriptor)) is not None:
-            self._table["is_enabled"][number] = not (link.unsent or link.reader.buffer)
+            is_partial = link.unsent or link.reader.buffer
+            self._table["is_enabled"][number] = not is_partial and self.is_batch_allowed(number)
 
     def _get_link(self, number: int) -> Link | None:
         return self.peers.get(NodeId(self._role, number))

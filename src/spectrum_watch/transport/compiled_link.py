@@ -91,7 +91,7 @@ def get_handle(link: Link) -> Handle | None:
 
 def create_error(result: int) -> OSError:
     if result == CORRUPT:
-        return ssl.SSLError("received an invalid TLS record or an alert")
+        return ssl.SSLError(ssl.SSL_ERROR_SSL, "received an invalid TLS record or an alert")
     return ConnectionResetError("closed by the peer")
 
 
