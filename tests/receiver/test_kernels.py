@@ -166,8 +166,8 @@ def test_measurement_that_ingest_refuses_is_never_answered():
 def test_damaged_message_is_consumed_only_if_the_decoder_accepts_it(message):
     data, peer = encode_message(message), RADIO if type(message) is Measurement else AGGREGATOR
     for index in range(min(len(data), 40)):
-        machine = KernelDriver().machine
         for value in (0, 0x7F, 0x91, 0xC5, 0xC6, 0xCF, 0xD3, 0xDC, 0xFF):
+            machine = KernelDriver().machine  # A ring admits each frame only once.
             damaged = data[:index] + bytes([value]) + data[index + 1 :]
             offset = accept_input(machine, TaskQueue(machine.ring), peer, damaged, 0)
             assert len(decode_messages(damaged[:offset], type(message))) == (offset == len(data))
