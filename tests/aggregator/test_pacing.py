@@ -22,34 +22,12 @@ def test_fast_links_skip_ticks_first_and_slow_links_last(fleet_period, expected)
     assert pacing.slow == 1 << CELLULAR
 
 
-def follow_queueing(pacing, start_time, end_time, queueing_s):
-    """Return the period after each poll."""
-    periods = []
-    for index in range(round(40 * start_time), round(40 * end_time)):
-        pacing.add_sample(queueing_s, index / 40)
+def test_period_rises_with_queueing_at_once_and_falls_slowly():
+    pacing, periods = FleetPacing(TICK_S), []
+    for now, queueing_s in [(0, 0.004), (1, 0.008), (2, 1.0), (2.1, 0), (12, 0)]:
+        pacing.add_sample(queueing_s, now)
         periods.append(pacing.period)
-    return periods
-
-
-def test_period_rises_with_sustained_queueing_and_falls_slowly():
-    pacing = FleetPacing(TICK_S)
-    assert follow_queueing(pacing, 0, 1, 0.008)[-1] == 1
-    assert follow_queueing(pacing, 1, 1.6, 0.012)[-1] == 2
-    assert follow_queueing(pacing, 1.6, 2.2, 1.0)[-1] == MAX_PERIOD
-    periods = follow_queueing(pacing, 2.2, 12, 0)
-    assert periods == sorted(periods, reverse=True)
-    assert (periods[40], periods[-1]) == (MAX_PERIOD, 1)
-
-
-def test_pause_signals_an_overload_at_once_but_lengthens_no_period():
-    pacing = FleetPacing(TICK_S)
-    periods = follow_queueing(pacing, 0, 1, 0.004)
-    assert not pacing.is_overloaded
-    periods += follow_queueing(pacing, 1, 1.025, 0.1)
-    assert pacing.is_overloaded
-    periods += follow_queueing(pacing, 1.025, 1.3, 0.1) + follow_queueing(pacing, 1.3, 6, 0.004)
-    assert set(periods) == {1}
-    assert not pacing.is_overloaded
+    assert periods == [1, 2, MAX_PERIOD, MAX_PERIOD, 1]
 
 
 def measure_round_trip(samples_s):

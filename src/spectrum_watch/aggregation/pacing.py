@@ -7,9 +7,8 @@ ticks, so an iteration waits for one period, not for the latest of many phases.
 """
 
 import math
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Mapping
-from statistics import median_low
 
 REFERENCE_QUANTILE = 0.7
 """The next query is planned from a little more than this share of the answers."""
@@ -19,12 +18,9 @@ MIN_HEADROOM_TICKS = 1.25
 """A link this far ahead of the fleet's deadline skips a tick. The deadline includes skipped ticks,
 so at a value of 1 or less the skipping links could sustain it themselves."""
 
+MIN_QUEUEING_TICKS = 0.6
+"""This much queueing adds a tick to the period, as does each doubling. Jitter stays below it."""
 MAX_PERIOD = 5
-SUSTAINED_WINDOW_S = 1.0
-"""Queueing that fills less than half of this is a pause, which a longer period cannot shorten."""
-OVERLOAD_QUEUEING_TICKS = 2.4
-MAX_QUEUEING_TICKS = 5.4
-"""Samples are limited to this, so that both estimates fall within seconds of any overload."""
 RELEASE_TIME_S = 4.0
 
 
@@ -83,33 +79,20 @@ class FleetPacing:
     """The period for a link of the usual round trip, from how long answers queue."""
 
     def __init__(self, tick_period_s: float) -> None:
-        self._tick_period_s = tick_period_s
-        self._samples: deque[tuple[float, float]] = deque()
-        """(time, queueing in ticks) within SUSTAINED_WINDOW_S."""
-        self._peak_ticks = self._sustained_ticks = self._sampled_at = 0.0
+        self._min_queueing_s = MIN_QUEUEING_TICKS * tick_period_s
+        self._queueing_s = self._sampled_at = 0.0
 
     @property
     def period(self) -> int:
-        """Each added tick delays every iteration, so it takes as much queueing to justify one."""
-        return min(1 + int(self._sustained_ticks), MAX_PERIOD)
+        return 1 + int(self._queueing_s / self._min_queueing_s).bit_length()
 
     @property
     def is_congested(self) -> bool:
         """Whether a longer period is not available."""
         return self.period == MAX_PERIOD
 
-    @property
-    def is_overloaded(self) -> bool:
-        """Whether answers have recently queued at most aggregators, however briefly."""
-        return self._peak_ticks >= OVERLOAD_QUEUEING_TICKS
-
     def add_sample(self, queueing_s: float, now: float) -> None:
-        """Both estimates fall slowly, since each longer period lowers the queue."""
-        samples, ticks = self._samples, min(queueing_s / self._tick_period_s, MAX_QUEUEING_TICKS)
-        samples.append((now, ticks))
-        while samples[0][0] < now - SUSTAINED_WINDOW_S:
-            samples.popleft()
-        decay = math.exp((self._sampled_at - now) / RELEASE_TIME_S)
-        median_ticks = median_low(value for _, value in samples)
-        self._sustained_ticks = max(median_ticks, decay * self._sustained_ticks)
-        self._peak_ticks, self._sampled_at = max(ticks, decay * self._peak_ticks), now
+        """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
+        decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
+        limit_s = (2 ** (MAX_PERIOD - 2) + 1) * self._min_queueing_s
+        self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now

@@ -27,6 +27,8 @@ DISTANT_BUDGET_FRACTION = 1 / 2
 """The same for its round trip to the receivers without queueing."""
 OVERLOAD_BUDGET_FRACTION = 1 / 5
 """Peers whose polls wait this long have no capacity for its receivers."""
+OVERLOAD_PACING_PERIOD = 4
+"""From this period on, answers queue at every aggregator, and their delays differ by chance."""
 SILENCE_BUDGET_FRACTION = 0.4
 """The rest of the budget is for asking a silent aggregator's receivers through their backups."""
 DEMOTION_S = 5.0
@@ -142,7 +144,8 @@ class Routing:
         silence_s = SILENCE_BUDGET_FRACTION * self._budget_s + 2 * SLOW_FACTOR * delay_s
         timeout_s = min(self._timeout_s + 2 * usual_s, silence_s) + contention_delay_s
         is_overloaded = (
-            peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s or self.pacing.is_overloaded
+            peer_delay_s > OVERLOAD_BUDGET_FRACTION * self._budget_s
+            or self.pacing.period >= OVERLOAD_PACING_PERIOD
         )
         free_count = count_demotable_aggregators(len(self._views))
         free_count -= len(self.list_slow_aggregators())
