@@ -34,7 +34,7 @@ def start_holder(tmp_path):
 def test_holders_that_dial_each_other_keep_one_link(start_holder, first_host):
     """At 127.0.0.2, holder-0 has moved and holder-1 knows only its old address."""
     first, second = start_holder(FIRST, Recorder(), first_host), start_holder(SECOND, Recorder())
-    wait_until(lambda: FIRST in second.peers and SECOND in first.peers and len(first._links) == 1)
+    wait_until(lambda: FIRST in second.peers and SECOND in first.peers and len(first.links) == 1)
     assert first.last_refusal is second.last_refusal is None
 
 

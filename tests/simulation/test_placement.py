@@ -6,7 +6,6 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.simulation import placement
 from spectrum_watch.simulation.placement import Placement
 
 
@@ -20,14 +19,12 @@ def mask(monkeypatch):
 
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(cores))
     monkeypatch.setattr(os, "sched_setaffinity", set_affinity)
-    monkeypatch.setattr(placement, "count_cores", lambda: len(cores))
     return cores
 
 
 @pytest.mark.parametrize(
     ("count", "expected_servers", "expected_sites"),
     [
-        (None, range(40, 46), range(46, 64)),
         (2, range(40, 42), range(42, 64)),
         (0, range(40, 64), range(40, 64)),
     ],
@@ -39,11 +36,6 @@ def test_servers_and_sites_divide_the_mask(mask, count, expected_servers, expect
         division.place_node(NodeId(Role.AGGREGATOR, 0))
         assert mask == set(expected_servers)
     assert mask == set(range(40, 64))
-
-
-def test_small_machine_is_not_divided(mask):
-    mask -= set(range(55, 64))
-    assert Placement(None).server_cores == []
 
 
 def test_servers_cannot_take_every_core(mask):

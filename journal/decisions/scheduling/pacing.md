@@ -81,7 +81,7 @@ deadlines get shorter. Turns won over common ticks only by argument: they keep t
 **Failed:** turns for these links at every fleet period. The deadline includes skipped ticks, so at a period of five every link of a uniformly throttled
 fleet seemed early, and with spread phases recovery missed its pace (`test_lasting_defects.py`). Unmeasured links must not count as early either.
 
-## Sustained queueing sets the fleet's period
+## Sustained queueing as the fleet's period (reverted)
 
 **Problem.** The period followed the peak of 40 samples a second for 4 s, from 6 ms on, of which jitter and the aggregator's batching are about 3. Logs
 showed periods of 3 to 5 beside samples of 2 to 5 ms. A period of three saves 0.19 requests per frame and costs up to 20 ms per iteration. The work began with
@@ -93,7 +93,7 @@ sign of an overload, so it keeps the peak, with its old threshold. The price is 
 | `pacing_rules stalls`: all answers stall for 100 ms every 3 s | Requests | p10 / p50 / p90 / p99, ms |
 |---|---|---|
 | The decaying peak | 0.32 | 92 / 110 / 151 / 200 |
-| The median of a second (kept) | 0.55 | 76 / 92 / 131 / 204 |
+| The median of a second | 0.55 | 76 / 92 / 131 / 204 |
 
 So it trades requests for latency, and leaves the stalled frames themselves as they were. Pausing all receivers for 60 ms moved neither rule, since a
 receiver answers its queued requests together, which gives one short sample.
@@ -101,10 +101,19 @@ receiver answers its queued requests together, which gives one short sample.
 | 64 receivers on six cores; single runs of 8 s | p50 / p99, ms | Receivers' cores |
 |---|---|---|
 | The decaying peak | 580 / 1,412 | 1.21 |
-| The median of a second (kept) | 554 / 1,379 | 1.19 |
+| The median of a second | 554 / 1,379 | 1.19 |
 | A period fixed at one | 373 / 1,031 | 1.38 |
 
 **These real runs do not test the choice.** So small a fleet needs three wide iterations, and its answers queue for 13 to 38 ms even at a period of one, so
 both rules reach a period of 4 or 5. The choice rests on virtual time, which has no CPU limit, and needs a comparison at 400 or 800 receivers. The last row suggests a lower
 `MAX_PERIOD`, but with 120 receivers a period fixed at two gave 343 / 551 against 315 / 650 for the peak. An exponential mean over 1 s was tried only on
 a faulty version of the link emulator, so its result says nothing.
+
+**At 800 receivers the median lost, and was reverted** (`experiments/sustained_pacing.patch`). Alternating runs of 15 s on `field` links:
+
+| Rule | p50 / p99, ms | Steal, cores | Receivers' cores | Requests per frame |
+|---|---|---|---|---|
+| The decaying peak (kept) | 136 / 397; 175 / 480; 146 / 502 | 1.0; 2.4; 0.9 | 12.3; 12.3; 12.5 | 559 to 657 |
+| The median of a second | 117 / 561; 265 / 582; 145 / 638 | 0.1; 4.2; 0.0 | 13.5; 12.6; 14.8 | 670 to 737 |
+
+Latency falls during each run, so the tail is probably the first seconds, in which the median reacts 0.5 s later.

@@ -86,3 +86,15 @@ The floors are about 1.5 and 2.5 at today's packet count, so a sum under 4 needs
 [lost beside other jobs](../scheduling/scheduling.md). So the product still pins nothing, and only `bench` divides its
 affinity mask, from 16 cores on. The servers use about 4.5 cores at 800 receivers and get 8 of 32, or 6 of 24. That
 share is an estimate; `--server-cores` varies it, and `idle_server_cores` shows what it wastes.
+
+## Server cores at 800 receivers
+
+`field` links, `mixed`, 15 s, p50 / p99 in ms. The two hosts were of one type; the radios' fixed work took 3.4 cores on the first and 4.3 on the second.
+
+| Host | 8 server cores | All share all |
+|---|---|---|
+| Faster | 138 / 624; 133 / 369; 133 / 634 | 145 / 499; 148 / 401; 130 / 325 |
+| Slower, about 1 core of steal | 18,068 / 21,048; 18,574 / 24,927 | 634 / 1,333; 1,363 / 2,780 |
+
+**Wrong guess:** that a quarter of the cores would be a safe default. The servers leave 3 of their 8 idle, while the sites need all of the other 24 on the slower
+host. The overload then changes leaders, and elections take seconds of the median frame. So the default is 0. Two of the faster host's runs were under a profiler.

@@ -48,15 +48,17 @@ def run_bench(
     matrix_kind: MatrixKindOption = "gaussian",
     link_profile: LinksOption = "loopback",
     tls: Annotated[bool, typer.Option(help="Use mutual TLS on every link.")] = True,
+    # Off by default: at 800 receivers on 32 cores, 8 gained about 10 ms of p50, but on a slower
+    # host left the sites too few cores. Turn it on where the sites leave a quarter of theirs idle.
+    # See journal/decisions/testing/benchmark-harness.md.
     server_core_count: Annotated[
-        int | None,
+        int,
         typer.Option(
             "--server-cores",
             min=0,
-            help="Cores that only the servers use. With 0, all processes share all cores. "
-            "Default: a quarter of 16 or more, else 0.",
+            help="Cores that only the servers use. With 0, all processes share all cores.",
         ),
-    ] = None,
+    ] = 0,
     sample_count: SampleOption = 1000,
     work_directory: Annotated[
         Path, typer.Option(help="Holds the temporary cluster. Its disk takes the fsyncs.")

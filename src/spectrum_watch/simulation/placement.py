@@ -7,28 +7,19 @@ import os
 import time
 from typing import Self
 
-from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.usage import read_unused_seconds
-
-MIN_DIVIDED_CORE_COUNT = 16
-"""With fewer cores, neither side could spare those that the other leaves idle."""
-CORES_PER_SERVER_CORE = 4
 
 
 class Placement:
     """A context manager, inside which new processes inherit the cores of the receivers' sites.
 
-    `server_core_count` of this process's cores are the servers'. With 0, all share every core, and
-    with None the number depends on the machine.
+    `server_core_count` of this process's cores are the servers'. With 0, all share every core.
     """
 
-    def __init__(self, server_core_count: int | None) -> None:
+    def __init__(self, server_core_count: int) -> None:
         self.cores = sorted(os.sched_getaffinity(0))
-        if server_core_count is None:
-            is_large = count_cores() >= MIN_DIVIDED_CORE_COUNT
-            server_core_count = len(self.cores) // CORES_PER_SERVER_CORE if is_large else 0
         if server_core_count >= len(self.cores):
             raise InputError(
                 f"--server-cores must leave a core for the receivers: got {server_core_count}, "
