@@ -51,6 +51,7 @@ _BLOCK_CHANNEL_COUNT = 64
 _NIBBLE_MIDPOINT = 8
 _MAX_LEVEL = 7  # Levels are symmetric and include 0, which a sparse column needs.
 _LOW_NIBBLES = 0x0F0F0F0F
+_MAGNITUDE_MASK = 2**63 - 1  # `np.iinfo` in a kernel would import SciPy at each start.
 _MAX_MULTIPLIER = 127
 _MAX_MAGNITUDE = 32767
 _PREFETCH_ROW_COUNT = 16
@@ -182,7 +183,7 @@ def _round_residual(residual: Floats, multipliers: NDArray[np.int8]) -> tuple[in
     """Fill `multipliers`. Return their sum, and the value of `residual` that 1 stands for."""
     peak_bits, total, bits = 0, 0, residual.view(np.int64)
     for row in range(len(residual)):  # Magnitudes order as their bits do, and this vectorises.
-        peak_bits = max(peak_bits, bits[row] & np.iinfo(np.int64).max)
+        peak_bits = max(peak_bits, bits[row] & _MAGNITUDE_MASK)
     step = np.int64(peak_bits).view(np.float64) / _MAX_MULTIPLIER
     for row in range(len(residual)):
         value = np.int32(np.rint(residual[row] / step))
