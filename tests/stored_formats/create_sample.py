@@ -24,6 +24,7 @@ from spectrum_watch.api import IncidentPage
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.receiver.state_file import STATE_FILES, create_state_write, read_state_body
 from tests.live_cluster import run_command, start_command, stop_command, wait_until
 from tests.peers import BAND, create_tiny_cluster, generate_matrix, generate_values, run_node
 
@@ -111,6 +112,12 @@ def record_history(cluster, subscriber, radios, target):
 def record_unconfirmed_frames(cluster):
     """Give receiver 1 measurements while it has no cluster to check their times."""
     receiver = NodeId(Role.RECEIVER, 1)
+    # Within one boot a receiver still knows the cluster's time, and proves them on arrival.
+    directory = cluster.get_data_directory(receiver)
+    for name in STATE_FILES:
+        state = json.loads(read_state_body({name: (directory / name).read_bytes()}, name))
+        body = json.dumps(state | {"boot_id": "earlier"}).encode()
+        (directory / name).write_bytes(create_state_write(state["sequence"], body).data)
     with run_node(cluster, receiver), Radio(cluster, 1, generate_matrix(1)) as radio:
         radio.wait_until_ready()
         first_frame = BAND.get_frame(time.time())

@@ -174,7 +174,7 @@ def test_gateway_index_is_rebuilt_from_the_log(cluster, expected, tmp_path):
             assert incident.state == "acknowledged"
             assert [action.note for action in incident.actions] == ["sample"]
         return [
-            changes.read_changes(reader, frames.stop),
+            changes.read_changes(reader, frames.stop, all_kinds=True),
             licences.read_licences(reader, frames.stop, licences.LicenceQuery()),
             alerts.read_alerts(reader, frames, None, 1000),
             emissions.read_emissions(reader, frames, channels, 1, None, 1000),
