@@ -3,24 +3,37 @@
 `decisions/` has one file for each design decision: the problem, the options with their numbers, and what failed.
 [`bugs/`](bugs/) has the bug reports, by subsystem. Each file describes the code as it was when the file was written.
 
+## Dashboard
+
+- [An answer belongs to its input, and a draft to its subject](decisions/dashboard/forms-and-their-input.md)
+- [A live view is held while the user chooses a link](decisions/dashboard/holding-live-views.md)
+
 ## Enforcement
 
+- [An area violation is only what positions show](decisions/enforcement/area-claims.md)
 - [Grouping a hopper's incidents](decisions/enforcement/hopping-incidents.md)
+- [Incidents are recomputed, not patched](decisions/enforcement/incidents-are-recomputed.md)
 - [Levels and location](decisions/enforcement/location.md)
 - [Recovered maps, regional coverage and incidents in the index](decisions/enforcement/recovered-history.md)
+- [A register's columns are recognized or chosen, never guessed](decisions/enforcement/register-choices.md)
+- [Site edits are logged commands](decisions/enforcement/site-commands.md)
 
 ## Fusion
 
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
+- [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
+- [Each map states its detection limit](decisions/fusion/detection-limit.md)
 - [Fusion rule](decisions/fusion/fusion-rule.md)
 - [Hints](decisions/fusion/hints.md)
 - [Emitters that few receivers hear](decisions/fusion/local-emitters.md)
 - [Local pursuit steps](decisions/fusion/local-steps.md)
 - [Verifying SOMP's path](decisions/fusion/path-rule.md)
 - [The planner's CPU time, and the third iteration](decisions/fusion/planner.md)
+- [A residual far above the quiet level is `saturated`](decisions/fusion/quiet-level.md)
 - [Accepting a reordering by its risk](decisions/fusion/reordering-risk.md)
 - [Reply encoding](decisions/fusion/reply-encoding.md)
 - [Saturated frames](decisions/fusion/saturated-frames.md)
+- [A channel with one or two supporters rests on one receiver](decisions/fusion/single-receiver-mark.md)
 - [Stopping rule and saturation](decisions/fusion/stopping-rule.md)
 
 ## Gateway
@@ -36,38 +49,53 @@
 
 ## Operations
 
+- [Each node has its own counters](decisions/operations/fleet-counters.md)
 - [The cache of compiled kernels](decisions/operations/kernel-cache.md)
 - [Starting a receiver with `node`](decisions/operations/node-start.md)
+- [`backup` needs a gateway, or `--offline`](decisions/operations/offline-backup.md)
+- [`status` reports late maps and different node lists](decisions/operations/status-latency-and-node-lists.md)
+- [Which tokens are valid, and who needs one](decisions/operations/token-validation.md)
 
 ## Performance
 
 - [Baseline](decisions/performance/baseline.md)
+- [What the cheaper frame gained at 800 receivers](decisions/performance/cost-of-a-frame.md)
 - [The fault suite on version 0.2.0](decisions/performance/fault-suite-0.2.0.md)
 - [The fault suite on versions 0.4.0 and 0.5.0](decisions/performance/fault-suite-0.4.0.md)
 - [800 receivers miss 200 ms](decisions/performance/latency-at-full-size.md)
 - [Performance of version 0.2.0 on one machine](decisions/performance/performance-0.2.0.md)
+- [Performance of versions 0.4.0 to 0.6.0 on one machine](decisions/performance/performance-0.6.0.md)
 - [Separate machines](decisions/performance/separate-machines.md)
 
 ## Receiver
 
+- [The answer kernels: explicit vectors, no allocation](decisions/receiver/answer-kernels.md)
 - [Compiled links, and who gets the cores](decisions/receiver/compiled-links.md)
+- [A measurement takes any free slot (format version 3)](decisions/receiver/free-slots.md)
 - [The measurement log](decisions/receiver/measurement-log.md)
+- [One answering path, and what a receiver's frame costs](decisions/receiver/one-answering-path.md)
 - [Faulty radios](decisions/receiver/radio-faults.md)
+- [`radio_silent` instead of withheld acknowledgements](decisions/receiver/radio-silent.md)
 - [Receiver step](decisions/receiver/receiver-step.md)
 - [The cost of a receiver's wake-up](decisions/receiver/receiver-wake-up.md)
+- [A time label is proven, early or unproven](decisions/receiver/time-labels.md)
 
 ## Scheduling
 
 - [Deadlines](decisions/scheduling/deadlines.md)
+- [A receiver's facts are kept per link](decisions/scheduling/facts-per-link.md)
 - [Faults at 800 receivers](decisions/scheduling/overload.md)
 - [Pacing, and the cost of a wake-up](decisions/scheduling/pacing.md)
+- [Only a discard closes frames](decisions/scheduling/roster-discard.md)
 - [Scheduling 800 receivers on 32 cores](decisions/scheduling/scheduling.md)
 - [Replacing a slow leader](decisions/scheduling/slow-leader.md)
+- [Tracing a frame, and what the traces show](decisions/scheduling/tracing.md)
 - [The aggregation tree](decisions/scheduling/tree.md)
 - [Remembering which frames await recovery](decisions/scheduling/unrecovered-frames.md)
 
 ## Testing
 
+- [A cheaper benchmark harness](decisions/testing/benchmark-harness.md)
 - [Are the changed checks as strict as the promises?](decisions/testing/changed-checks.md)
 - [How strict the fault checks are](decisions/testing/fault-checks.md)
 - [Emulating field links on one machine](decisions/testing/link-emulation.md)
@@ -75,6 +103,7 @@
 
 ## Transport
 
+- [An aggregator's cost per receiver and frame](decisions/transport/aggregator-cost.md)
 - [Links](decisions/transport/links.md)
 - [TCP options on lossy links](decisions/transport/tcp-options.md)
 - [Many TLS handshakes at once](decisions/transport/tls-reconnection.md)
