@@ -1,7 +1,7 @@
 """Tells a frequency hopper's hops from the transmissions that need an incident of their own.
 
 While alerts keep appearing on new channels, each new transmission is held for `MAX_HOP_S`. One that
-is over by then is a hop. See journal/hopping-incidents.md.
+is over by then is a hop. See journal/decisions/enforcement/hopping-incidents.md.
 """
 
 import sqlite3
