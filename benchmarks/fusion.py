@@ -46,12 +46,14 @@ RESULT_LAG = {False: 3, True: 12}
 """The age in frames of the newest solved frame, without and with costly round trips."""
 PREDICTION_LAG = {False: 2, True: 7}
 """The same for the newest frame whose second query has been planned."""
+EARLY_SHARE = 0.78
+"""The share of the answers from which `Schedule.EARLY` plans the next query."""
 RUN_LENGTH = 100
 RUN_STRIDE = 10007
 """Runs of consecutive frames start this far apart, so that long-lived emitters differ."""
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Mean iterations | Over 2 | p99 "
-    "| Max | Bytes | Receiver µs | Coordinator ms |\n" + "|---" * 10 + "|"
+    "| Scenario | Match | Saturated (reference) | Mean iterations | Over 2 | Over 3 | p99 "
+    "| Max | Bytes | Scans | Receiver µs | Solver ms |\n" + "|---" * 12 + "|"
 )
 
 
@@ -61,7 +63,7 @@ class Schedule(StrEnum):
     SHRINKING = "shrinking"
     """5% of the contributors leave before each iteration after the first, down to a quorum."""
     EARLY = "early"
-    """Until contributors are pinned, plans use 78% of the answers, and 1% miss the deadline."""
+    """Until contributors are pinned, plans use part of the answers, and 1% miss the deadline."""
 
 
 @dataclass
@@ -75,6 +77,8 @@ class Solution:
     """Verifying and planning, without decoding and merging sums."""
     excluded: list[int] = field(default_factory=list)
     prediction: Occupancy | None = None
+    scan_count: float = 0.0
+    """Per receiver."""
 
 
 class Fleet:
@@ -86,12 +90,15 @@ class Fleet:
         step_count: int = LOCAL_STEP_COUNT,
         schedule: Schedule = Schedule.COMPLETE,
         is_round_trip_costly: bool = False,
+        first_share: float = EARLY_SHARE,
     ) -> None:
+        """`first_share` replaces EARLY_SHARE for the answers to the first query."""
         self.pursuits = [LocalPursuit(matrix, step_count) for matrix in matrices]
         self.shape = self.pursuits[0].shape
         self.schedule = schedule
         self.is_round_trip_costly = is_round_trip_costly
-        self._byte_count = self._receiver_s = self._coordinator_s = 0.0
+        self.first_share = first_share
+        self._byte_count = self._scan_count = self._receiver_s = self._coordinator_s = 0.0
 
     def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
         """Return the total of the given receivers' answers."""
@@ -102,6 +109,7 @@ class Fleet:
         }
         self._receiver_s += time.thread_time() - started_at
         self._byte_count += sum(map(len, answers.values()))
+        self._scan_count += query.layout.scan_count * len(answers)
         total, malformed = sum_payloads(self.shape, encoded, answers)
         assert total and not malformed
         return total
@@ -111,7 +119,7 @@ class Fleet:
         measurements = encode_measurements(frame)
         receivers = list(measurements)
         generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
-        self._byte_count = self._receiver_s = self._coordinator_s = 0.0
+        self._byte_count = self._scan_count = self._receiver_s = self._coordinator_s = 0.0
         iterations: list[Iteration] = []
         policy = Policy(len(receivers), self.is_round_trip_costly)
         outcome: Query | Occupancy = self._time_call(plan_first_query, self.shape, recent, policy)
@@ -132,6 +140,7 @@ class Fleet:
             self._coordinator_s,
             [receiver for receiver in measurements if not contributors >> receiver & 1],
             get_prediction(iterations[1].query) if len(iterations) > 1 else None,
+            self._scan_count / len(measurements),
         )
 
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
@@ -168,7 +177,8 @@ class Fleet:
         shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
         is_pinned = len(iterations) >= MAX_UNPINNED_ITERATION_COUNT
         is_early = self.schedule is Schedule.EARLY and not is_pinned
-        early_count = round(0.78 * len(arrivals)) if is_early else len(arrivals)
+        share = EARLY_SHARE if iterations else self.first_share
+        early_count = round(share * len(arrivals)) if is_early else len(arrivals)
         timely_count = round(0.99 * len(arrivals)) if is_early else len(arrivals)
 
         def merge_answers(part: list[tuple[int, bytes]]) -> None:
@@ -253,8 +263,10 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
         f"| {name} | {match_rate:.2%} | {np.mean([s.occupancy.saturated for s in solutions]):.1%} "
         f"({np.mean([e.saturated for e in expected]):.1%}) | "
         f"{np.mean(iteration_counts):.3f} | {np.mean(np.greater(iteration_counts, 2)):.1%} | "
+        f"{np.mean(np.greater(iteration_counts, 3)):.1%} | "
         f"{np.percentile(iteration_counts, 99, method='higher')} | {max(iteration_counts)} | "
         f"{np.mean([s.byte_count for s in solutions]):,.0f} | "
+        f"{np.mean([s.scan_count for s in solutions]):.1f} | "
         f"{1e6 * np.mean([s.receiver_s for s in solutions]):.0f} | "
         f"{1e3 * np.mean([s.coordinator_s for s in solutions]):.1f} |"
     )
@@ -273,6 +285,7 @@ def run_benchmark(
     parser.add_argument("--matrix-kind", type=MatrixKind, default=MatrixKind.GAUSSIAN)
     parser.add_argument("--schedule", type=Schedule, choices=Schedule, default=Schedule.COMPLETE)
     parser.add_argument("--costly-round-trips", action="store_true")
+    parser.add_argument("--first-share", type=float, default=EARLY_SHARE)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     options = parser.parse_args()
     threadpool_limits(1)
@@ -288,7 +301,10 @@ def run_benchmark(
 
 
 def create_fleet(matrices: NDArray[np.float32], options: argparse.Namespace) -> Fleet:
-    return Fleet(matrices, LOCAL_STEP_COUNT, options.schedule, options.costly_round_trips)
+    return Fleet(
+        matrices, LOCAL_STEP_COUNT, options.schedule, options.costly_round_trips,
+        options.first_share,
+    )  # fmt: skip
 
 
 if __name__ == "__main__":

@@ -70,6 +70,16 @@ SCENARIOS = {
         "20 hopping channels, and 45 for one second in two",
         (EmitterGroup(20, (10, 22)), EmitterGroup(25, (10, 22), period_frames=200)),
     ),
+    "mast-surge": Conditions(
+        "20 channels, and 45 to 60 from regional masts for one second in two",
+        (
+            EmitterGroup(15, (-12, 6), (20, 200), mast_spread=0.9),
+            _WIDE_AREA,
+            EmitterGroup(25, (-12, 6), (200, 200), mast_spread=0.9, period_frames=200),
+            EmitterGroup(3, (-12, 6), (200, 200), 0.4, width=5, mast_spread=0.9, period_frames=200),
+        ),
+        3.5,
+    ),
     "crowded": Conditions("150 hopping channels of equal power", (EmitterGroup(150, (15, 15)),)),
     "jammed": Conditions(
         "Mixed, under a 400-channel jammer",
