@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, Literal, NamedTuple, Self
+from typing import Annotated, Literal, NamedTuple, Self, TypeVar
 
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -17,15 +17,19 @@ from spectrum_watch.tokens import read_token_file
 
 MAX_RECEIVER_COUNT = 16_384
 MAX_FRAMES_PER_TICK = 32
+LARGE_FLEET_RECEIVER_COUNT = 256
+"""From this many receivers, each coordinator has two solvers by default instead of one."""
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
+_Entry = TypeVar("_Entry")
 
 
 class Role(StrEnum):
     RADIO = "radio"
     RECEIVER = "receiver"
     AGGREGATOR = "aggregator"
+    SOLVER = "solver"
     COORDINATOR = "coordinator"
     HOLDER = "holder"
     GATEWAY = "gateway"
@@ -108,13 +112,8 @@ class Timing(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
-class Endpoint(Struct, frozen=True, forbid_unknown_fields=True):
+class Machine(Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, Meta(min_length=1)]
-    port: Annotated[int, Meta(ge=1, le=65_535)]
-
-    @property
-    def url_authority(self) -> str:
-        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
     @property
     def is_loopback(self) -> bool:
@@ -122,6 +121,14 @@ class Endpoint(Struct, frozen=True, forbid_unknown_fields=True):
             return ipaddress.ip_address(self.host).is_loopback
         except ValueError:
             return self.host == "localhost"
+
+
+class Endpoint(Machine, frozen=True):
+    port: Annotated[int, Meta(ge=1, le=65_535)]
+
+    @property
+    def url_authority(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
 class ReceiverSite(Endpoint, frozen=True):
@@ -135,19 +142,24 @@ class ReceiverSite(Endpoint, frozen=True):
 
 
 class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """A node's id is its index in the list for its role."""
+    """A node's id is its index in the list for its role.
+
+    The coordinators' own solvers take the first solver ids, and `solvers` lists any others.
+    """
 
     format_version: Literal[1] = 1
     cluster_id: Annotated[str, Meta(min_length=1, max_length=64)]
     first_frame: Annotated[int, Meta(ge=0, lt=2**48)]
     tls: bool = False
     measurement_log_frames: Annotated[int, Meta(ge=1)] = 400_000
+    solvers_per_coordinator: Annotated[int, Meta(ge=0, le=64)] | UnsetType = UNSET
     band: Band = Band()
     timing: Timing = Timing()
     coordinators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
     holders: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
     gateways: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=64)]
     aggregators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=1024)]
+    solvers: Annotated[tuple[Machine, ...], Meta(max_length=1024)] | UnsetType = UNSET
     receivers: Annotated[
         tuple[ReceiverSite, ...], Meta(min_length=1, max_length=MAX_RECEIVER_COUNT)
     ]
@@ -158,35 +170,58 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
                 f"tick_period_ms is {self.timing.tick_period_ms:g}, but must be at most "
                 f"{MAX_FRAMES_PER_TICK} times frame_period_ms: maps could not keep pace"
             )
+        if not self.list_nodes(Role.SOLVER):
+            raise InputError("solvers_per_coordinator is 0, so solvers must list at least one host")
         owners: dict[tuple[str, int], NodeId] = {}
         for node in self.list_nodes():
-            endpoint = self.get_endpoint(node)
-            if not self.tls and not endpoint.is_loopback:
-                raise InputError(f"{node} has non-loopback host {endpoint.host!r} but tls = false")
-            owner = owners.setdefault((endpoint.host, endpoint.port), node)
-            if owner != node:
-                raise InputError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
+            machine = self.get_machine(node)
+            if not self.tls and not machine.is_loopback:
+                raise InputError(f"{node} has non-loopback host {machine.host!r} but tls = false")
+            if node.role is not Role.SOLVER:
+                endpoint = self.get_endpoint(node)
+                if (owner := owners.setdefault((endpoint.host, endpoint.port), node)) != node:
+                    raise InputError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
 
     def get_fixed_keys(self) -> dict[str, int | float]:
         """Return the settings besides `cluster_id` on which all nodes must agree."""
         return {"first_frame": self.first_frame} | msgspec.structs.asdict(self.band)
 
     def get_endpoints(self, role: Role) -> tuple[Endpoint, ...]:
-        endpoints: tuple[Endpoint, ...] = () if role is Role.RADIO else getattr(self, f"{role}s")
-        return endpoints
+        """Return where the nodes of `role` listen. Radios and solvers do not listen."""
+        return () if role in (Role.RADIO, Role.SOLVER) else getattr(self, f"{role}s")
 
     def get_endpoint(self, node: NodeId) -> Endpoint:
-        endpoints = self.get_endpoints(node.role)
-        if not 0 <= node.number < len(endpoints):
-            raise InputError(f"no {node}: the configuration has {len(endpoints)} of that role")
-        return endpoints[node.number]
+        return _get_entry(self.get_endpoints(node.role), node)
+
+    def get_machine(self, node: NodeId) -> Machine:
+        return _get_entry(self._list_machines(node.role), node)
+
+    def _list_machines(self, role: Role) -> tuple[Machine, ...]:
+        if role is not Role.SOLVER:
+            return self.get_endpoints(role)
+        return self.coordinators * self.count_solvers_per_coordinator() + (self.solvers or ())
+
+    def count_solvers_per_coordinator(self) -> int:
+        if self.solvers_per_coordinator is not UNSET:
+            return self.solvers_per_coordinator
+        return 0 if self.solvers else 1 if len(self.receivers) < LARGE_FLEET_RECEIVER_COUNT else 2
+
+    def get_owner(self, node: NodeId) -> NodeId:
+        """Return the node whose certificate and service `node` uses.
+
+        That is `node` itself, except for a coordinator's own solver.
+        """
+        rank, number = divmod(node.number, len(self.coordinators))
+        if node.role is Role.SOLVER and rank < self.count_solvers_per_coordinator():
+            return NodeId(Role.COORDINATOR, number)
+        return node
 
     def list_nodes(self, *roles: Role) -> list[NodeId]:
         """Return the nodes of `roles`, or of every role."""
         return [
             NodeId(role, number)
             for role in roles or list(Role)[::-1]
-            for number in range(len(self.get_endpoints(role)))
+            for number in range(len(self._list_machines(role)))
         ]
 
     def get_aggregators(self, receiver_id: int) -> list[NodeId]:
@@ -202,6 +237,12 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         backups = [number for number in others if self.aggregators[number].host != host] or others
         numbers = [primary, backups[rank % len(backups)]] if backups else [primary]
         return [NodeId(Role.AGGREGATOR, number) for number in numbers]
+
+
+def _get_entry(entries: tuple[_Entry, ...], node: NodeId) -> _Entry:
+    if not 0 <= node.number < len(entries):
+        raise InputError(f"no {node}: the configuration has {len(entries)} of that role")
+    return entries[node.number]
 
 
 def _migrate_timing(timing: dict[str, object]) -> None:
@@ -243,7 +284,7 @@ class Cluster:
 
     def get_certificate_path(self, node: NodeId) -> Path:
         """Return the PEM file with the node's private key and certificate."""
-        return self.directory / "tls" / f"{node}.pem"
+        return self.directory / "tls" / f"{self.configuration.get_owner(node)}.pem"
 
     @property
     def authority_path(self) -> Path:

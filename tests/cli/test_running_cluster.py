@@ -83,7 +83,7 @@ def test_bad_arguments_give_one_line_with_the_cause(live_cluster, arguments, cau
 def test_garbage_stops_no_node(live_cluster):
     cluster, random = live_cluster.cluster, Random(0)
     pids = read_pids(cluster)
-    for node in cluster.configuration.list_nodes():
+    for node in cluster.configuration.list_nodes(*set(Role) - {Role.SOLVER}):  # It has no port.
         with socket.create_connection(get_address(cluster, node)) as connection:
             connection.sendall(random.randbytes(500))
     for role, sender in itertools.product((Role.AGGREGATOR, Role.HOLDER, Role.COORDINATOR), Role):

@@ -21,6 +21,7 @@ RECEIVER_COUNT, FRAME_COUNT = 32, 30
 ROLE_COUNTS = {
     "receiver": RECEIVER_COUNT,
     "aggregator": 2,
+    "solver": 3,
     "coordinator": 3,
     "holder": 5,
     "gateway": 2,

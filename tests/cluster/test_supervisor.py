@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from spectrum_watch.cluster.supervisor import Supervisor
+from spectrum_watch.configuration import Role
 from tests.live_cluster import run_command, start_command, stop_command, wait_until
 from tests.peers import RECEIVER, create_tiny_cluster, get_address, is_listening
 
@@ -44,7 +45,8 @@ def run_supervisor(cluster):
         "up", cluster.directory, start_new_session=True, preexec_fn=restore_signals
     )
     try:
-        addresses = [get_address(cluster, node) for node in cluster.configuration.list_nodes()]
+        nodes = cluster.configuration.list_nodes(*set(Role) - {Role.SOLVER})
+        addresses = [get_address(cluster, node) for node in nodes]
         wait_until(lambda: all(map(is_listening, addresses)))
         yield process
     finally:

@@ -210,6 +210,7 @@ class MockPeer(StateMachine):
                     problems,
                     counters,
                     slow_aggregators=[0],
+                    solvers=[0, 1, 2],
                     round_trips_ms={5: 20, 6: 140, 7: 30},
                     late_shares={6: 0.25, 7: 0.05},
                     fleet_counters={"receiver-3": ProcessCounters(1, {"refusals": 2})},

@@ -113,7 +113,8 @@ class Aggregator(StateMachine):
             if peer == self._coordinator:  # Holders restored from a backup may issue lower epochs.
                 self._coordinator, self._epoch, self._open_frames = None, NO_EPOCH, None
                 self._table.close_all_tasks()
-        elif self._healths.pop(peer.number, None):
+        elif peer.role is Role.RECEIVER and peer.number in self._healths:
+            del self._healths[peer.number]
             self._linked &= ~(1 << peer.number)
             self._assigned &= self._linked
             self._table.remove_receiver(peer.number)

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from spectrum_watch.api.maps import ExclusionReason, MapStatus
 from spectrum_watch.api.selection import Interval
@@ -52,7 +52,8 @@ class ClusterStatus(Struct, kw_only=True):
     far it exceeds `quorum`. History queries cover the frames up to `last_indexed_frame`.
     `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
     `often_late_receivers` missed at least a tenth of the recent maps, and `slow_aggregators` have
-    lost their receivers to their backups.
+    lost their receivers to their backups. The active coordinator assigns frames to
+    `usable_solvers`, and avoids `slow_solvers`.
     `detection_limit_db` is the latest map's. `quiet_level_db` is the active coordinator's, or null
     until it is learned; `is_quiet_level_fixed` if an operator has set it.
     `versions` has the ids of the connected nodes, by package version and role.
@@ -76,6 +77,8 @@ class ClusterStatus(Struct, kw_only=True):
     active_coordinator: int | None
     connected_aggregator_count: int
     slow_aggregators: list[int]
+    usable_solvers: list[int] = field(default_factory=list)
+    slow_solvers: list[int] = field(default_factory=list)
     connected_receiver_count: int
     often_late_receivers: Ranges
     roster_size: int

@@ -18,8 +18,9 @@ from spectrum_watch.cli.options import (
     error_console,
 )
 from spectrum_watch.cli.tables import format_ids
-from spectrum_watch.cluster.nodes import parse_node, run_named_node
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Endpoint, NodeId, Role
+from spectrum_watch.cluster.nodes import parse_node
+from spectrum_watch.cluster.supervisor import Supervisor, run_named_node
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Machine, NodeId, Role
 from spectrum_watch.errors import InputError
 
 _HOST_NAME = re.compile(r"(?![\d.]+$)([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
@@ -55,6 +56,10 @@ def init_cluster(
     aggregators: Annotated[
         int | None, typer.Option(min=1, help="Default: 8 for 800 receivers, 20 for 4,000.")
     ] = None,
+    solvers: Annotated[
+        int | None,
+        typer.Option(min=1, help="Default: one with each coordinator, two from 256 receivers."),
+    ] = None,
     coordinators: Annotated[int, typer.Option(min=1, max=9, help="One is active at a time.")] = 3,
     holders: Annotated[
         int, typer.Option(min=1, max=9, help="Copies of the map log. Cannot change later.")
@@ -66,6 +71,7 @@ def init_cluster(
     aggregator_host: Annotated[
         Hosts, typer.Option(help="Overrides --host for aggregators.")
     ] = None,
+    solver_host: Annotated[Hosts, typer.Option(help="Overrides --host for solvers.")] = None,
     receiver_host: Annotated[Hosts, typer.Option(help="Overrides --host for receivers.")] = None,
     base_port: Annotated[int | None, typer.Option(min=1, help="Default: a free range.")] = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use mutual TLS even on loopback.")] = False,
@@ -74,7 +80,8 @@ def init_cluster(
     from spectrum_watch.cluster.locations import read_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Layout, create_cluster
 
-    check_hosts([*(host or ()), *(aggregator_host or ()), *(receiver_host or ())])
+    hosts = [*(host or ()), *(aggregator_host or ()), *(solver_host or ()), *(receiver_host or ())]
+    check_hosts(hosts)
     if locations_path is None:
         from spectrum_watch.simulation.geography import create_locations
 
@@ -89,11 +96,13 @@ def init_cluster(
         locations,
         Band(band_start_hz, band_width_hz, channel_count, projection_count, frame_period_ms),
         aggregator_count=aggregators,
+        solver_count=solvers,
         coordinator_count=coordinators,
         holder_count=holders,
         gateway_count=gateways,
         hosts=host or LOOPBACK,
         aggregator_hosts=aggregator_host or (),
+        solver_hosts=solver_host or (),
         receiver_hosts=receiver_host or (),
         base_port=base_port,
         tls=tls,
@@ -102,7 +111,7 @@ def init_cluster(
         cluster = create_cluster(directory, layout)
     node_count = len(cluster.configuration.list_nodes())
     console.print(f"Wrote {directory / 'cluster.toml'} with {node_count} nodes.", soft_wrap=True)
-    if host or aggregator_host or receiver_host:
+    if hosts:
         console.print("`spectrum-watch package` collects each machine's files.")
     else:
         console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
@@ -152,9 +161,9 @@ def package_machine(
     nodes = [parse_node(cluster, name) for name in names or ()]
     if host is not None:
         configuration = cluster.configuration
-        endpoints = map(configuration.get_endpoint, configuration.list_nodes())
+        machines = map(configuration.get_machine, configuration.list_nodes())
         # With only loopback hosts there is one machine, as in a rehearsal on 127.0.0.x.
-        if Endpoint(host, 1).is_loopback and not all(item.is_loopback for item in endpoints):
+        if Machine(host).is_loopback and not all(item.is_loopback for item in machines):
             raise InputError(f"--host {host} does not identify one machine; name its nodes instead")
         nodes += _select_nodes(cluster, host)
     if not nodes:
@@ -168,8 +177,6 @@ def start_cluster(
     host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
 ) -> None:
     """Start every node, and restart any that dies or cannot start, until interrupted."""
-    from spectrum_watch.cluster.supervisor import Supervisor
-
     cluster = Cluster.load(directory)
     nodes = _select_nodes(cluster, host)
     console.print(f"Starting {len(nodes)} nodes. The first run also compiles their kernels.")
@@ -185,7 +192,10 @@ def start_node(
     directory: ClusterArgument,
     name: Annotated[str, typer.Argument(help="ROLE-ID, such as holder-0.", show_default=False)],
 ) -> None:
-    """Run one node in the foreground, as a service manager would."""
+    """Run one node in the foreground, as a service manager would.
+
+    A coordinator also runs its own solvers.
+    """
     run_named_node(directory, name)
 
 
@@ -211,7 +221,7 @@ def _list_names(nodes: Sequence[NodeId]) -> str:
 def _select_nodes(cluster: Cluster, host: str | None) -> list[NodeId]:
     configuration = cluster.configuration
     nodes = [
-        n for n in configuration.list_nodes() if host in (None, configuration.get_endpoint(n).host)
+        n for n in configuration.list_nodes() if host in (None, configuration.get_machine(n).host)
     ]
     if not nodes:
         raise InputError(f"no node of {cluster.directory} has host {host!r}")

@@ -58,7 +58,7 @@ def _run_command(arguments: list[str]) -> None:
         # A receiver must contribute within 1 s of its start.
         # See journal/decisions/operations/node-start.md.
         case ["node", directory, name] if not any(item.startswith("-") for item in arguments):
-            from spectrum_watch.cluster.nodes import run_named_node
+            from spectrum_watch.cluster.supervisor import run_named_node
 
             run_named_node(Path(directory), name)
         case _:

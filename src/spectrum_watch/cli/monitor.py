@@ -74,6 +74,9 @@ def _describe_status(report: ClusterStatus) -> dict[str, str]:
     rows["Aggregators"] = f"{report.connected_aggregator_count} connected"
     if report.slow_aggregators:
         rows["Aggregators"] += f"; slow, so bypassed: {format_ids(report.slow_aggregators)}"
+    rows["Solvers"] = f"{len(report.usable_solvers)} usable"
+    if report.slow_solvers:
+        rows["Solvers"] += f"; slow, so bypassed: {format_ids(report.slow_solvers)}"
     rows |= {f"Coordinator {item.id}": item.state for item in report.coordinators}
     if latency := report.latency:
         rows["Latency at gateway"] = f"p50 {latency.p50_ms:.1f} ms, p99 {latency.p99_ms:.1f} ms"

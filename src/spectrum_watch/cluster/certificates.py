@@ -39,6 +39,9 @@ def issue_certificates(
     gets certificates.
     """
     check_holder_count(cluster)
+    for node in replaced:
+        if (owner := cluster.configuration.get_owner(node)) != node:
+            raise InputError(f"{node} has no certificate of its own; it uses that of {owner}")
     if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
         _create_authority(cluster)
     authority, authority_key = _load_authority(cluster)
@@ -47,7 +50,8 @@ def issue_certificates(
     radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
     issued = []
     signers = configuration.list_nodes(Role.HOLDER, Role.GATEWAY)
-    for node in configuration.list_nodes() + radios if configuration.tls else signers:
+    owners = [node for node in configuration.list_nodes() if configuration.get_owner(node) == node]
+    for node in owners + radios if configuration.tls else signers:
         names: list[x509.GeneralName] = [x509.DNSName(str(node))]
         extensions: list[x509.ExtensionType] = [key_id]
         validity = VALIDITY

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from importlib import import_module
-from pathlib import Path
 
 from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -16,7 +15,10 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.logs import configure_logging
 from spectrum_watch.transport.stop_signals import exit_on_stop_signal
 
-NICENESS = {Role.COORDINATOR: -15, Role.AGGREGATOR: -8, Role.HOLDER: -8, Role.GATEWAY: -8}
+NICENESS = {
+    Role.COORDINATOR: -15,
+    **dict.fromkeys((Role.AGGREGATOR, Role.SOLVER, Role.HOLDER, Role.GATEWAY), -8),
+}
 """Every frame waits for each of these several times, so they precede a machine's other work."""
 SIMULATED_RADIO_NICENESS = -15
 """One process replaces many front ends, which keep real time however busy their receivers are."""
@@ -33,7 +35,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
     if role is Role.AGGREGATOR:
         import_module("spectrum_watch.aggregator.server").compile_aggregator_kernels()
-    if role is Role.COORDINATOR:
+    if role in (Role.SOLVER, Role.COORDINATOR):
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:
         import_module(RECEIVER_MIGRATION_MODULE)
@@ -52,8 +54,9 @@ def run_node(
 ) -> None:
     """Serve until SIGTERM. `run` is the result of an earlier `load_role`."""
     configure_logging(str(node), logging.getLogger().level)
-    cluster.configuration.get_endpoint(node)
-    lock_directory(cluster.get_data_directory(node))
+    cluster.configuration.get_machine(node)
+    if node.role is not Role.SOLVER:  # A solver must also start where it cannot create a directory.
+        lock_directory(cluster.get_data_directory(node))
     raise_descriptor_limit()
     if run is None:
         gc.disable()  # Loading creates almost no garbage, and collections would slow it by 10%.
@@ -73,21 +76,12 @@ def run_node(
     run(cluster, node)
 
 
-def run_named_node(directory: Path, name: str) -> None:
-    """Serve the node that `name`, such as "holder-0", identifies in a cluster directory."""
-    cluster = Cluster.load(directory)
-    node_id = parse_node(cluster, name)
-    if node_id.role is Role.RADIO:
-        raise InputError(f"{name!r} is not ROLE-ID of a node; `simulate` runs radios")
-    run_node(cluster, node_id)
-
-
 def parse_node(cluster: Cluster, name: str) -> NodeId:
     role, _, number = name.partition("-")
     if role not in set(Role) or not number.isdecimal():
         raise InputError(f"{name!r} is not ROLE-ID with role {', '.join(Role)}")
     listed_role = Role.RECEIVER if role == Role.RADIO else Role(role)
-    cluster.configuration.get_endpoint(NodeId(listed_role, int(number)))  # Refuses an unknown id.
+    cluster.configuration.get_machine(NodeId(listed_role, int(number)))  # Refuses an unknown id.
     return NodeId(Role(role), int(number))
 
 

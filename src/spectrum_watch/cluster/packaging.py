@@ -31,7 +31,7 @@ def _list_paths(cluster: Cluster, nodes: Sequence[NodeId]) -> list[Path]:
     paths = [cluster.directory / "cluster.toml"]
     radios = [NodeId(Role.RADIO, node.number) for node in nodes if node.role is Role.RECEIVER]
     tls_paths = [cluster.authority_path.parent, cluster.authority_path]
-    tls_paths += map(cluster.get_certificate_path, (*nodes, *radios))
+    tls_paths += dict.fromkeys(map(cluster.get_certificate_path, (*nodes, *radios)))
     # Without TLS, only holders and gateways have keys, with which they sign evidence.
     paths += [path for path in tls_paths if cluster.configuration.tls or path.exists()]
     if any(node.role is Role.GATEWAY for node in nodes):

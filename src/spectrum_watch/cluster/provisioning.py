@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 import tomlkit
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from spectrum_watch.api import SiteEntry
@@ -24,6 +25,7 @@ from spectrum_watch.configuration import (
     Cluster,
     Configuration,
     Endpoint,
+    Machine,
     NodeId,
     ReceiverSite,
     Role,
@@ -55,11 +57,14 @@ class Layout:
     band: Band = field(default_factory=Band)
     timing: Timing = field(default_factory=Timing)
     aggregator_count: int | None = None
+    solver_count: int | None = None
+    """Without this and `solver_hosts`, each coordinator runs its own solvers."""
     coordinator_count: int = 3
     holder_count: int = 5
     gateway_count: int = 2
     hosts: Sequence[str] = LOOPBACK
     aggregator_hosts: Sequence[str] = ()
+    solver_hosts: Sequence[str] = ()
     receiver_hosts: Sequence[str] = ()
     base_port: int | None = None
     tls: bool = False
@@ -88,7 +93,7 @@ def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
 
 def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
     configuration = cluster.configuration
-    endpoints = [configuration.get_endpoint(node) for node in configuration.list_nodes()]
+    endpoints = [item for role in Role for item in configuration.get_endpoints(role)]
     site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
     regions = {item.region for item in configuration.receivers}
     check_new_regions(regions | {site.region}, regions)
@@ -156,7 +161,9 @@ def _create_configuration(layout: Layout) -> Configuration:
     gateways, coordinators, holders, aggregators, receivers = (
         tuple(Endpoint(host, next(ports)) for host in hosts) for hosts in hosts_by_role
     )
-    everything = gateways + coordinators + holders + aggregators + receivers
+    solver_count = layout.solver_count or len(layout.solver_hosts)
+    solvers = tuple(map(Machine, _spread_hosts(layout.solver_hosts or layout.hosts, solver_count)))
+    everything = gateways + coordinators + holders + aggregators + solvers + receivers
     configuration = Configuration(
         cluster_id=secrets.token_hex(8),
         first_frame=band.get_frame(time.time()),
@@ -167,6 +174,7 @@ def _create_configuration(layout: Layout) -> Configuration:
         holders=holders,
         gateways=gateways,
         aggregators=aggregators,
+        solvers=solvers or UNSET,
         receivers=tuple(
             ReceiverSite(endpoint.host, endpoint.port, *location)
             for endpoint, location in zip(receivers, layout.locations, strict=True)

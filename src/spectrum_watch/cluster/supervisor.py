@@ -19,7 +19,7 @@ from typing import Self
 
 from spectrum_watch.cluster.capacity import require_memory
 from spectrum_watch.cluster.files import lock_directory, write_file
-from spectrum_watch.cluster.nodes import load_role, run_node
+from spectrum_watch.cluster.nodes import load_role, parse_node, run_node
 from spectrum_watch.cluster.processes import (
     INPUT_ERROR_STATUS,
     fork_child,
@@ -59,12 +59,14 @@ class Supervisor:
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
         self._lock: int | None = None
+        self._writes_pid_files = False
         self._monitors: dict[int, Sequence[NodeId]] = {}
         self._next_restart_time = 0.0
         self._loaded_data: bytes | None = None
         self._url_path = cluster.directory / "run" / "api_url"
 
     def __enter__(self) -> Self:
+        self._writes_pid_files = True
         band = self._cluster.configuration.band
         receiver_bytes = MIN_PROCESS_BYTES + 4 * band.projection_count * band.channel_count
         receiver_count = sum(node.role is Role.RECEIVER for node in self._nodes)
@@ -77,12 +79,12 @@ class Supervisor:
             self._remove_run_files()  # After a SIGKILL, their pids may name other processes.
             for role in list(Role)[::-1]:
                 nodes = [node for node in self._nodes if node.role is role]
-                if nodes and role in (Role.COORDINATOR, Role.AGGREGATOR, Role.RECEIVER):
+                if nodes and role not in (Role.HOLDER, Role.GATEWAY):
                     load_role(role)  # Once, here, so that the monitors do not each compile.
                 monitor_count = math.ceil(len(nodes) / NODES_PER_MONITOR)
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
-                    self._start_monitor(share)
+                    self.start_monitor(share)
             _write_run_file(self._url_path, self._cluster.get_api_urls()[0])
         except BaseException:
             self.__exit__()
@@ -111,7 +113,7 @@ class Supervisor:
             nodes = self._monitors[pid]
             logger.warning("a monitor of %ss exited; restarting its nodes", nodes[0].role)
             try:
-                self._start_monitor(nodes)
+                self.start_monitor(nodes)
             except OSError as error:  # The machine is out of memory or processes.
                 logger.error("cannot start a monitor: %s", error)
             else:
@@ -122,8 +124,11 @@ class Supervisor:
         if self._lock is not None:
             os.close(self._lock)
 
-    def _start_monitor(self, nodes: Sequence[NodeId]) -> None:
-        self._monitors[fork_child(partial(self._monitor, nodes))] = nodes
+    def start_monitor(self, nodes: Sequence[NodeId]) -> int:
+        """Fork the process that starts and restarts `nodes`, of one role. Return its pid."""
+        pid = fork_child(partial(self._monitor, nodes))
+        self._monitors[pid] = nodes
+        return pid
 
     def _remove_run_files(self) -> None:
         temporary_paths = self._url_path.parent.glob(".*.pid.*")  # A signal can end `write_file`.
@@ -184,13 +189,39 @@ class Supervisor:
         except OSError as error:  # The machine is out of memory or processes.
             logger.error("cannot start %s: %s", node, error)
             return None
-        _write_run_file(self._cluster.get_pid_path(node), pid)
+        if self._writes_pid_files:
+            _write_run_file(self._cluster.get_pid_path(node), pid)
         return pid
 
     def _run_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> None:
         if self._prepare_node:
             self._prepare_node(node)
         run_node(self._cluster, node, run)
+
+
+def run_named_node(directory: Path, name: str) -> None:
+    """Serve the node that `name`, such as "holder-0", identifies in a cluster directory.
+
+    A coordinator also runs its own solvers, and stops if their monitor is killed, so that the
+    service manager restarts both.
+    """
+    cluster = Cluster.load(directory)
+    configuration, node = cluster.configuration, parse_node(cluster, name)
+    if node.role is Role.RADIO:
+        raise InputError(f"{name!r} is not ROLE-ID of a node; `simulate` runs radios")
+    if (owner := configuration.get_owner(node)) != node:
+        raise InputError(f"{node} has no service of its own; it runs with {owner}")
+    solvers = configuration.list_nodes(Role.SOLVER) if node.role is Role.COORDINATOR else []
+    if solvers := [solver for solver in solvers if configuration.get_owner(solver) == node]:
+        pid = Supervisor(cluster, requires_all_nodes=False).start_monitor(solvers)
+        signal.signal(signal.SIGCHLD, lambda *_: _stop_without_monitor(pid))
+    run_node(cluster, node)
+
+
+def _stop_without_monitor(pid: int) -> None:
+    if has_exited(pid):
+        logger.error("stopping, because the solvers' monitor process has exited")
+        signal.raise_signal(signal.SIGTERM)
 
 
 def _write_run_file(path: Path, value: object) -> None:

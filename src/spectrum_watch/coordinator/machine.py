@@ -86,7 +86,7 @@ class Coordinator(StateMachine):
             self._proposer.handle_connect(peer, now)
         elif peer.role is Role.AGGREGATOR:
             self._routing.add_aggregator(peer)
-        else:
+        elif peer.role is Role.GATEWAY:
             self._gateways.append(peer)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
@@ -98,7 +98,7 @@ class Coordinator(StateMachine):
             self._health.remove_aggregator(peer)
             self._clocks.remove_peer(peer)
             self._proposer.round_trips.remove_peer(peer)
-        else:
+        elif peer.role is Role.GATEWAY:
             self._gateways.remove(peer)
             self._tracer.remove_gateway(peer)
 
@@ -286,6 +286,7 @@ class Coordinator(StateMachine):
             quiet_level_db=quiet_levels.level_db if quiet_levels else None,
             is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
             has_traces=self._tracer.has_traces,
+            solvers=sorted(peer.number for peer in self.peer_instances if peer.role is Role.SOLVER),
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
                 *self.node_list_problems,

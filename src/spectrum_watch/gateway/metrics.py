@@ -21,6 +21,7 @@ from spectrum_watch.api import (
     ReceiverReport,
     RegionCoverage,
 )
+from spectrum_watch.configuration import Configuration, Role
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_status
@@ -53,6 +54,7 @@ class ClusterCollector(Collector):
         aggregators = range(len(self._gateway.log.configuration.aggregators))
         slow = {number: number in status.slow_aggregators for number in aggregators}
         yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
+        yield from _collect_solvers(self._gateway.log.configuration, status)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
@@ -79,6 +81,17 @@ class ClusterCollector(Collector):
             for event, count in follower.fleet_counters.add_zeros(node, events).items():
                 family.add_metric([node, event], count)
         return family
+
+
+def _collect_solvers(configuration: Configuration, status: ClusterStatus) -> Iterator[Metric]:
+    numbers = {node.number for node in configuration.list_nodes(Role.SOLVER)}
+    numbers.update(status.usable_solvers, status.slow_solvers)
+    for name, description, members in (
+        ("solver_usable", "1 if the active coordinator assigns it frames.", status.usable_solvers),
+        ("solver_slow", "1 if it is connected, but avoided.", status.slow_solvers),
+    ):
+        values = {number: number in members for number in sorted(numbers)}
+        yield _create_gauge(name, description, "solver", values)
 
 
 def _collect_radios(receivers: list[ReceiverReport]) -> Iterator[Metric]:
@@ -113,6 +126,7 @@ def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
         ("index_lag_frames", "Saved frames not yet indexed.", saved and saved - indexed),
         ("roster_size", "Receivers on the roster.", status.roster_size),
         ("connected_receivers", "Receivers that are connected.", status.connected_receiver_count),
+        ("usable_solvers", "Solvers that can take frames.", len(status.usable_solvers)),
         ("connected_aggregators", "Aggregators that answer.", status.connected_aggregator_count),
         ("contributors", "Contributors to the latest map.", status.contributor_count),
         ("quorum_margin", "Contributors above 60% of the roster.", status.quorum_margin),

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from spectrum_watch import api
-from spectrum_watch.configuration import Configuration
+from spectrum_watch.configuration import Configuration, Role
 from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.log_problems import list_holder_lags, list_log_problems
@@ -115,8 +115,21 @@ def _list_node_problems(
     problems = []
     if status.active_coordinator is None:
         problems.append("no active coordinator is reachable")
-    elif missing := sorted(set(range(len(configuration.aggregators))) - set(active.aggregators)):
-        problems += [f"aggregator-{number} is unreachable" for number in missing]
+    else:
+        if not active.solvers:
+            problems.append(
+                f"coordinator-{status.active_coordinator} has no usable solver; start one, or "
+                "check the solvers' links to the coordinators and aggregators"
+            )
+        linked = {
+            Role.AGGREGATOR: active.aggregators,
+            Role.SOLVER: active.solvers + active.slow_solvers,
+        }
+        problems += [
+            f"{node} is unreachable"
+            for node in configuration.list_nodes(*linked)
+            if node.number not in linked[node.role]
+        ]
     if record is not None and record.status is Status.INSUFFICIENT:
         problems.append(f"{status.contributor_count} receivers contribute, {status.quorum} needed")
     else:

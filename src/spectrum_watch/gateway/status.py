@@ -53,6 +53,8 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
         slow_aggregators=sorted(active.slow_aggregators),
+        usable_solvers=sorted(active.solvers),
+        slow_solvers=sorted(active.slow_solvers),
         connected_receiver_count=(convert_to_bitmap(active.connected) & roster).bit_count(),
         often_late_receivers=convert_to_ranges(
             sum(1 << key for key, share in active.late_shares.items() if share >= OFTEN_LATE_SHARE)

@@ -110,6 +110,10 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     quiet_level_db: float | None = None
     is_quiet_level_fixed: bool = False
     has_traces: bool = False
+    solvers: list[int] = field(default_factory=list)
+    """The solvers to which this coordinator can assign frames."""
+    slow_solvers: list[int] = field(default_factory=list)
+    """The connected solvers that it avoids."""
 
 
 GatewayToCoordinator = Change | TraceQuery

@@ -18,7 +18,7 @@ MAX_NAMED_COUNT = 8
 _SERVER_ROLES = Role.COORDINATOR, Role.HOLDER, Role.GATEWAY, Role.AGGREGATOR
 _COMPARED_PEERS = {
     Role.GATEWAY: (Role.HOLDER, Role.COORDINATOR),
-    Role.COORDINATOR: (Role.AGGREGATOR, Role.GATEWAY),
+    Role.COORDINATOR: (Role.AGGREGATOR, Role.SOLVER, Role.GATEWAY),
     Role.AGGREGATOR: (Role.RECEIVER,),
 }
 """These links connect every node to each gateway, which reports the differences."""

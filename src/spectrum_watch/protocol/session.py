@@ -28,6 +28,10 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.AGGREGATOR, Role.RECEIVER): (fusion.AggregatorToReceiver, 256 * KIB),
     (Role.AGGREGATOR, Role.COORDINATOR): (fusion.AggregatorToCoordinator, 16 * MIB),
     (Role.COORDINATOR, Role.AGGREGATOR): (fusion.CoordinatorToAggregator, 256 * KIB),
+    (Role.SOLVER, Role.COORDINATOR): (MissingLinks, 16 * MIB),
+    (Role.COORDINATOR, Role.SOLVER): (MissingLinks, 16 * MIB),
+    (Role.SOLVER, Role.AGGREGATOR): (MissingLinks, 16 * MIB),
+    (Role.AGGREGATOR, Role.SOLVER): (MissingLinks, 16 * MIB),
     (Role.COORDINATOR, Role.HOLDER): (replication.CoordinatorToHolder, 32 * MIB),
     (Role.HOLDER, Role.COORDINATOR): (replication.HolderToCoordinator, 32 * MIB),
     (Role.HOLDER, Role.HOLDER): (replication.HolderToHolder, 32 * MIB),
@@ -116,7 +120,8 @@ def accept_hello(
 ) -> NodeId:
     """Check a peer's `hello`, open `reader` to that peer's messages, and return its id.
 
-    `required_name` is the node that was dialed, or the name in the peer's certificate.
+    `required_name` is the node that was dialed, or the name in the peer's certificate. A
+    coordinator's certificate also authenticates solvers.
     """
     peer = NodeId(hello.role, hello.number)
     if hello.version != own.version:
@@ -130,7 +135,8 @@ def accept_hello(
         raise ProtocolError(reason)
     if hello.cluster_id != own.cluster_id:
         raise ProtocolError(f"{peer} belongs to another cluster, {hello.cluster_id[:64]!r}")
-    if required_name not in (None, str(peer)):
+    is_owner = peer.role is Role.SOLVER and str(required_name).startswith(f"{Role.COORDINATOR}-")
+    if required_name not in (None, str(peer)) and not is_owner:
         raise ProtocolError(f"{required_name} claims to be {peer}")
     channel = _CHANNELS.get((peer.role, own.role))
     if channel is None or (Role.RADIO in (peer.role, own.role) and peer.number != own.number):

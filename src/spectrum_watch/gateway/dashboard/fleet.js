@@ -96,6 +96,11 @@ function renderFleet(fleet, live) {
       status.connected_aggregator_count,
       status.slow_aggregators.length ? `slow, so bypassed: ${status.slow_aggregators}` : "",
     ),
+    createMetric(
+      "Solvers",
+      status.usable_solvers.length,
+      status.slow_solvers.length ? `slow, so bypassed: ${status.slow_solvers}` : "",
+    ),
     createMetric("Active coordinator", status.active_coordinator ?? "none"),
   );
   return [

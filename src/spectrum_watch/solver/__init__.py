@@ -1,0 +1,1 @@
+"""The solver role: stateless processes that fuse whole frames."""
