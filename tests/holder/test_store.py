@@ -80,8 +80,8 @@ def test_database_of_another_cluster_is_refused(tmp_path, change):
 def test_newer_format_is_refused(tmp_path):
     create_history(tmp_path, 3)
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 7")
-    with open_store(tmp_path) as store, pytest.raises(InputError, match="format version 7"):
+        connection.execute("PRAGMA user_version = 9")
+    with open_store(tmp_path) as store, pytest.raises(InputError, match="format version 9"):
         store.load()
 
 

@@ -173,7 +173,7 @@ def _run_copy(
         set_completed(100)
     frame, chain_hash = log_end.saved
     console.print(
-        f"{target} holds {frame - configuration.first_frame:,} saved frames, up to "
+        f"{target} holds {frame - log_end.first_frame:,} saved frames, up to "
         f"{configuration.band.format_time(frame)}; chain hash {chain_hash.hex()}",
         soft_wrap=True,
     )

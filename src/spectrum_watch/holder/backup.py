@@ -20,6 +20,7 @@ from spectrum_watch.holder.store import (
     SqliteStore,
     StoreError,
 )
+from spectrum_watch.protocol.cuts import NO_CUT, find_cut
 from spectrum_watch.protocol.records import MapRecord, decode_record
 from spectrum_watch.protocol.replication import Position
 
@@ -36,6 +37,8 @@ class DamagedSourceError(InputError):
 class LogEnd(NamedTuple):
     saved: Position
     last_saved_record: MapRecord | None
+    first_frame: int
+    """Later than the genesis if the log is truncated."""
 
 
 def create_backup(
@@ -104,17 +107,21 @@ def _create_verified_copy(
 def _verify_database(genesis: Position, path: Path, report_progress: ReportProgress) -> LogEnd:
     with closing(SqliteStore(path, genesis)) as store:
         state, window = store.load()
-        position, unverified_count = genesis, store.count_blocks()
+        first = position = state.first or genesis
+        unverified_count, cut = store.count_blocks(), NO_CUT
         while position.frame < state.start.frame:
             block = store.read_block(position.frame)
             if block.start != position:
                 break
-            decode_block(block)
+            cut = max(cut, find_cut(decode_block(block)))
             position, unverified_count = block.end, unverified_count - 1
-            report_progress(position.frame - genesis.frame, state.start.frame - genesis.frame)
+            report_progress(position.frame - first.frame, state.start.frame - first.frame)
     if position != state.start:
         raise CorruptStoreError(f"the hash chain breaks at frame {position.frame}")
+    records = window.records[: window.saved_count]
+    cut = max(cut, find_cut(records))
+    if cut != state.cut or (first != genesis and first.frame > cut.start_frame):
+        raise CorruptStoreError(f"its records start at frame {first.frame}, without that cut")
     if unverified_count:
         raise CorruptStoreError(f"the hash chain omits {unverified_count} of its blocks")
-    records = window.records[: window.saved_count]
-    return LogEnd(state.saved, decode_record(records[-1]) if records else None)
+    return LogEnd(state.saved, decode_record(records[-1]) if records else None, first.frame)

@@ -26,6 +26,10 @@ class BlockDigests:
         self._group_frame_count = 1
         """It doubles whenever the log outgrows the groups."""
 
+    @property
+    def end_frame(self) -> int:
+        return self.end.frame if self.end else self._first_frame
+
     def add_block(self, start: Position, end: Position) -> None:
         """Add a verified block, unless it does not continue the chain."""
         if not (start == self.end if self.end else start.frame == self._first_frame):

@@ -28,12 +28,28 @@ class CheckedReader:
     ) -> None:
         self._log = log
         self._fetcher = fetcher
-        self._first_frame = first_frame
+        self._genesis_frame = first_frame
         self._counters = counters
         self._read_error: str | None = None
         self._scrub_error: str | None = None
         """The latest read error of the current or last pass."""
         self._restart_verification()
+
+    @property
+    def _first_frame(self) -> int:
+        return max(self._genesis_frame, self._log.first_frame)
+
+    def apply_cut(self) -> None:
+        if self._log.is_cut_pending(self._genesis_frame):
+            with self._handle_errors():
+                self._log.apply_cut()
+            self.follow_log_start()
+
+    def follow_log_start(self) -> None:
+        """The scrub continues if it can: a pass can take longer than the time between cuts."""
+        if self._digests.end_frame < self._first_frame:
+            self._restart_verification()
+        self._scrub_frame = max(self._scrub_frame, self._first_frame)
 
     def _restart_verification(self) -> None:
         self._digests = BlockDigests(self._first_frame)
@@ -86,8 +102,11 @@ class CheckedReader:
         """
         if self._digests.end != self._log.window.start:
             return False
+        frames = self._digests.get_group_frames(start.frame)
+        if frames.start < self._first_frame:
+            return False  # The group's digest includes deleted blocks.
         try:
-            ends = self._log.get_block_ends(self._digests.get_group_frames(start.frame))
+            ends = self._log.get_block_ends(frames)
         except (StoreError, CorruptStoreError):
             return False  # The next read or scrub of that header reports the fault.
         if end in ends and self._digests.match_group(start.frame, ends):

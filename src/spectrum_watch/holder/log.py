@@ -10,6 +10,7 @@ from spectrum_watch.holder.blocks import (
     encode_block,
 )
 from spectrum_watch.holder.store import Store, StoredState
+from spectrum_watch.protocol.cuts import find_cut
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.replication import Epoch, Position
 
@@ -25,7 +26,12 @@ class HolderLog:
         state, self.window = store.load()
         self.promise, self.log_epoch = state.promise, state.log_epoch
         self.holder_count, self.loaded_seal = state.holder_count, state.seal
+        self.first, self.cut = state.first, state.cut
         self.is_dirty = False
+        self._scanned_frame = state.saved.frame
+        """`cut` includes the records before this frame."""
+        self._applied_frame = 0
+        """`first` is the start of the block with this frame."""
         self._store = store
         self._block_record_count = block_record_count
         self._stored_start_frame = state.start.frame
@@ -35,6 +41,44 @@ class HolderLog:
     @property
     def has_unwritten_block(self) -> bool:
         return bool(self._unwritten_blocks)
+
+    @property
+    def first_frame(self) -> int:
+        """Zero if the log starts at its genesis."""
+        return self.first.frame if self.first else 0
+
+    @property
+    def has_unconfirmed_start(self) -> bool:
+        """Whether it has skipped records, and has yet to save the cut that removed them."""
+        return self.first_frame > self.cut.start_frame
+
+    def restart_at(self, source: LogWindow) -> None:
+        """Skip to the saved records of `source`, which start after the commit index."""
+        if self.window.commit(source.start):
+            self.add_saved(source)
+            return
+        self._scan_cuts()
+        source.commit(source.end)
+        self.window, self.first, self._unwritten_frame = source, source.start, source.start.frame
+        self._unwritten_blocks, self.is_dirty = [], True
+
+    def is_cut_pending(self, genesis_frame: int) -> bool:
+        return self._get_kept_frame() > max(self._applied_frame, self.first_frame, genesis_frame)
+
+    def apply_cut(self) -> None:
+        """Give up the stored blocks that end before the cut."""
+        frame = self._get_kept_frame()
+        self.first = self._store.read_block(frame).start
+        self._applied_frame, self.is_dirty = frame, True
+
+    def _get_kept_frame(self) -> int:
+        return min(self.cut.start_frame, self._stored_start_frame - 1)
+
+    def _scan_cuts(self) -> None:
+        window = self.window
+        first = max(window.find_record(self._scanned_frame), 0)
+        self.cut = max(self.cut, find_cut(window.records[first : window.saved_count]))
+        self._scanned_frame = window.saved.frame
 
     def raise_promise(self, epoch: Epoch) -> None:
         if epoch > self.promise:
@@ -68,6 +112,7 @@ class HolderLog:
         window = self.window
         if window.saved_count < self._block_record_count + retained_count:
             return False
+        self._scan_cuts()
         count = count_block_records(window.records[: self._block_record_count])
         self.add_block(encode_block(window.start, window.positions[count], window.records[:count]))
         window.drop_saved(count)
@@ -78,6 +123,7 @@ class HolderLog:
         self.is_dirty = True
 
     def flush(self, seal: bytes = b"") -> None:
+        self._scan_cuts()
         window = self.window
         first = max(window.find_record(self._unwritten_frame), 0)
         records = [
@@ -87,7 +133,8 @@ class HolderLog:
             )
         ]
         positions = window.start, window.saved, window.end
-        state = StoredState(self.promise, self.log_epoch, *positions, self.holder_count, seal)
+        details = self.holder_count, self.first, self.cut, seal
+        state = StoredState(self.promise, self.log_epoch, *positions, *details)
         self._store.write(state, self._unwritten_blocks, records)
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False

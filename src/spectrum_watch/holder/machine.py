@@ -8,6 +8,7 @@ Invariants (docs/map-log.md gives the reasons):
 - Records before the commit index never change, and no others are served.
 - Until a leader has confirmed the chain that was on its disk, the holder serves no peer either.
 - That confirms only the records in memory. Clients get a block only through `BlockChecks`.
+- A holder that has skipped records accepts no `Synchronize` until it has saved their cut.
 """
 
 import logging
@@ -51,6 +52,7 @@ from spectrum_watch.protocol.replication import (
     Probe,
     Refused,
     Synchronize,
+    Truncated,
 )
 from spectrum_watch.replication.acceptor import Acceptor
 from spectrum_watch.replication.checkpoints import CheckpointSigner
@@ -198,6 +200,8 @@ class Holder(StateMachine):
             self._queue_read(peer, message, ChainReply(message.position, None))
         elif type(message) is ChainReply:
             self._checks.handle_reply(peer, message)
+        elif type(message) is Truncated:
+            self._fetcher.peer_first_frame = message.first_frame
         elif type(message) is Subscribe:
             self._handle_subscribe(peer)
         elif type(message) is EndQuery:
@@ -212,7 +216,7 @@ class Holder(StateMachine):
             self._handle_segment(peer, message, now)
 
     def _handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
-        source, end = None, self.log.window.end
+        source, end, first = None, self.log.window.end, self.log.first
         if segment.records:
             source = LogWindow.from_records(segment.previous_hash, segment.records)
             positions = [] if self._is_chain_confirmed else [self.log.window.saved]
@@ -223,6 +227,9 @@ class Holder(StateMachine):
         self._fetcher.handle_reply(peer, source, now)
         if self.log.window.end != end:
             self.acceptor.computed_from_frame = None
+        if self.log.first != first:
+            self._is_chain_confirmed = False
+            self._reader.follow_log_start()
         self._publish()
         while self._compact_log():
             pass  # Before the write, so that fetched records are written only once.
@@ -293,6 +300,8 @@ class Holder(StateMachine):
         self._background_deadline = now + MAX_BACKGROUND_DELAY_S
         if self._write_error is None and self._compact_log():
             return
+        if not self.recovering:
+            self._reader.apply_cut()
         if self._reads:
             self._answer_read(*self._reads[0], now)
             self._reads.popleft()
@@ -359,6 +368,8 @@ class Holder(StateMachine):
         return self._reader.match_position(position) is False
 
     def _handle_synchronize(self, peer: NodeId, message: Synchronize) -> None:
+        if self.log.has_unconfirmed_start:
+            return
         was_recovering = self.recovering
         if accepted := self.acceptor.handle_synchronize(message):
             self._replies.append((peer, accepted))
@@ -396,6 +407,8 @@ class Holder(StateMachine):
             is_match = reader.match_position(request.position) if is_allowed else None
             self.send(peer, ChainReply(request.position, is_match))
             return
+        if is_holder and is_allowed and request.frame < self.log.first_frame:
+            self.send(peer, Truncated(self.log.first_frame))
         previous_hash, records = reader.read_saved(request.frame) if is_allowed else (b"", [])
         segment = Segment(request.request_id, previous_hash, records)
         # A holder uses only records that continue its chain, whose end a leader must confirm.
@@ -461,6 +474,8 @@ class Holder(StateMachine):
             problem = f"cannot read: {read_error}"
         elif self._has_lost_log:
             problem = "its database was corrupt, and no other holder has supplied the whole log yet"
+        elif self.log.has_unconfirmed_start:
+            problem = f"it is copying the log from frame {self.log.first_frame}, after a truncation"
         elif self._conflicts:
             names = ", ".join(f"holder-{number}" for number in self._conflicts)
             problem = (
@@ -483,6 +498,7 @@ class Holder(StateMachine):
             len(self._holders),
             self._read_wall_clock(),
             self._signer is not None,
+            self.log.cut,
         )
         for gateway in gateways:
             self.send(gateway, status)

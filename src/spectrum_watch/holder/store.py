@@ -1,4 +1,4 @@
-"""A holder's durable state, and its SQLite storage format (version 5).
+"""A holder's durable state, and its SQLite storage format (version 8).
 
 Opening reads the state row and the records after the last block, so its cost does not depend on
 the history's size. Blocks are checked when they are read.
@@ -25,13 +25,14 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.holder.blocks import Block
+from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import compute_genesis_hash, decode_record
 from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
 
 DATABASE_NAME = "maps.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
-FORMAT_VERSION = 6
+FORMAT_VERSION = 8
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB NOT NULL);
@@ -48,6 +49,8 @@ _WRITE_VERSION_OFFSET, _MAX_WRITE_VERSION = 18, 2
 """SQLite treats a file with a higher value in this header byte as read-only."""
 _SCAN_CHUNK_BYTES = 1 << 20
 _COPY_BATCH_ROW_COUNT = 16
+_DELETED_BLOCKS_PER_WRITE = 2
+"""Bounds the delay that a cut adds to a commit. New blocks reuse the freed pages."""
 _LOG_LIMIT_BYTES = 16 << 20
 """SQLite truncates a longer write-ahead log to this size when it reuses the file."""
 _CHECKPOINT_RESERVE_FRACTION = 1 / 8
@@ -81,8 +84,17 @@ class StoredState(NamedTuple):
     end: Position
     holder_count: int | None = None
     """None in a new database and in version 1."""
+    first: Position | None = None
+    """Where the blocks start, unless that is the genesis. Earlier rows await their deletion."""
+    cut: SavedCut = NO_CUT
+    """The greatest cut among the records that this holder has saved."""
     seal: bytes = b""
-    """See `CheckpointSigner`. It is stored outside the state row, whose layout is unchanged."""
+    """See `CheckpointSigner`. It is stored outside the state row."""
+
+    @property
+    def deletion_end_frame(self) -> int:
+        """Only a cut in this holder's own log lets it delete blocks, never a peer's message."""
+        return self.first.frame if self.first and self.first.frame <= self.cut.start_frame else 0
 
 
 class Store(Protocol):
@@ -97,7 +109,8 @@ class Store(Protocol):
         """Atomically and durably store `state`, `blocks` and `records` (frame, record).
 
         `records` run to `state.end` and replace all from their first frame. Records outside
-        `state.start` to `state.end` are deleted.
+        `state.start` to `state.end` are deleted. So are, over several writes, the blocks before
+        `state.deletion_end_frame`.
         """
 
     def read_block(self, frame: int) -> Block:
@@ -110,7 +123,7 @@ class Store(Protocol):
         """Move the database out of use, so that `load` starts an empty one."""
 
     def get_usage(self) -> tuple[int, int]:
-        """Return the bytes used and free."""
+        """Return the bytes used and free. Pages that the database can reuse count as free."""
 
 
 def get_genesis(configuration: Configuration) -> Position:
@@ -197,9 +210,10 @@ class SqliteStore:
                 (last_key,) = read("SELECT max(frame) FROM blocks").fetchone()
                 read("COMMIT")
                 blocks = source_store._iterate_block_rows(last_key)
+            deletion_end_frame = _read_state(connection)[1].deletion_end_frame
             for header, data in blocks:
-                row = _decode_block_header(header)[0].frame, header, data
-                execute("INSERT INTO blocks VALUES (?, ?, ?)", row)
+                if (frame := _decode_block_header(header)[0].frame) >= deletion_end_frame:
+                    execute("INSERT INTO blocks VALUES (?, ?, ?)", (frame, header, data))
             for (record,) in records:
                 try:
                     frame = decode_record(record).frame
@@ -359,8 +373,14 @@ class SqliteStore:
             for start, end, data in blocks:
                 row = start.frame, _encode_with_checksum((start, end)), data
                 connection.execute("REPLACE INTO blocks VALUES (?, ?, ?)", row)
-            if blocks:
+            if blocks or state.first:
                 connection.execute("DELETE FROM records WHERE frame < ?", (state.start.frame,))
+            if end_frame := state.deletion_end_frame:
+                connection.execute(
+                    "DELETE FROM blocks WHERE frame IN "
+                    "(SELECT frame FROM blocks WHERE frame < ? ORDER BY frame LIMIT ?)",
+                    (end_frame, _DELETED_BLOCKS_PER_WRITE),
+                )
             first_frame = records[0][0] if records else state.end.frame
             connection.execute("DELETE FROM records WHERE frame >= ?", (first_frame,))
             connection.executemany("INSERT INTO records VALUES (?, ?)", records)
@@ -371,7 +391,7 @@ class SqliteStore:
     def _reserve_checkpoint_space(self, connection: sqlite3.Connection) -> None:
         """A stalled reader makes the write-ahead log grow, and shrinking it needs free space."""
         size = self._log_path.stat().st_size if self._log_path.exists() else 0
-        if size > _LOG_LIMIT_BYTES and self.get_usage()[1] < _CHECKPOINT_RESERVE_FRACTION * size:
+        if size > _LOG_LIMIT_BYTES and self._get_free_bytes() < _CHECKPOINT_RESERVE_FRACTION * size:
             _, page_count, copied_count = connection.execute("PRAGMA wal_checkpoint").fetchone()
             if copied_count < page_count:
                 raise StoreError(
@@ -416,7 +436,21 @@ class SqliteStore:
     def get_usage(self) -> tuple[int, int]:
         with self._translate_errors():
             used_bytes = sum(path.stat().st_size for path in self._list_files())
-            return used_bytes, shutil.disk_usage(self._path.parent).free
+            reusable_bytes = self._count_reusable_bytes()
+            free_bytes = shutil.disk_usage(self._path.parent).free
+            return used_bytes - reusable_bytes, free_bytes + reusable_bytes
+
+    def _get_free_bytes(self) -> int:
+        """The write-ahead log cannot use the database's free pages."""
+        return self.get_usage()[1] - self._count_reusable_bytes()
+
+    def _count_reusable_bytes(self) -> int:
+        """A failure is left for the next read or write to report."""
+        query = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+        with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+            if self._connection is not None:
+                return int(self._connection.execute(query).fetchone()[0])
+        return 0
 
     def _create_database(self) -> None:
         """Create the file atomically, so that one without tables is always a damaged one."""

@@ -3,6 +3,7 @@
 A holder serves only records below its commit index, and none while it is recovering.
 """
 
+from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.records import Frame
 
@@ -42,6 +43,7 @@ class HolderStatus(Message, frozen=True, tag=43):
     holder_count: int | None = None
     unix_time: float | None = None
     signs_checkpoints: bool = True
+    cut: SavedCut = NO_CUT
 
 
 class EndQuery(Message, frozen=True, tag=44):

@@ -174,6 +174,13 @@ class ChainReply(Message, frozen=True, tag=47):
     """None if the holder cannot tell."""
 
 
+class Truncated(Message, frozen=True, tag=48):
+    """Precedes the empty `Segment` for a peer that has read a frame which a cut has removed."""
+
+    first_frame: Frame
+    """Where the sender's records start."""
+
+
 CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit | Read
 HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition | Segment
-HolderToHolder = Read | Segment | ChainQuery | ChainReply
+HolderToHolder = Read | Segment | ChainQuery | ChainReply | Truncated
