@@ -95,6 +95,7 @@ class _Load(StateMachine):
         self._pending: list[list[fusion.Task]] = [[] for _ in range(period)]
         self._send_times: dict[int, float] = {}
         self._tick = 0
+        self._level_request: levels.LevelRequest | None = None
         self.server = BatchServer(
             cluster, node, self, Role.RECEIVER, fusion.Answer, self._handle_answers
         )
@@ -143,7 +144,11 @@ class _Load(StateMachine):
         if probed := sum(1 << number for number in self._others if number % 100 == tick % 100):
             self.server.multicast(probed, fusion.Request(tick, progress, []))
         if tick % 100 == 0 and saved_end_frame - 100 in self.frames:
-            self.server.multicast(sum(self._groups), self._create_level_request(saved_end_frame))
+            self._level_request = self._create_level_request(saved_end_frame)
+        if self._level_request:  # An aggregator spreads these too.
+            numbers = list(self._phases)
+            due = [x for i, x in enumerate(numbers) if 80 * i // len(numbers) == tick % 100]
+            self.server.multicast(sum(1 << number for number in due), self._level_request)
 
     def _create_level_request(self, end_frame: int) -> levels.LevelRequest:
         offsets = list(range(0, 100, 2))
@@ -195,7 +200,9 @@ def main() -> None:
     recording, count = pickle.loads(options.recording.read_bytes()), options.receiver_count
     compile_batch_kernels()
     network = Network(assign_links("field", count, 1))
-    layout = Layout([(0, 0, "all")] * count, aggregator_count=2, base_port=options.base_port, tls=True)
+    layout = Layout(
+        [(0, 0, "all")] * count, aggregator_count=2, base_port=options.base_port, tls=True
+    )
     with tempfile.TemporaryDirectory(dir=options.recording.parent) as directory:
         cluster = create_cluster(Path(directory), network.assign_hosts(layout))
         receivers = cluster.configuration.list_nodes(Role.RECEIVER)

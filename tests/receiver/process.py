@@ -23,6 +23,23 @@ class _Aggregator(Peer):
 
 
 @contextmanager
+def accept_link(cluster, node):
+    """Yield the link that the receiver opens to the aggregator `node`."""
+    with socket.create_server(get_address(cluster, node)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        connection, _ = listener.accept()
+        if cluster.configuration.tls:
+            paths = cluster.authority_path, cluster.get_certificate_path(node)
+            context = tls.create_context(*paths, server=True)
+            connection = context.wrap_socket(connection, server_side=True)
+        with _Aggregator(cluster, connection) as aggregator:
+            aggregator.receive(Hello)
+            aggregator.send_hello(node)
+            aggregator.health = aggregator.receive(Health)
+            yield aggregator
+
+
+@contextmanager
 def connect_receiver(cluster, matrix, clock_frame):
     """Yield the radio, the aggregator and the receiver's process, which is killed afterwards.
 
@@ -32,21 +49,11 @@ def connect_receiver(cluster, matrix, clock_frame):
     with (
         run_node(cluster, RECEIVER) as process,
         Peer.connect(cluster, RECEIVER, has_tls and cluster.get_certificate_path(RADIO)) as radio,
-        socket.create_server(get_address(cluster, AGGREGATOR)) as listener,
     ):
         radio.open_session(RADIO).receive(Setup)
         radio.send(Matrix(matrix.tobytes()))
         radio.receive(Setup)
-        listener.settimeout(TIMEOUT_S)
-        connection, _ = listener.accept()
-        if has_tls:
-            paths = cluster.authority_path, cluster.get_certificate_path(AGGREGATOR)
-            context = tls.create_context(*paths, server=True)
-            connection = context.wrap_socket(connection, server_side=True)
-        with _Aggregator(cluster, connection) as aggregator:
-            aggregator.receive(Hello)
-            aggregator.send_hello(AGGREGATOR)
-            aggregator.health = aggregator.receive(Health)
+        with accept_link(cluster, AGGREGATOR) as aggregator:
             aggregator.send(create_request([], clock_frame=clock_frame))
             aggregator.receive(Answer, Health)
             yield radio, aggregator, process

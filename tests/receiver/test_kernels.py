@@ -1,5 +1,7 @@
 """The kernels admit what `Ingest` would, and answer as the stored measurements require."""
 
+import math
+import select
 import socket
 
 import msgspec
@@ -28,13 +30,12 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import kernels
-from spectrum_watch.receiver.compiled_loop import INPUT_BYTES, follow_requests
+from spectrum_watch.receiver.compiled_loop import INPUT_BYTES, LINK_TYPE, follow_requests
 from spectrum_watch.receiver.kernels import IDLE, NEEDS_LOOKUP, OLD_FRAME_COUNT
 from spectrum_watch.receiver.measurement_ring import MeasurementRing
 from spectrum_watch.receiver.task_queue import MAX_QUEUED_COUNT, TaskQueue
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import REPORT_SCAN, Query, State
-from spectrum_watch.transport.compiled_link import Handle
 from tests.peers import AGGREGATOR, BAND, RADIO, generate_values
 from tests.receiver.driver import (
     CLOCK_FRAME,
@@ -84,8 +85,8 @@ class KernelDriver(Driver):
         if peer == AGGREGATOR:
             self.sequence += 1
             messages = [Request(self.sequence, item.progress, item.tasks) for item in messages]
-        if not machine.has_events and (busy := machine.get_busy_queue()):
-            queue, pursuit = busy[1], machine.ingest.pursuit
+        if machine.is_steady:
+            queue, pursuit = machine.queues[AGGREGATOR], machine.ingest.pursuit
             data = HEARTBEAT + b"".join(map(encode_message, messages))
             offset = accept_input(machine, queue, peer, data, self.now)
             size, status = kernels.answer_tasks(
@@ -245,24 +246,26 @@ def test_payload_beyond_the_two_byte_length_is_intact():
 @pytest.mark.parametrize("split_offset", [2, 30])
 def test_loop_continues_messages_that_arrive_in_parts(split_offset):
     machine, buffers = KernelDriver().machine, np.empty((2, INPUT_BYTES), np.uint8)
-    (_, queue), pursuit, sizes = machine.get_busy_queue(), machine.ingest.pursuit, (0, 0)
+    queues, pursuit = (machine.queues[AGGREGATOR].arrays,) * 2, machine.ingest.pursuit
     measurement = create_measurement(FIRST_FRAME)
     inputs = [
         HEARTBEAT + encode_message(item) for item in (create_request([FIRST_FRAME]), measurement)
     ]
     pairs = socket.socketpair(), socket.socketpair()
-    handles = tuple(Handle(near.fileno(), 0) for near, _ in pairs)
+    links, epoll = np.zeros(2, LINK_TYPE), select.epoll()
+    links["descriptor"] = [near.fileno() for near, _ in pairs]
+    epoll.register(pairs[0][0], select.EPOLLIN)
     for part in slice(4 + split_offset), slice(4 + split_offset, None):
         for (_, far), data in zip(pairs, inputs, strict=True):
             far.sendall(data[part])
-        arguments = machine.ring.arrays, queue.arrays, pursuit.kernel_arguments, pursuit.output
-        *_, links = follow_requests(*arguments, handles, buffers, sizes, -1, 0.0)
-        sizes = tuple(size for _, size in links)
+        arguments = machine.ring.arrays, queues, pursuit.kernel_arguments, pursuit.output
+        follow_requests(*arguments, links, buffers, epoll.fileno(), math.inf, 0.0)
+    epoll.close()
     (answer,) = decode_messages(pairs[0][1].recv(2**16), Answer)
     for near, far in pairs:
         near.close()
         far.close()
-    assert sizes == (0, 0)
+    assert not links["unread_size"].any()
     assert answer.payloads == {FIRST_FRAME: pursuit.answer_query(QUERY.encoded, measurement.values)}
 
 

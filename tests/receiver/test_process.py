@@ -4,6 +4,7 @@ Both get one seeded history: mostly regular ticks, with gaps, resends, conflicts
 heartbeats and messages split at any byte. Their answers and replies must be equal.
 """
 
+import select
 import time
 from random import Random
 
@@ -27,7 +28,7 @@ from tests.receiver.driver import (
     create_measurement,
     create_request,
 )
-from tests.receiver.process import connect_receiver
+from tests.receiver.process import accept_link, connect_receiver
 
 TICK_COUNT = 1500
 UNSAVED_COUNT = 40
@@ -119,6 +120,47 @@ def test_process_equals_the_state_machine(tmp_path, tls):
         radio.send(measurement)
         driver.deliver(RADIO, measurement)
         check_answers(aggregator, create_request(unsaved, clock_frame=clock_frame))
+
+
+def test_other_aggregator_is_answered_between_two_requests_of_a_busy_link(tmp_path):
+    cluster = create_tiny_cluster(tmp_path)
+    first_frame, backup = (
+        cluster.configuration.first_frame,
+        cluster.configuration.get_aggregators(0)[1],
+    )
+    with (
+        connect_receiver(cluster, generate_matrix(), first_frame + 1000) as (radio, busy, _),
+        accept_link(cluster, backup) as other,
+    ):
+        for frame in range(first_frame, first_frame + 200):
+            radio.send(create_measurement(frame))
+            request = create_request([frame], frame, clock_frame=first_frame + 1000)
+            other_request = replace(request, tasks=request.tasks[: frame % 2])
+            other.send(other_request)
+            for _ in range(3):
+                busy.send(request)
+                expected = collect_results(request, lambda: busy.receive(Answer, Health))
+            assert select.select([other.connection], [], [], 0)[0]
+            assert other.receive(Answer, Health).payloads == (expected if frame % 2 else {})
+
+
+def test_busy_receiver_sends_heartbeats_and_closes_a_silent_link(tmp_path):
+    cluster = create_tiny_cluster(tmp_path, link_timeout_ms=2000)
+    frame, backup = cluster.configuration.first_frame, cluster.configuration.get_aggregators(0)[1]
+    clock_frame, received = frame + 100_000, b""
+    with (
+        connect_receiver(cluster, generate_matrix(), clock_frame) as (radio, busy, _),
+        accept_link(cluster, backup) as silent,
+    ):
+        deadline, data = time.monotonic() + TIMEOUT_S, None
+        while data != b"":
+            assert time.monotonic() < deadline
+            radio.send(create_measurement(frame := frame + 1))
+            busy.send(request := create_request([frame], frame, clock_frame=clock_frame))
+            collect_results(request, lambda: busy.receive(Answer, Health))
+            if select.select([silent.connection], [], [], 0.01)[0]:
+                received += (data := silent.connection.recv(2**16))
+    assert received.endswith(HEARTBEAT)
 
 
 def test_sigterm_during_the_compiled_loop_is_a_clean_exit(tmp_path):

@@ -34,7 +34,8 @@ class Site:
             driver.now += PERIOD_S
             if self.is_cluster_up:
                 driver.observe_cluster(delay_s=0.002)
-                if driver.ingest.clock.start_probe(driver.now):
+                if driver.ingest.clock.is_probe_due(driver.now):
+                    driver.ingest.clock.record_probe(driver.now)
                     driver.complete_probe()
             if not is_radio_silent:
                 self._measure_frame(driver.get_time())

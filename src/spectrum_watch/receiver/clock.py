@@ -77,12 +77,11 @@ class ReceiverClock:
         """Make a probe due `MIN_PROBE_PERIOD_S` after the previous one."""
         self._probe_period_s = MIN_PROBE_PERIOD_S
 
-    def start_probe(self, now: float) -> bool:
-        """Return whether a probe is due. The caller then sends one."""
-        if now < self._probed_at + self._probe_period_s:
-            return False
-        self._probed_at = now
-        return True
+    def is_probe_due(self, now: float) -> bool:
+        return now >= self._probed_at + self._probe_period_s
+
+    def record_probe(self, sent_at: float) -> None:
+        self._probed_at = sent_at
 
     def observe_reply(self, unix_time: float, sent_at: float, now: float) -> None:
         self.observe_request(unix_time, now)

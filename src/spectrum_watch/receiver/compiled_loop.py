@@ -1,25 +1,30 @@
-"""Runs `kernels.py` on a receiver's two busy links, without returning to the interpreter.
+"""Runs `kernels.py` on a receiver's links, without returning to the interpreter.
 
 A receiver that shares a machine wakes with cold caches, where the interpreter costs more than the
 sockets and the arithmetic together.
 """
 
 from time import CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
-from typing import NamedTuple
 
-from spectrum_watch.protocol.compiled_framing import split_message
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.protocol.compiled_framing import split_message, write_big_endian
+from spectrum_watch.protocol.framing import HEADER_BYTES
 from spectrum_watch.receiver.kernels import (
     IDLE,
     NEEDS_LOOKUP,
     OUTPUT_FULL,
+    WAITING_FOR_RADIO,
     Queue,
+    Record,
     Ring,
     accept_measurements,
     accept_requests,
     answer_tasks,
 )
 from spectrum_watch.recovery.kernel_cache import compile_cached
-from spectrum_watch.recovery.kernels.algebra import compile_subroutine
+from spectrum_watch.recovery.kernels.algebra import compile_leaf
 from spectrum_watch.recovery.pursuit import KernelArguments
 from spectrum_watch.transport.compiled_link import (
     BUFFER_BYTES,
@@ -28,99 +33,120 @@ from spectrum_watch.transport.compiled_link import (
     poll_descriptors,
     read_link,
     read_monotonic_time,
+    wait_for_event,
     write_link,
 )
 
 REQUEST_TIMEOUT_S = 0.06
-"""After this much silence, which exceeds the longest request period, the other links are polled."""
+"""After this much silence, which exceeds the longest request period, the radio's link is read."""
 MAX_PARTIAL_BYTES = 32 << 10
 """The longest part of a message that the loop keeps between reads."""
 INPUT_BYTES = MAX_PARTIAL_BYTES + BUFFER_BYTES
+MAX_AGGREGATOR_COUNT = 2
+
+LINK_TYPE = np.dtype(
+    [
+        ("descriptor", np.int64),
+        ("connection", np.int64),
+        ("received_at", np.float64),
+        ("sent_at", np.float64),
+        ("unread_size", np.int64),  # At the start of the link's buffer. Negative after a failure.
+        ("unsent_start", np.int64),  # In the output buffer. Only one link can have such a range.
+        ("unsent_end", np.int64),
+        ("message_count", np.int64),
+        ("byte_count", np.int64),
+        ("status", np.int64),  # The last of `answer_tasks`.
+    ]
+)
 
 
-class LinkState(NamedTuple):
-    """What the loop leaves to the interpreter."""
-
-    received_at: float
-    """0 if nothing has arrived."""
-    unread_size: int
-    """At the start of the link's buffer. Negative if the link has failed."""
-
-
-class Output(NamedTuple):
-    sent_at: float
-    """0 if nothing was answered."""
-    message_count: int
-    byte_count: int
-    unsent: tuple[int, int]
-    """A range of the output buffer."""
-
-
-@compile_cached(nogil=True)
+@compile_cached(nogil=True, _nrt=False)
 def follow_requests(
     ring: Ring,
-    queue: Queue,
+    queues: tuple[Queue, Queue],
     pursuit: KernelArguments,
     output: Bytes,
-    handles: tuple[Handle, Handle],
+    links: NDArray[np.void],
     buffers: Bytes,
-    unread_sizes: tuple[int, int],
     epoll_descriptor: int,
+    heartbeat_period_s: float,
     deadline: float,
-) -> tuple[int, tuple[float, int, int, tuple[int, int]], tuple[tuple[float, int], ...]]:
-    """Block on the aggregator's link alone, until `deadline` or other work.
+) -> float:
+    """Serve `links` until the first wake-up after `deadline`, or until there is other work.
 
-    `handles`, the rows of `buffers` and `unread_sizes` are the aggregator's and the radio's.
-    Return the last status of `answer_tasks`, an `Output`, and each `LinkState`. These are plain
-    tuples: Numba boxes a named tuple by running Python code, and crashes if a pending signal's
-    handler raises there.
+    The last of `links` and of `buffers` is the radio's, and the others go with `queues`. Data from
+    the radio must not be an event of `epoll_descriptor`. Return when the last wait began.
     """
-    (aggregator, radio), (request_end, radio_end) = handles, unread_sizes
-    requests, measurements = buffers[0], buffers[1]
-    status, sent_at, request_time, radio_time, unsent = IDLE, 0.0, 0.0, 0.0, (0, 0)
-    message_count = byte_count = 0
+    radio: Record = links[-1]
+    status, now = IDLE, read_monotonic_time(CLOCK_MONOTONIC, output)
     while True:
-        request_size, was_idle = 0, status == IDLE
-        timeout_s = 0.0 if status == OUTPUT_FULL else REQUEST_TIMEOUT_S
-        if was_idle or poll_descriptors(aggregator.descriptor, radio.descriptor, timeout_s, output):
-            request_size = read_link(aggregator, requests[request_end:])
-        radio_size = read_link(radio, measurements[radio_end:])
+        waiting_since, timeout_s = now, REQUEST_TIMEOUT_S if status == IDLE else 0.0
+        if status == WAITING_FOR_RADIO:
+            poll_descriptors(epoll_descriptor, radio.descriptor, REQUEST_TIMEOUT_S, output)
+        descriptor = wait_for_event(epoll_descriptor, timeout_s, output)
+        requester = request_size = 0
+        for index in range(len(links) - 1):
+            if links[index].descriptor == descriptor:
+                requester, descriptor = index, -1
+                request_size = _read_input(links[index], buffers[index])
+        radio_size = _read_input(radio, buffers[len(links) - 1])
         now = read_monotonic_time(CLOCK_MONOTONIC, output)
         raw_time = read_monotonic_time(CLOCK_MONOTONIC_RAW, output)
-        request_time = now if request_size else request_time
-        radio_time = now if radio_size else radio_time
 
-        data = measurements[: radio_end + max(radio_size, 0)]
-        radio_end, is_radio_blocked = _keep_unread(data, accept_measurements(ring, data, raw_time))
-        data = requests[: request_end + max(request_size, 0)]
-        request_end, is_blocked = _keep_unread(data, accept_requests(ring, queue, data, raw_time))
-        size, status = answer_tasks(ring, queue, pursuit, output)
-        if size:
-            unsent, sent_at = write_link(aggregator, output, size), now
-            message_count, byte_count = message_count + 1, byte_count + size
-            if unsent[1] < 0:
-                unsent, request_size = (0, 0), unsent[1]
+        has_other_work = descriptor >= 0 or min(request_size, radio_size) < 0 or now >= deadline
+        if radio_size > 0:
+            data = buffers[len(links) - 1, : radio.unread_size]
+            size = accept_measurements(ring, data, raw_time)
+            has_other_work |= _keep_unread(radio, data, size, now)
+        if request_size > 0:
+            data = buffers[requester, : links[requester].unread_size]
+            size = accept_requests(ring, queues[requester], data, raw_time)
+            has_other_work |= _keep_unread(links[requester], data, size, now)
 
-        is_blocked |= is_radio_blocked or status == NEEDS_LOOKUP
-        is_link_ready = min(request_size, radio_size) >= 0 and unsent[0] == unsent[1]
-        is_silent = not request_size and (was_idle or not radio_size)
-        if (
-            is_blocked
-            or now >= deadline
-            or not is_link_ready
-            or (is_silent and poll_descriptors(epoll_descriptor, -1, 0.0, output))
-        ):
-            links = (
-                (request_time, request_size if request_size < 0 else request_end),
-                (radio_time, radio_size if radio_size < 0 else radio_end),
-            )
-            return status, (sent_at, message_count, byte_count, unsent), links
+        status = IDLE
+        for index in range(len(links)):
+            link: Record = links[index]
+            size = 0
+            if index < len(links) - 1 and link.unread_size >= 0:
+                state: Record = queues[index][0][0]
+                has_news = radio_size > 0 or link.status == OUTPUT_FULL
+                if state.is_answer_due or (state.task_count and has_news):
+                    size, link.status = answer_tasks(ring, queues[index], pursuit, output)
+                status = max(status, link.status)
+            if not size and link.unread_size >= 0 and now >= link.sent_at + heartbeat_period_s:
+                size = write_big_endian(output, 0, HEADER_BYTES, 0)
+            if size and not _write_output(link, output, size, now):
+                return waiting_since
+        if has_other_work or status == NEEDS_LOOKUP:
+            return waiting_since
 
 
-@compile_subroutine
-def _keep_unread(data: Bytes, start: int) -> tuple[int, bool]:
-    """Move the rest of `data` to its start. Return its size, and whether the decoder needs it."""
-    size = len(data) - start
-    for index in range(size if start else 0):
+@compile_leaf
+def _read_input(link: Record, buffer: Bytes) -> int:
+    size = read_link(Handle(link.descriptor, link.connection), buffer[link.unread_size :])
+    link.unread_size = size if size < 0 else link.unread_size + size
+    return int(size)
+
+
+@compile_leaf
+def _keep_unread(link: Record, data: Bytes, start: int, now: float) -> bool:
+    """Move the rest of `data` to its start. Return whether the decoder needs it."""
+    link.received_at, link.unread_size = now, len(data) - start
+    for index in range(link.unread_size if start else 0):
         data[index] = data[start + index]
-    return size, size > MAX_PARTIAL_BYTES or split_message(data[:size])[1] > 0
+    rest = data[: link.unread_size]
+    return len(rest) > MAX_PARTIAL_BYTES or split_message(rest)[1] > 0
+
+
+@compile_leaf
+def _write_output(link: Record, output: Bytes, size: int, now: float) -> bool:
+    """Return whether the socket has taken the whole message."""
+    start, end = write_link(Handle(link.descriptor, link.connection), output, size)
+    link.sent_at = now
+    link.message_count += 1
+    link.byte_count += size
+    if end < 0:
+        link.unread_size = end
+    elif start < end:
+        link.unsent_start, link.unsent_end = start, end
+    return bool(start == end)

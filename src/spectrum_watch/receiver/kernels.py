@@ -49,6 +49,7 @@ QUEUE_TYPE = np.dtype(
         ("sequence", np.int64),
         ("task_count", np.int64),
         ("malformed_count", np.int64),
+        ("asked_at", np.float64),  # When the last request with a task arrived.
         ("is_paced", np.bool_),  # Whether the link skips ticks.
         ("is_answer_due", np.bool_),  # Whether no `Answer` has returned `sequence`.
         ("is_overdue", np.bool_),  # Whether a task awaits the radio although its frame has ended.
@@ -190,6 +191,7 @@ def _accept_request(state: Record, queue: Queue, body: Bytes, now: float) -> boo
     if offset != len(body):
         return False
     link.task_count += task_count
+    link.asked_at = now if task_count else link.asked_at
     link.is_paced = 0 <= link.sequence < sequence - 1
     link.sequence, link.is_answer_due, state.clock_time_ms = sequence, True, clock_time_ms
     state.saved_end_frame = max(state.saved_end_frame, saved_end_frame)

@@ -66,8 +66,7 @@ class Receiver(StateMachine):
 
     `kernels.py` admits the usual measurements, queues every task and answers from `ring`. This
     class stores, loads the ring from disk, and classifies the tasks that have no measurement.
-    After `advance`, a driver may call the kernels itself for the link of `get_busy_queue`, until
-    `has_events` is set.
+    After `advance`, a driver may call the kernels itself on `queues`, while `is_steady`.
     """
 
     def __init__(
@@ -113,7 +112,7 @@ class Receiver(StateMachine):
         """When the next group commit is due."""
         self.is_committing = self._is_write_stalled = False
         self._maintained_at = 0.0
-        self._queues: dict[NodeId, TaskQueue] = {}
+        self.queues: dict[NodeId, TaskQueue] = {}
         self.has_events = True
         """Whether anything has been handled since `advance`."""
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
@@ -124,8 +123,6 @@ class Receiver(StateMachine):
         self._is_radio_connected = self._is_radio_sending = False
         self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
-        self._requester: NodeId | None = None
-        """The aggregator of the latest request."""
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         self.collect_input(now)
@@ -134,17 +131,15 @@ class Receiver(StateMachine):
             self._radio_active_at, self._setup_deadline = now, now + SETUP_DELAY_S
             self._is_radio_connected = True
         else:
-            self._aggregators[peer] = None
+            self._aggregators[peer], self.queues[peer] = None, TaskQueue(self.ring)
         self._report_health(now)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self.collect_input(now)
-        if peer == self._requester:
-            self._requester = None
-        elif peer == self.radio:
+        if peer == self.radio:
             self._is_radio_connected = False
         self._aggregators.pop(peer, None)
-        self._queues.pop(peer, None)  # Task ids do not carry over to another link.
+        self.queues.pop(peer, None)  # Task ids do not carry over to another link.
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Measurement and self.ring.admit_measurement(message, now - self.slew_s):
@@ -152,10 +147,7 @@ class Receiver(StateMachine):
             return
         self.collect_input(now)
         if type(message) is Request:
-            if peer not in self._queues:
-                self._queues[peer] = TaskQueue(self.ring)
-            self._queues[peer].add_request(message, now - self.slew_s)
-            self._requester = peer
+            self.queues[peer].add_request(message, now - self.slew_s)
             self.collect_input(now)
             return
         if type(message) is ClockReply:
@@ -191,13 +183,11 @@ class Receiver(StateMachine):
         if progress := self.ring.take_progress():
             self.ingest.observe_cluster(*progress)
 
-    def get_busy_queue(self) -> tuple[NodeId, TaskQueue] | None:
-        """Return the latest requester and its tasks, if the kernels can serve it on their own."""
-        requester = self._requester
-        if requester is None or not self.ring.is_window_open:
-            return None
-        is_alone = not any(queue for peer, queue in self._queues.items() if peer != requester)
-        return (requester, self._queues[requester]) if is_alone else None
+    @property
+    def is_steady(self) -> bool:
+        """Whether requests and measurements need only the kernels. Any event ends that."""
+        has_requester = any(queue.activity[1] for queue in self.queues.values())
+        return has_requester and self.ring.is_window_open and not self.has_events
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self.is_committing = self._is_write_stalled = False
@@ -218,21 +208,21 @@ class Receiver(StateMachine):
         was_silent = self._was_radio_silent
         if not self.ingest.has_leading_run:  # Otherwise no task could report the change.
             self._was_radio_silent = self._is_radio_silent(now)
-        for aggregator, queue in self._queues.items():
+        for aggregator, queue in self.queues.items():
             if not self.ingest.has_leading_run:
                 self._answer_tasks(queue, now, includes_held=self._was_radio_silent > was_silent)
             self.outbox += [(aggregator, answer) for answer in queue.take_answers()]
             if count := queue.take_malformed_count():
                 self.counters["malformed_requests"] += count
-        if self._requester and self.ingest.clock.start_probe(now - self.slew_s):
-            self.send(self._requester, ClockProbe(self.radio.number, now - self.slew_s))
+        if self.ingest.clock.is_probe_due(now - self.slew_s):
+            self._send_clock_probe(now - self.slew_s)
         if self._is_radio_sending != (now < self._sending_until):
             self._is_radio_sending = not self._is_radio_sending
             self._report_health(now)
         if self._setup_deadline is not None and self._is_setup_due(self._setup_deadline, now):
             self._send_setup(now)
         self.is_waiting_for_radio = (
-            any(queue.is_waiting_for_radio for queue in self._queues.values())
+            any(queue.is_waiting_for_radio for queue in self.queues.values())
             or self.ingest.pursuit is None
             or self._setup_deadline is not None
             or self.ingest.clock.get_request_age(now - self.slew_s) > MAX_REQUEST_AGE_S
@@ -255,6 +245,13 @@ class Receiver(StateMachine):
         self.has_events = False
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         return min(deadline, self._setup_deadline or math.inf)
+
+    def _send_clock_probe(self, raw_time: float) -> None:
+        """Prefer the aggregator that has sent the latest task: it is known to reach the leader."""
+        aggregator = max(self.queues, key=lambda peer: self.queues[peer].activity, default=None)
+        if aggregator and self.queues[aggregator].activity[1]:
+            self.ingest.clock.record_probe(raw_time)
+            self.send(aggregator, ClockProbe(self.radio.number, raw_time))
 
     def _align_commits(self, now: float) -> None:
         """Let this and later commits share a level request's wake-up, but repeat no recent one."""

@@ -2,8 +2,11 @@
 
 import ctypes
 import logging
+import math
 import time
 from pathlib import Path
+
+import numpy as np
 
 from spectrum_watch.configuration import Band, Cluster, NodeId
 from spectrum_watch.protocol.fusion import Progress, Request, Task
@@ -11,10 +14,9 @@ from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.receiver import kernels
 from spectrum_watch.receiver.compiled_loop import (
     INPUT_BYTES,
+    LINK_TYPE,
+    MAX_AGGREGATOR_COUNT,
     MAX_PARTIAL_BYTES,
-    REQUEST_TIMEOUT_S,
-    LinkState,
-    Output,
     follow_requests,
 )
 from spectrum_watch.receiver.disk import Disk
@@ -30,7 +32,6 @@ from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.compiled_link import Bytes, Handle, create_error, get_handle
 from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
-from spectrum_watch.transport.sockets import set_blocking_reads
 
 DISK_POLL_S = 0.025
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -51,13 +52,12 @@ class _ReceiverServer(Server):
             time.time,
             BOOT_ID_PATH.read_text().strip(),
         )
-        self._queue: TaskQueue | None = None
-        """Set if the compiled loop may serve `_busy_links`."""
-        self._busy_links: dict[Link, Handle] = {}
-        """An aggregator's link and the radio's."""
+        self._is_loop_allowed = False
+        self._handles: dict[Link, Handle] = {}
+        """The links of the compiled loop: the aggregators', and then the radio's."""
         self._has_handles = True
         self._buffers = _create_buffers()
-        self._deadline = 0.0
+        self._deadline = self._wake_time = 0.0
         self._trimmed_fingerprint: bytes | None = None
         aggregators = configuration.get_aggregators(node.number)
         super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
@@ -73,44 +73,55 @@ class _ReceiverServer(Server):
         return now
 
     def step(self, timeout_s: float = 0) -> float:
-        is_ready = not any(
-            link.unsent or len(link.reader.buffer) > MAX_PARTIAL_BYTES for link in self._busy_links
-        )
-        if self._queue is not None and timeout_s > 0 and is_ready:
-            self._follow_requests(self._queue, time.monotonic() + timeout_s)
-            timeout_s = 0
+        if self._is_loop_allowed and timeout_s > 0:
+            links = self._handles
+            if not any(
+                link.unsent or len(link.reader.buffer) > MAX_PARTIAL_BYTES for link in links
+            ):
+                self._follow_requests(min(self._wake_time, self._get_maintenance_deadline()))
+                timeout_s = 0
         return super().step(timeout_s)
 
-    def _follow_requests(self, queue: TaskQueue, deadline: float) -> None:
-        aggregator, radio = links = self._busy_links
+    def _get_maintenance_deadline(self) -> float:
+        """The loop sends the heartbeats, so only a timeout is due while it has all links."""
+        if len(self.links) > len(self._handles) or self.dialers.keys() - self.peers.keys():
+            return self.maintenance_time
+        received_at = min(link.received_at for link in self._handles)
+        return max(self.maintenance_time, received_at + self._link_timeout_s)
+
+    def _follow_requests(self, deadline: float) -> None:
         receiver, pursuit = self._receiver, self._receiver.ingest.pursuit
         assert pursuit is not None
-        unread_sizes = len(aggregator.reader.buffer), len(radio.reader.buffer)
-        for index, link in enumerate(links):
-            if link.reader.buffer:
-                self._buffers[index].data[: unread_sizes[index]] = link.reader.buffer
+        rows = []
+        for index, (link, handle) in enumerate(self._handles.items()):
+            if unread_size := len(link.reader.buffer):
+                self._buffers[index].data[:unread_size] = link.reader.buffer
                 link.reader.buffer.clear()
-        set_blocking_reads(aggregator.socket, REQUEST_TIMEOUT_S)
-        status, output_fields, link_states = follow_requests(
-            *(receiver.ring.arrays, queue.arrays, pursuit.kernel_arguments, pursuit.output),
-            *(tuple(links.values()), self._buffers, unread_sizes, self.fileno(), deadline),
+            rows.append((*handle, link.received_at, link.sent_at, unread_size, 0, 0, 0, 0, 0))
+        table, queues = np.array(rows, LINK_TYPE), list(receiver.queues.values())
+        # The loop would have noticed a pause before its last wait.
+        self._maintained_at = follow_requests(
+            *(receiver.ring.arrays, (queues[0].arrays, queues[-1].arrays)),
+            *(pursuit.kernel_arguments, pursuit.output, table, self._buffers, self.fileno()),
+            *(self._link_timeout_s / 4, deadline),
         )
-        aggregator.socket.setblocking(False)
-        output = Output(*output_fields)
-        aggregator.sent_at = max(aggregator.sent_at, output.sent_at)
-        aggregator.sent_messages += output.message_count
-        aggregator.sent_bytes += output.byte_count
-        aggregator.unsent += pursuit.output.data[slice(*output.unsent)]
-        self.update_interest(aggregator)
-        now = time.monotonic()
-        if status in (kernels.NEEDS_LOOKUP, kernels.OUTPUT_FULL):
-            receiver.collect_input(now)
-        for index, link in ((1, radio), (0, aggregator)):
-            received_at, size = LinkState(*link_states[index])
+        now, inputs = time.monotonic(), []
+        for index, (link, row) in enumerate(zip(self._handles, table.tolist(), strict=True)):
+            _, _, received_at, link.sent_at, size, start, end, count, byte_count, status = row
             link.record_external_reads(received_at)
+            link.sent_messages += count
+            link.sent_bytes += byte_count
+            if start < end:
+                link.unsent += pursuit.output.data[start:end]
+                self.update_interest(link)
+            if start < end or status >= kernels.OUTPUT_FULL:
+                receiver.collect_input(now)
+            if size:
+                inputs.append((link, index, size))
+        for link, index, size in reversed(inputs):  # Measurements precede the tasks for them.
             if size < 0:
                 self.close_link(link, create_error(size), now)
-            elif size:
+            else:
                 self.deliver_data(link, self._buffers[index, :size].tobytes(), now)
 
     def advance(self, now: float) -> float:
@@ -121,13 +132,15 @@ class _ReceiverServer(Server):
             if self._trimmed_fingerprint != receiver.ingest.fingerprint:
                 self._trimmed_fingerprint = receiver.ingest.fingerprint
                 _trim_heap()
-        if self._queue is None or receiver.has_events or now >= self._deadline:
+        if not self._is_loop_allowed or receiver.has_events or now >= self._deadline:
             self._advance_machine(now)
-        # The disk thread cannot wake this one.
-        return min(self._deadline, now + DISK_POLL_S) if receiver.is_committing else self._deadline
+        self._wake_time = self._deadline
+        if receiver.is_committing:  # The disk thread cannot wake this one.
+            self._wake_time = min(self._deadline, now + DISK_POLL_S)
+        return self._wake_time
 
     def _advance_machine(self, now: float) -> None:
-        receiver, self._queue = self._receiver, None
+        receiver, self._is_loop_allowed = self._receiver, False
         if receiver.ingest.has_unreadable_files and not receiver.is_committing:
             if self._disk.is_readable_again:
                 self._disk.is_readable_again = False
@@ -145,25 +158,27 @@ class _ReceiverServer(Server):
             receiver.writes = []
         if radio is None or receiver.radio not in self.peers:
             return
-        if self._has_handles and not receiver.has_events and (busy := receiver.get_busy_queue()):
-            self._select_busy_links((self.peers[busy[0]], radio), busy[1])
-        radio.is_deferred = self._queue is not None or not receiver.is_waiting_for_radio
+        if receiver.is_steady and len(receiver.queues) <= MAX_AGGREGATOR_COUNT:
+            self._is_loop_allowed = self._has_handles and self._update_handles(radio)
+        radio.is_deferred = self._is_loop_allowed or not receiver.is_waiting_for_radio
         self.update_interest(radio)
 
-    def _select_busy_links(self, links: tuple[Link, Link], queue: TaskQueue) -> None:
-        if links != tuple(self._busy_links):
-            self._busy_links = {link: handle for link in links if (handle := get_handle(link))}
-        if self._busy_links:
-            self._queue = queue
-        else:
+    def _update_handles(self, radio: Link) -> bool:
+        """Return whether the links have handles."""
+        links = [*map(self.peers.__getitem__, self._receiver.queues), radio]
+        if links != list(self._handles):
+            self._handles = {link: handle for link in links if (handle := get_handle(link))}
+        if not self._handles:
             logger.info("this Python hides its OpenSSL, so requests take twice the CPU time")
             self._has_handles = False
+        return self._has_handles
 
 
 def compile_receiver_kernels() -> None:
     """Load the kernels before forking, so that no request waits for the compiler."""
     ring, pursuit = MeasurementRing(Band()), get_placeholder_pursuit()
-    queue, absent = TaskQueue(ring), Handle(-1, 0)
+    queue, links = TaskQueue(ring), np.zeros(1, LINK_TYPE)
+    links["descriptor"] = -1
     ring.add_measurements([(0, bytes(4 * Band().projection_count))])
     ring.remove_frame(0)
     kernels.accept_measurements(ring.arrays, encode_for_kernel(Measurement(0, b"")), 0.0)
@@ -171,8 +186,8 @@ def compile_receiver_kernels() -> None:
     kernels.remove_tasks(ring.arrays, queue.arrays)
     queue.answer_tasks(pursuit)
     follow_requests(
-        *(ring.arrays, queue.arrays, pursuit.kernel_arguments, pursuit.output),
-        *((absent, absent), _create_buffers(), (0, 0), -1, 0.0),
+        *(ring.arrays, (queue.arrays, queue.arrays), pursuit.kernel_arguments, pursuit.output),
+        *(links, _create_buffers(), -1, math.inf, 0.0),
     )
 
 
@@ -183,7 +198,7 @@ def _trim_heap() -> None:
 
 
 def _create_buffers() -> Bytes:
-    return allocate_pages(2 * INPUT_BYTES).reshape(2, -1)
+    return allocate_pages((MAX_AGGREGATOR_COUNT + 1) * INPUT_BYTES).reshape(-1, INPUT_BYTES)
 
 
 def run_receiver(cluster: Cluster, node: NodeId) -> None:

@@ -1,5 +1,6 @@
 """The unanswered tasks of one aggregator's link, in the arrays of `kernels.py`. No I/O."""
 
+import math
 from typing import Any, NamedTuple
 
 import msgspec
@@ -51,7 +52,7 @@ class TaskQueue:
         self._ring = ring
         states = np.zeros(1, kernels.QUEUE_TYPE)
         self._state: Any = states[0]
-        self._state["sequence"] = -1
+        self._state["sequence"], self._state["asked_at"] = -1, -math.inf
         self._tasks = allocate_pages(MAX_QUEUED_COUNT * kernels.TASK_TYPE.itemsize).view(
             kernels.TASK_TYPE
         )
@@ -63,6 +64,11 @@ class TaskQueue:
 
     def __len__(self) -> int:
         return int(self._state["task_count"])
+
+    @property
+    def activity(self) -> tuple[float, bool]:
+        """When the last task arrived, and whether any request has."""
+        return float(self._state["asked_at"]), bool(self._state["sequence"] >= 0)
 
     @property
     def is_waiting_for_radio(self) -> bool:

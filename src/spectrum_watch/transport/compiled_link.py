@@ -7,6 +7,7 @@ the layout that it relies on. See journal/decisions/receiver/compiled-links.md.
 
 import _ssl
 import ctypes
+import platform
 import select
 import socket
 import ssl
@@ -31,11 +32,14 @@ _recv, _send = (
     types.ExternalFunction(name, _WORD(_INT, _WORD, _WORD, _INT)) for name in ("recv", "send")
 )
 _poll = types.ExternalFunction("poll", _INT(_WORD, _WORD, _INT))
+_epoll_wait = types.ExternalFunction("epoll_wait", _INT(_INT, _WORD, _INT, _INT))
 _clock_gettime = types.ExternalFunction("clock_gettime", _INT(_INT, _WORD))
 _DONT_WAIT, _NO_SIGNAL, _READABLE = map(
     int, (socket.MSG_DONTWAIT, socket.MSG_NOSIGNAL, select.POLLIN)
 )
 _SSL_READING = 3
+_EVENT_DESCRIPTOR_INDEX = 1 if platform.machine() == "x86_64" else 2
+"""Of `data.fd` in a `struct epoll_event` as int32. Only x86-64 packs that structure."""
 
 _openssl = ctypes.CDLL(getattr(_ssl, "__file__", None))
 _IS_OPENSSL_VISIBLE = hasattr(_openssl, "SSL_read")  # A static build of Python may hide it.
@@ -140,13 +144,20 @@ def write_link(handle: Handle, buffer: Bytes, size: int) -> tuple[int, int]:
 
 
 @_compile
-def poll_descriptors(first: int, second: int, timeout_s: float, scratch: Bytes) -> bool:
-    """Wait until either is readable, and return whether `first` is. -1 is never readable."""
+def poll_descriptors(first: int, second: int, timeout_s: float, scratch: Bytes) -> None:
+    """Wait until either is readable."""
     entries = scratch[:16].view(np.int32)
     entries[0], entries[2] = first, second
     entries[1] = entries[3] = _READABLE
     _poll(entries.ctypes.data, 2, int(1000 * timeout_s))
-    return bool(entries[1] >> 16)
+
+
+@_compile
+def wait_for_event(epoll_descriptor: int, timeout_s: float, scratch: Bytes) -> int:
+    """Return one ready descriptor of a `select.epoll`, or -1. Successive calls take turns."""
+    event = scratch[:16].view(np.int32)
+    count = _epoll_wait(epoll_descriptor, event.ctypes.data, 1, int(1000 * timeout_s))
+    return int(event[_EVENT_DESCRIPTOR_INDEX]) if count > 0 else -1
 
 
 @_compile

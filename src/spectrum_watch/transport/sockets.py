@@ -3,7 +3,6 @@
 import errno
 import os
 import socket
-import struct
 
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError
@@ -49,10 +48,3 @@ def check_connected(connection: socket.socket) -> None:
 def configure_connection(connection: socket.socket) -> None:
     connection.setblocking(False)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-
-
-def set_blocking_reads(connection: socket.socket, timeout_s: float) -> None:
-    """Let a read wait in the kernel, which saves the system call that polls before it."""
-    interval = struct.pack("@ll", *divmod(round(timeout_s * 1e6), 10**6))
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, interval)
-    connection.setblocking(True)
