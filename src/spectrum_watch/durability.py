@@ -11,3 +11,27 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def write_file(path: Path, data: bytes, *, private: bool = False, durable: bool = True) -> None:
+    """Replace `path`, so that a reader never sees part of `data`."""
+    create_directory(path.parent)
+    temporary = path.with_name(f".{path.name}.{os.getpid()}")
+    try:
+        temporary.touch(0o600 if private else 0o644)
+        temporary.write_bytes(data)
+        if durable:
+            sync_path(temporary)
+        temporary.replace(path)
+    finally:
+        temporary.unlink(missing_ok=True)
+    if durable:
+        sync_path(path.parent)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its parents, so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_path(directory.parent)

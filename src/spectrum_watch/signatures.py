@@ -2,6 +2,7 @@
 
 import hmac
 import logging
+from contextlib import suppress
 from datetime import datetime
 from functools import lru_cache
 from pathlib import Path
@@ -29,6 +30,10 @@ class Identity(NamedTuple):
     """None unless the certificate is a holder's."""
 
 
+def sign_text(key: ec.EllipticCurvePrivateKey, text: str) -> bytes:
+    return key.sign(text.encode(), _ALGORITHM)
+
+
 class Signer:
     def __init__(self, path: Path) -> None:
         """`path` is a node's PEM file, with its private key and certificate."""
@@ -51,7 +56,7 @@ class Signer:
         self.certificate = certificate.public_bytes(serialization.Encoding.DER)
 
     def sign_text(self, text: str) -> bytes:
-        return self._key.sign(text.encode(), _ALGORITHM)
+        return sign_text(self._key, text)
 
     def compute_mac(self, data: bytes) -> bytes:
         """Return an HMAC that only the owner of this key can compute or check."""
@@ -74,6 +79,15 @@ class Authority:
             self._certificates = tuple(x509.load_pem_x509_certificates(path.read_bytes()))
         except (OSError, ValueError) as error:
             raise InputError(f"cannot load the authority's certificate {path}: {error}") from None
+
+    def find_signing_authority(self, text: str, signature: bytes) -> bytes | None:
+        """Return the DER certificate of the authority whose own key signed `text`."""
+        for certificate in self._certificates:
+            if isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+                with suppress(InvalidSignature):
+                    key.verify(signature, text.encode(), _ALGORITHM)
+                    return certificate.public_bytes(serialization.Encoding.DER)
+        return None
 
     def identify_signer(
         self, text: str, signature: bytes, certificate_data: bytes, signed_at: datetime

@@ -1,9 +1,11 @@
 """The format of a token file: one bearer token per line, and optionally `#` and its name."""
 
+import hashlib
 import re
 from pathlib import Path
 from typing import NamedTuple
 
+MAX_NAME_LENGTH = 100
 MIN_TOKEN_LENGTH = 22
 """128 bits in base64."""
 MIN_DISTINCT_COUNT = 8
@@ -50,3 +52,8 @@ def find_token_defect(token: str) -> str | None:
             "create one with `openssl rand -hex 32`"
         )
     return None
+
+
+def hash_token(token: str) -> str:
+    """A token has at least 128 random bits, so it needs neither a salt nor a slow hash."""
+    return hashlib.sha256(token.encode()).hexdigest()

@@ -6,7 +6,7 @@ import pytest
 from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from spectrum_watch.cluster import certificates
+from spectrum_watch.cluster import authority, certificates
 from spectrum_watch.cluster.packaging import write_package
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster, Endpoint, Role
@@ -49,7 +49,7 @@ def test_concurrent_provisioning_keeps_every_receiver(tmp_path):
 
 
 def test_certify_fails_under_an_expiring_authority(tmp_path, monkeypatch):
-    monkeypatch.setattr(certificates, "VALIDITY", timedelta(days=30))
+    monkeypatch.setattr(authority, "VALIDITY", timedelta(days=30))
     create_tiny_cluster(tmp_path, tls=True)
     for _ in range(2):
         result = run_command("certify", tmp_path, check=False)

@@ -4,6 +4,15 @@ Frame ranges are half-open, receiver id ranges are inclusive, and times are RFC 
 versions may add fields, so decoders ignore unknown ones.
 """
 
+from spectrum_watch.api.access import (
+    TOKEN_ROLES,
+    SettingChange,
+    SettingReport,
+    TokenEntry,
+    TokenRole,
+    TokenTable,
+    read_file_entries,
+)
 from spectrum_watch.api.analysis import (
     Activity,
     ChannelOccupancy,

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
+from spectrum_watch.api.access import SettingChange
 from spectrum_watch.api.maps import ExclusionReason, MapStatus
 from spectrum_watch.api.selection import Interval
 from spectrum_watch.api.sites import SiteChangeSummary
@@ -196,8 +197,7 @@ class QuietLevelChange(Struct, forbid_unknown_fields=True):
 class SavedChange(Struct):
     """An administrative change that the log carries at `frame`.
 
-    One of `roster_change`, `licence_count`, `site_change` and `quiet_level_change` is set. `author`
-    is the name of the admin token.
+    Either `licence_count` or one `_change` field is set. `author` is the name of the admin token.
     """
 
     frame: int
@@ -207,6 +207,7 @@ class SavedChange(Struct):
     author: str = ""
     site_change: SiteChangeSummary | None = None
     quiet_level_change: QuietLevelChange | None = None
+    setting_change: SettingChange | None = None
 
 
 class RegionAssignment(Struct):

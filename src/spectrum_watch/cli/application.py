@@ -23,7 +23,13 @@ _PANELS = {
     },
     "Deploy to several machines": {
         "package": "cluster.package_machine",
-        "certify": "cluster.certify_nodes",
+    },
+    "Control access": {
+        "certify": "certificates.certify_nodes",
+        "revoke": "certificates.revoke_keys",
+        "authority": "certificates.authority_commands",
+        "token": "tokens.token_commands",
+        "publish": "settings.publish_settings",
     },
     "Read maps": {
         "watch": "monitor.watch_maps",

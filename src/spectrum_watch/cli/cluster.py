@@ -133,21 +133,6 @@ def provision_receiver(
     console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
 
 
-def certify_nodes(directory: ClusterArgument, names: NodeNames = None) -> None:
-    """Issue missing and outdated certificates, and new ones for the named nodes or radios."""
-    from spectrum_watch.cluster.certificates import check_authority_expiry, issue_certificates
-    from spectrum_watch.cluster.files import lock_configuration
-
-    cluster = Cluster.load(directory)
-    with error_console.status("Issuing certificates"), lock_configuration(directory):
-        issued = issue_certificates(cluster, [parse_node(cluster, name) for name in names or ()])
-    if issued:
-        console.print(f"Issued {len(issued)}: {_list_names(issued)}")
-    check_authority_expiry(cluster)
-    if not issued:
-        console.print("Every certificate is current.")
-
-
 def package_machine(
     directory: ClusterArgument,
     path: Annotated[Path, typer.Argument(help="The tar file to write.", show_default=False)],
@@ -169,7 +154,7 @@ def package_machine(
     if not nodes:
         raise InputError("name the machine's nodes, or pass its --host")
     write_package(cluster, nodes, path)
-    console.print(f"Wrote {path} for {_list_names(nodes)}. It holds secrets.", soft_wrap=True)
+    console.print(f"Wrote {path} for {format_nodes(nodes)}. It holds secrets.", soft_wrap=True)
 
 
 def start_cluster(
@@ -212,7 +197,7 @@ def check_hosts(hosts: Iterable[str]) -> None:
                 ) from None
 
 
-def _list_names(nodes: Sequence[NodeId]) -> str:
+def format_nodes(nodes: Sequence[NodeId]) -> str:
     """Name every node, as in "holder 3; receiver 0-799"."""
     numbers = {role: [node.number for node in nodes if node.role is role] for role in Role}
     return "; ".join(f"{role} {format_ids(ids)}" for role, ids in numbers.items() if ids)

@@ -23,6 +23,7 @@ from spectrum_watch.cli.options import (
 )
 from spectrum_watch.cli.reporting import complete_summary, print_summary
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.cluster.authority import get_history_path
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
 
@@ -86,8 +87,10 @@ def verify_path(
 
 
 def _find_authority(directory: Path | None) -> Path | None:
-    path = Cluster.load(directory).authority_path if directory else None
-    return path if path and path.exists() else None
+    if directory is None:
+        return None
+    cluster = Cluster.load(directory)
+    return next(filter(Path.exists, (get_history_path(cluster), cluster.authority_path)), None)
 
 
 def _verify_cluster(directory: Path, sample_count: int) -> "Summary":

@@ -1,4 +1,4 @@
-"""The cluster's certificate authority, and one certificate per node and radio."""
+"""Issues and revokes the certificates: one per node and radio."""
 
 import ipaddress
 from collections.abc import Collection, Iterable
@@ -9,16 +9,16 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import ExtendedKeyUsageOID
+from msgspec.structs import replace
 
-from spectrum_watch.cluster.files import write_file
+from spectrum_watch.cluster import authority, settings
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.settings import TRUST
 from spectrum_watch.signatures import HOLDER_COUNT_PREFIX, Signer
-
-VALIDITY = timedelta(days=3653)
-BACKDATING = timedelta(days=1)
-"""A node whose clock is behind must still accept a new certificate."""
+from spectrum_watch.transport.tls import is_revoked
 
 GATEWAY_VALIDITY = timedelta(days=820)
 GATEWAY_USAGE = x509.ExtendedKeyUsage(
@@ -32,29 +32,26 @@ RENEWAL_PERIOD = timedelta(days=90)
 def issue_certificates(
     cluster: Cluster, replaced: Collection[NodeId] = (), *, renews_others: bool = True
 ) -> list[NodeId]:
-    """Issue a key and certificate to each node and radio in `replaced` or without a current one.
+    """Issue a certificate to each node and radio in `replaced` or without a current one.
 
-    A directory without an authority gets a new one, which replaces every certificate. Without TLS,
-    only holders and gateways need one, to sign evidence. Without `renews_others`, only `replaced`
-    gets certificates.
+    A renewal under the same authority keeps the key, so it leaves nothing to revoke. A revoked
+    node gets one only if it is in `replaced`. A directory without an authority gets a new one,
+    which replaces every certificate. Without `renews_others`, only `replaced` gets certificates.
     """
     check_holder_count(cluster)
-    for node in replaced:
-        if (owner := cluster.configuration.get_owner(node)) != node:
-            raise InputError(f"{node} has no certificate of its own; it uses that of {owner}")
-    if not cluster.authority_path.exists() and not _get_authority_key_path(cluster).exists():
-        _create_authority(cluster)
-    authority, authority_key = _load_authority(cluster)
-    key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    _check_owners(cluster, replaced)
+    if not authority.has_authority(cluster):
+        authority.create_authority(cluster)
+        if settings.read_settings(cluster):
+            settings.sign_all_settings(cluster, (), "replace the authority")
+    issuer, trust = authority.load_certificate_issuer(cluster), settings.read_trust(cluster)
+    key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer.key.public_key())
     configuration = cluster.configuration
-    radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
     issued = []
-    signers = configuration.list_nodes(Role.HOLDER, Role.GATEWAY)
-    owners = [node for node in configuration.list_nodes() if configuration.get_owner(node) == node]
-    for node in owners + radios if configuration.tls else signers:
+    for node in list_subjects(cluster):
         names: list[x509.GeneralName] = [x509.DNSName(str(node))]
         extensions: list[x509.ExtensionType] = [key_id]
-        validity = VALIDITY
+        validity = authority.VALIDITY
         if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
             names.append(_describe_host(configuration.get_endpoint(node).host))
             extensions.append(GATEWAY_USAGE)
@@ -64,17 +61,69 @@ def issue_certificates(
             names.append(x509.UniformResourceIdentifier(uri))
         extensions.append(x509.SubjectAlternativeName(names))
         path = cluster.get_certificate_path(node)
-        if node not in replaced and (not renews_others or _is_current(path, extensions)):
+        key = None
+        if node not in replaced and not renews_others:
             continue
-        key = ec.generate_private_key(ec.SECP256R1())
-        builder = _start_certificate(_create_name(str(node)), authority.subject, key, validity)
+        if node not in replaced and (previous := _read_certificate(path)):
+            if is_revoked(previous, str(node), trust) or _is_current(previous, extensions):
+                continue
+            key = _read_key(path) if _has_extensions(previous, [key_id]) else None
+        key = key or ec.generate_private_key(ec.SECP256R1())
+        subject, start = authority.create_name(str(node)), trust.revoked_before.get(str(node), 0)
+        builder = authority.start_certificate(
+            subject, issuer.certificate.subject, key, validity, start
+        )
         for extension in extensions:
             builder = builder.add_extension(extension, critical=False)
-        certificate = builder.sign(authority_key, hashes.SHA256())
-        data = _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
-        write_file(path, data, private=True)
+        certificate = builder.sign(issuer.key, hashes.SHA256())
+        write_file(
+            path,
+            authority.encode_key(key) + authority.encode_certificate(certificate),
+            private=True,
+        )
         issued.append(node)
     return issued
+
+
+def list_subjects(cluster: Cluster) -> list[NodeId]:
+    """Return who needs a certificate. Without TLS, only the signers of evidence do."""
+    configuration = cluster.configuration
+    if not configuration.tls:
+        return configuration.list_nodes(Role.HOLDER, Role.GATEWAY)
+    radios = [NodeId(Role.RADIO, number) for number in range(len(configuration.receivers))]
+    owners = [node for node in configuration.list_nodes() if configuration.get_owner(node) == node]
+    return owners + radios
+
+
+def _check_owners(cluster: Cluster, nodes: Iterable[NodeId]) -> None:
+    for node in nodes:
+        if (owner := cluster.configuration.get_owner(node)) != node:
+            raise InputError(f"{node} has no certificate of its own; it uses that of {owner}")
+
+
+def revoke_certificates(cluster: Cluster, nodes: Collection[NodeId], description: str) -> None:
+    """Sign the revocation of every certificate that `nodes` have had. It is not yet published."""
+    _check_owners(cluster, nodes)
+    trust, now = settings.read_trust(cluster), datetime.now(UTC)
+    revoked_before = dict(trust.revoked_before)
+    for node in nodes:
+        starts = [(now - authority.BACKDATING).timestamp(), revoked_before.get(str(node), 0)]
+        if certificate := _read_certificate(cluster.get_certificate_path(node)):
+            starts.append(min(certificate.not_valid_before_utc, now).timestamp())
+        revoked_before[str(node)] = int(max(starts)) + 1
+    trust = replace(trust, revoked_before=revoked_before)
+    settings.sign_settings(cluster, {TRUST: trust}, description)
+
+
+def list_revoked_nodes(cluster: Cluster, nodes: Iterable[NodeId]) -> list[NodeId]:
+    """Return those of `nodes` that were revoked, and have no later certificate in the directory."""
+    trust, revoked = settings.read_trust(cluster), []
+    for node in nodes:
+        if str(node) in trust.revoked_before:
+            certificate = _read_certificate(cluster.get_certificate_path(node))
+            if certificate is None or is_revoked(certificate, str(node), trust):
+                revoked.append(node)
+    return revoked
 
 
 def check_holder_count(cluster: Cluster) -> None:
@@ -96,86 +145,50 @@ def check_holder_count(cluster: Cluster) -> None:
             )
 
 
+def is_authority_expiring(cluster: Cluster) -> bool:
+    return not _outlasts_renewal_period(authority.load_certificate_issuer(cluster).certificate)
+
+
 def check_authority_expiry(cluster: Cluster) -> None:
     """Raise if the authority, and so every certificate, ends within `RENEWAL_PERIOD`."""
-    expiry = _load_authority(cluster)[0].not_valid_after_utc
-    if expiry < datetime.now(UTC) + RENEWAL_PERIOD:
+    if is_authority_expiring(cluster):
+        expiry = authority.load_certificate_issuer(cluster).certificate.not_valid_after_utc
+        remedy = (
+            "start its rotation with `spectrum-watch authority add`"
+            if cluster.configuration.tls and expiry > datetime.now(UTC)
+            else f"keep a copy of {cluster.authority_path}, delete tls/authority.*, run `certify` "
+            "again, and restart all nodes together"
+        )
         raise InputError(
-            f"the authority expires on {expiry.date()}, and every certificate with it; keep a copy "
-            f"of {cluster.authority_path}, delete tls/authority.*, run `certify` again, and "
-            "restart all nodes together"
+            f"the authority expires on {expiry.date()}, and every certificate with it; {remedy}"
         )
 
 
-def _is_current(path: Path, extensions: Iterable[x509.ExtensionType]) -> bool:
-    """Return whether `path` has a certificate with `extensions` that outlasts `RENEWAL_PERIOD`."""
-    try:
-        certificate = x509.load_pem_x509_certificate(path.read_bytes())
-    except (FileNotFoundError, ValueError):
-        return False
-    if certificate.not_valid_after_utc < datetime.now(UTC) + RENEWAL_PERIOD:
-        return False
+def _read_certificate(path: Path) -> x509.Certificate | None:
+    with suppress(FileNotFoundError, ValueError):
+        return x509.load_pem_x509_certificate(path.read_bytes())
+    return None
+
+
+def _read_key(path: Path) -> ec.EllipticCurvePrivateKey | None:
+    with suppress(ValueError):
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+        return key if isinstance(key, ec.EllipticCurvePrivateKey) else None
+    return None
+
+
+def _is_current(certificate: x509.Certificate, extensions: Iterable[x509.ExtensionType]) -> bool:
+    return _outlasts_renewal_period(certificate) and _has_extensions(certificate, extensions)
+
+
+def _outlasts_renewal_period(certificate: x509.Certificate) -> bool:
+    return certificate.not_valid_after_utc >= datetime.now(UTC) + RENEWAL_PERIOD
+
+
+def _has_extensions(
+    certificate: x509.Certificate, extensions: Iterable[x509.ExtensionType]
+) -> bool:
     return {extension.value for extension in certificate.extensions}.issuperset(extensions)
-
-
-def _create_authority(cluster: Cluster) -> None:
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = _create_name(f"Spectrum Watch {cluster.configuration.cluster_id}"[:64])
-    usage = x509.KeyUsage(
-        digital_signature=False,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        key_cert_sign=True,
-        crl_sign=True,
-        encipher_only=False,
-        decipher_only=False,
-    )
-    certificate = (
-        _start_certificate(name, name, key, VALIDITY)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .add_extension(usage, critical=True)
-        .sign(key, hashes.SHA256())
-    )
-    write_file(_get_authority_key_path(cluster), _encode_key(key), private=True)
-    write_file(cluster.authority_path, certificate.public_bytes(serialization.Encoding.PEM))
-
-
-def _load_authority(cluster: Cluster) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
-    try:
-        certificate = x509.load_pem_x509_certificate(cluster.authority_path.read_bytes())
-        key_data = _get_authority_key_path(cluster).read_bytes()
-        key = serialization.load_pem_private_key(key_data, None)
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot load the certificate authority: {error}") from None
-    if not isinstance(key, ec.EllipticCurvePrivateKey):
-        raise InputError("the certificate authority's key must be an elliptic-curve key")
-    return certificate, key
-
-
-def _get_authority_key_path(cluster: Cluster) -> Path:
-    return cluster.authority_path.with_suffix(".key")
-
-
-def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, validity: timedelta
-) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
-    builder = x509.CertificateBuilder(
-        issuer,
-        subject,
-        key.public_key(),
-        x509.random_serial_number(),
-        now - BACKDATING,
-        now + validity,
-    )
-    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key())
-    return builder.add_extension(key_id, critical=False)
-
-
-def _create_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
 def _describe_host(host: str) -> x509.GeneralName:
@@ -185,9 +198,3 @@ def _describe_host(host: str) -> x509.GeneralName:
         if not host.isascii():
             raise InputError(f"host {host!r} must be in its ASCII (xn--) form") from None
         return x509.DNSName(host)
-
-
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
-    return key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )

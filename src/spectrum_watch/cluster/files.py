@@ -1,4 +1,4 @@
-"""Atomic replacement and locking of the files in a cluster directory."""
+"""Locking of the files in a cluster directory."""
 
 import fcntl
 import os
@@ -6,32 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from spectrum_watch.durability import sync_path
+from spectrum_watch.durability import create_directory as create_directory
+from spectrum_watch.durability import write_file as write_file
 from spectrum_watch.errors import InputError
-
-
-def write_file(path: Path, data: bytes, *, private: bool = False, durable: bool = True) -> None:
-    """Replace `path`, so that a reader never sees part of `data`."""
-    create_directory(path.parent)
-    temporary = path.with_name(f".{path.name}.{os.getpid()}")
-    try:
-        temporary.touch(0o600 if private else 0o644)
-        temporary.write_bytes(data)
-        if durable:
-            sync_path(temporary)
-        temporary.replace(path)
-    finally:
-        temporary.unlink(missing_ok=True)
-    if durable:
-        sync_path(path.parent)
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its parents, so that they survive a power loss."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(exist_ok=True)
-        sync_path(directory.parent)
 
 
 def lock_directory(directory: Path) -> int:

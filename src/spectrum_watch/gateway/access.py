@@ -1,31 +1,27 @@
-"""Bearer tokens. A change needs an admin token, and a read any token unless it is plain and local.
+"""Who may send which request. A read needs any token, unless it is plain and local."""
 
-The token files are read on each request, so removing a line revokes its token at once.
-"""
-
-import hashlib
-import hmac
-from typing import Annotated, Literal, NamedTuple
+import time
+from typing import Annotated
 from urllib.parse import unquote
 
 from fastapi import Depends, HTTPException, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
-from spectrum_watch.api import CLUSTER_ID_HEADER
-from spectrum_watch.configuration import Cluster, Endpoint
+from spectrum_watch.api import CLUSTER_ID_HEADER, TOKEN_ROLES, TokenRole
+from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.tokens import find_token_defect
+from spectrum_watch.tokens import find_token_defect, hash_token
 
-MAX_NAME_LENGTH = 100
+_CHALLENGE = {"www-authenticate": "Bearer"}
+_REQUIREMENTS = {
+    "read": "a read or admin",
+    "officer": "an officer or an admin",
+    "admin": "an admin",
+}
 _PROXY_HEADERS = ("forwarded", "x-forwarded-for", "x-real-ip", "via")
 
 Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
-
-
-class _Identity(NamedTuple):
-    access: Literal["read", "admin"]
-    name: str
 
 
 async def get_gateway(request: Request) -> Gateway:
@@ -43,39 +39,58 @@ def _check_cluster_id(request: Request, gateway: Gateway) -> None:
 
 
 async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
-    _check_cluster_id(request, gateway)
-    if _is_local(request, gateway):
+    if not _is_local(request, gateway):
+        token = _require_role(request, gateway, credentials, "read")
+        gateway.token_watcher.tokens[request.state.stream] = hash_token(token)
         return
-    if credentials is None or _identify_token(gateway.cluster, credentials) is None:
-        raise _create_challenge("a read or admin", credentials)
-    gateway.token_watcher.tokens[request.state.stream] = credentials.credentials
+    _check_cluster_id(request, gateway)
+    entry = gateway.tokens.find_entry(credentials.credentials) if credentials else None
+    request.state.token_name = entry.name if entry and entry.is_valid(time.time()) else "local"
+
+
+async def require_officer(
+    request: Request, gateway: CurrentGateway, credentials: Credentials
+) -> None:
+    _require_role(request, gateway, credentials, "officer")
 
 
 async def require_admin(
     request: Request, gateway: CurrentGateway, credentials: Credentials
 ) -> None:
-    _check_cluster_id(request, gateway)
-    identity = _identify_token(gateway.cluster, credentials)
-    if identity is None:
-        raise _create_challenge("an admin", credentials)
-    if identity.access != "admin":
-        raise HTTPException(403, "this request needs an admin token, not a read token")
+    _require_role(request, gateway, credentials, "admin")
 
 
-async def get_token_name(gateway: CurrentGateway, credentials: Credentials) -> str:
-    identity = _identify_token(gateway.cluster, credentials)
-    return identity.name if identity else "local"
+async def get_token_name(request: Request) -> str:
+    name: str = request.state.token_name
+    return name
 
 
 TokenName = Annotated[str, Depends(get_token_name)]
-"""Who sent the request. It grants nothing: the route's own dependency checks access."""
+"""Who sent the request. It grants nothing: the router's own dependency has checked access."""
 
 
-def _create_challenge(kind: str, credentials: HTTPAuthorizationCredentials | None) -> HTTPException:
-    detail = f"this request needs {kind} token in the header `Authorization: Bearer TOKEN`"
-    if credentials and (defect := find_token_defect(credentials.credentials)):
-        detail += f"; a token {defect}"
-    return HTTPException(401, detail, {"www-authenticate": "Bearer"})
+def _require_role(
+    request: Request, gateway: Gateway, credentials: Credentials, role: TokenRole
+) -> str:
+    """Return the request's token if it is valid, and has `role` or a higher one."""
+    entry = gateway.tokens.find_entry(credentials.credentials) if credentials else None
+    request.state.token_name = entry.name if entry else None
+    _check_cluster_id(request, gateway)
+    if credentials is None or entry is None:
+        detail = f"this request needs {_REQUIREMENTS[role]} token in the header "
+        detail += "`Authorization: Bearer TOKEN`"
+        if credentials and (defect := find_token_defect(credentials.credentials)):
+            detail += f"; a token {defect}"
+        raise HTTPException(401, detail, _CHALLENGE)
+    if not entry.is_valid(time.time()):
+        state = "is revoked" if entry.is_revoked else "has expired"
+        raise HTTPException(401, f"the token {entry.name!r} {state}", _CHALLENGE)
+    if TOKEN_ROLES.index(entry.role) < TOKEN_ROLES.index(role):
+        actual = "a read" if entry.role == "read" else "an officer"
+        raise HTTPException(
+            403, f"this request needs {_REQUIREMENTS[role]} token, not {actual} token"
+        )
+    return credentials.credentials
 
 
 def _is_local(request: Request, gateway: Gateway) -> bool:
@@ -96,17 +111,3 @@ def _get_host(request: Request) -> str:
     authority = request.headers.get("host", "").lower()
     host, _, port = authority.rpartition(":")
     return (host if port.isdigit() else authority).removeprefix("[").removesuffix("]")
-
-
-def _identify_token(
-    cluster: Cluster, credentials: HTTPAuthorizationCredentials | None
-) -> _Identity | None:
-    if credentials is None:
-        return None
-    offered = credentials.credentials.encode()
-    for access in ("admin", "read"):
-        for token, name in cluster.read_tokens(access).items():
-            if hmac.compare_digest(offered, token.encode()):
-                default_name = f"{access}-{hashlib.sha256(offered).hexdigest()[:8]}"
-                return _Identity(access, name[:MAX_NAME_LENGTH] or default_name)
-    return None

@@ -16,6 +16,7 @@ from starlette.types import Scope
 from spectrum_watch.api import ErrorBody
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import require_admin, require_read
+from spectrum_watch.gateway.audit import AuditMiddleware
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.routes import (
@@ -27,6 +28,7 @@ from spectrum_watch.gateway.routes import (
     licences,
     maps,
     operations,
+    settings,
     sites,
     traces,
 )
@@ -84,11 +86,13 @@ def create_application(gateway: Gateway) -> FastAPI:
         ),
     )
     application.add_exception_handler(405, _report_wrong_method)
+    application.add_middleware(AuditMiddleware)
     application.state.gateway = gateway
     modules = maps, evidence, history, incidents, licences, exports, operations, sites, traces
     for module in modules:
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
+    application.include_router(settings.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)
     # As a mount it would also match the API's paths, and turn status 405 into 404.
     application.router.default = _Dashboard(directory=DASHBOARD_DIRECTORY, html=True)

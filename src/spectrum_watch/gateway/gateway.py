@@ -8,6 +8,7 @@ import msgspec
 from spectrum_watch.configuration import Cluster, Configuration, NodeId
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway import exports
+from spectrum_watch.gateway.credentials import TokenRegistry
 from spectrum_watch.gateway.history import alerts, recovered
 from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.index import Index
@@ -41,7 +42,8 @@ class Gateway:
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
         self.sites = SiteRegistry(self.log, self.index, self.load_configuration)
-        self.token_watcher = TokenWatcher(cluster)
+        self.tokens = TokenRegistry(cluster, self.log.settings)
+        self.token_watcher = TokenWatcher(self.tokens)
         self._configuration = cluster.configuration
         self._modified_at_ns = 0
 
@@ -64,6 +66,7 @@ class Gateway:
         self._site_task.cancel()
         self._token_task.cancel()
         self.index.stop()
+        self.log.settings.close()
         for pool in (self.stream_pool, self.report_pool, self.export_pool):
             pool.close()
 

@@ -16,6 +16,7 @@ from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.settings import SignedSetting
 from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
@@ -55,6 +56,7 @@ class MapLog:
         self.latencies_ms: deque[float] = deque(maxlen=min(frame_count, LATENCY_SAMPLE_COUNT))
         peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
         self._server = Server(cluster, node, self.follower, dial=peers)
+        self.settings, self.rotation = self._server.settings, self._server.rotation
         self._futures: dict[int, asyncio.Future[Result]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._notified_at = 0.0
@@ -63,6 +65,10 @@ class MapLog:
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
+        self._step()
+
+    def apply_setting(self, setting: SignedSetting) -> None:
+        self._server.apply_setting(setting, time.monotonic())
         self._step()
 
     def require_holder(self) -> None:

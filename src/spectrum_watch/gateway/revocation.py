@@ -1,19 +1,19 @@
-"""Ends the streams and downloads of a token that has been removed from the token files."""
+"""Ends the streams and downloads of a token that has been revoked or has expired."""
 
 import asyncio
 from weakref import WeakKeyDictionary
 
-from spectrum_watch.configuration import Cluster
 from spectrum_watch.gateway.connection import Stream
+from spectrum_watch.gateway.credentials import TokenRegistry
 
 CHECK_INTERVAL_S = 0.25
 
 
 class TokenWatcher:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, registry: TokenRegistry) -> None:
         self.tokens: WeakKeyDictionary[Stream, str] = WeakKeyDictionary()
-        """The token that authorized each response."""
-        self._cluster = cluster
+        """The hash of the token that authorized each response."""
+        self._registry = registry
 
     async def watch_forever(self) -> None:
         while True:
@@ -22,9 +22,9 @@ class TokenWatcher:
                 self._abort_revoked()
 
     def _abort_revoked(self) -> None:
-        accepted = self._cluster.read_tokens("admin") | self._cluster.read_tokens("read")
-        for stream, token in list(self.tokens.items()):
+        accepted = self._registry.list_valid_hashes()
+        for stream, digest in list(self.tokens.items()):
             if stream.response_complete or stream.disconnected:
                 del self.tokens[stream]
-            elif token not in accepted:
+            elif digest not in accepted:
                 stream.transport.abort()

@@ -54,7 +54,7 @@ async def _serve(
     gateway = Gateway(cluster, node, migration)
     for problem in cluster.list_token_problems():
         logger.warning("%s", problem)
-    if not cluster.read_tokens("read") and not cluster.read_tokens("admin"):
+    if not gateway.tokens.list_valid_hashes():
         served = "no request works" if cluster.configuration.tls else "only local reads work"
         logger.warning("%s has no valid token, so %s", cluster.get_token_path("read"), served)
     settings = uvicorn.Config(

@@ -1,6 +1,6 @@
 """Who may talk to whom, and the handshake that opens every link. No I/O."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache
 from importlib import metadata
 from typing import Annotated, Any
@@ -13,6 +13,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication
 from spectrum_watch.protocol.framing import Message, MessageReader
 from spectrum_watch.protocol.node_lists import ListSummary, MissingLinks, summarize_lists
+from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate, SignedSetting
 
 INGEST_PROTOCOL_VERSION = 1
 NODE_PROTOCOL_VERSION = 7
@@ -35,11 +36,13 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.COORDINATOR, Role.HOLDER): (replication.CoordinatorToHolder, 32 * MIB),
     (Role.HOLDER, Role.COORDINATOR): (replication.HolderToCoordinator, 32 * MIB),
     (Role.HOLDER, Role.HOLDER): (replication.HolderToHolder, 32 * MIB),
-    (Role.GATEWAY, Role.HOLDER): (reads.GatewayToHolder, KIB),
+    (Role.GATEWAY, Role.HOLDER): (reads.GatewayToHolder, 256 * KIB),
     (Role.HOLDER, Role.GATEWAY): (reads.HolderToGateway, 32 * MIB),
     (Role.GATEWAY, Role.COORDINATOR): (control.GatewayToCoordinator, 2 * MIB),
     (Role.COORDINATOR, Role.GATEWAY): (control.CoordinatorToGateway, 8 * MIB),
 }
+_LinkMessage = MissingLinks | SettingUpdate | AuthorityReport
+"""What every link between nodes also carries. The server handles these itself."""
 
 
 class IngestHello(Message, frozen=True, tag=0):
@@ -62,6 +65,8 @@ class Hello(IngestHello, frozen=True, tag=0):
     """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
     list_summaries: dict[Role, ListSummary] = msgspec.field(default_factory=dict)
     """Of the lists of servers with which the sender started."""
+    setting_versions: dict[str, int] = msgspec.field(default_factory=dict)
+    """Of the sender's signed settings."""
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -96,7 +101,11 @@ def _decode_hello(data: bytes | bytearray) -> Message:
 
 
 def create_hello(
-    configuration: Configuration, node: NodeId, instance: int, peer_role: Role
+    configuration: Configuration,
+    node: NodeId,
+    instance: int,
+    peer_role: Role,
+    settings: Mapping[str, SignedSetting] | None = None,
 ) -> IngestHello:
     """Return the `Hello` that `node` sends to a peer of `peer_role`."""
     identity = configuration.cluster_id, *node, instance
@@ -107,7 +116,8 @@ def create_hello(
         # Other holders can elect a second leader, whose records would close the receivers' frames.
         fixed_keys["the number of holders"] = len(configuration.holders)
     summaries = summarize_lists(configuration, node.role)
-    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, summaries)
+    versions = {name: setting.version for name, setting in (settings or {}).items()}
+    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, summaries, versions)
 
 
 def create_reader() -> MessageReader:
@@ -143,7 +153,7 @@ def accept_hello(
         raise ProtocolError(f"{peer} may not connect to {NodeId(own.role, own.number)}")
     if isinstance(own, Hello):
         _compare_fixed_keys(peer, hello, own)
-    message_types = channel[0] | MissingLinks if isinstance(own, Hello) else channel[0]
+    message_types = channel[0] | _LinkMessage if isinstance(own, Hello) else channel[0]
     reader.decode, reader.limit_bytes = _get_decoder(message_types), channel[1]
     reader.is_opening = False
     return peer

@@ -16,15 +16,24 @@ from contextlib import suppress
 from functools import partial
 
 from spectrum_watch.configuration import Cluster, NodeId
-from spectrum_watch.errors import ProtocolError
+from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.node_lists import MissingLinks, NodeListComparison
+from spectrum_watch.protocol.rotation import RotationProgress
 from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
+from spectrum_watch.protocol.settings import (
+    TRUST,
+    AuthorityReport,
+    SettingExchange,
+    SettingUpdate,
+    SignedSetting,
+)
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
 from spectrum_watch.transport.link import Link, TlsLink
+from spectrum_watch.transport.settings import SettingStore
 from spectrum_watch.transport.stop_signals import StopSignals
 
 MAX_EVENT_COUNT = 256
@@ -50,6 +59,9 @@ class Server:
     ) -> None:
         self.machine = machine
         self.peers: dict[NodeId, Link] = {}
+        self.settings = SettingStore(cluster, node)
+        self.rotation = RotationProgress(node)
+        self._setting_exchange = SettingExchange()
         configuration = cluster.configuration
         self.dialers = {peer: Dialer(peer, configuration.get_endpoint(peer)) for peer in dial}
         self.last_refusal: str | None = None
@@ -57,7 +69,11 @@ class Server:
         self._node_lists = NodeListComparison(configuration, node)
         machine.node_list_problems = self._node_lists.problems
         self._create_hello = partial(
-            session.create_hello, configuration, node, secrets.randbits(63)
+            session.create_hello,
+            configuration,
+            node,
+            secrets.randbits(63),
+            settings=self.settings.settings,
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._epoll = select.epoll()
@@ -70,6 +86,7 @@ class Server:
             paths = cluster.authority_path, cluster.get_certificate_path(node)
             self._client_context = tls.create_context(*paths, server=False)
             self._server_context = tls.create_context(*paths, server=True) if listen else None
+            self._load_authorities()
         self._listeners: dict[int, socket.socket] = {}
         if listen:
             endpoint = configuration.get_endpoint(node)
@@ -89,6 +106,7 @@ class Server:
             timeout_s = deadline - time.monotonic()
             deadline = self.step(timeout_s if timeout_s > 0 else 0)
         signals.ignore_sigterm()
+        self.settings.close()
         for link in self.links.values():
             self._record_traffic(link)
         fields = {"traffic": self.traffic, "counters": self.machine.counters}
@@ -100,6 +118,7 @@ class Server:
         for listener in self._listeners.values():
             listener.close()
         self._epoll.close()
+        self.settings.close()
 
     def step(self, timeout_s: float = 0) -> float:
         """Handle one batch of events, and return the latest time for the next step."""
@@ -133,6 +152,48 @@ class Server:
     def handle_open(self, peer: NodeId, now: float) -> None:
         self.machine.handle_connect(peer, now)
 
+    def handle_setting(self, name: str, now: float) -> None:
+        """Act on a newer version of the signed setting `name`."""
+        if name == TRUST:
+            self._load_authorities()
+            for peer, link in list(self.peers.items()):
+                try:
+                    self.rotation.set_peer(peer, self._check_certificate(link))
+                except ProtocolError as error:
+                    self.close_link(link, error, now)
+
+    def apply_setting(self, setting: SignedSetting, now: float) -> None:
+        """Act on `setting`, store it and forward it, unless it is old. Raise if not authentic."""
+        if self.settings.add_setting(setting):
+            logger.info("setting %s has version %d", setting.name, setting.version)
+            self.settings.start_write()
+            self.handle_setting(setting.name, now)
+            for peer in list(self.peers):
+                self._send_settings(peer, now)
+
+    def _receive_setting(self, peer: NodeId, setting: SignedSetting, now: float) -> None:
+        try:
+            self._setting_exchange.record_receipt(peer, setting)
+            self.apply_setting(setting, now)
+        except InputError as error:  # The link stays, since this machine's files may be outdated.
+            self.machine.counters["refused_settings"] += 1
+            self._log_warning(f"ignored a setting from {peer}: {error}", now)
+
+    def _send_settings(self, peer: NodeId, now: float) -> None:
+        if link := self.peers.get(peer):
+            updates = self._setting_exchange.take_updates(peer, self.settings.settings)
+            if updates:
+                self.send_data(link, b"".join(map(encode_message, updates)), now, len(updates))
+
+    def _load_authorities(self) -> None:
+        for context in filter(None, (self._client_context, self._server_context)):
+            for authority in self.settings.trust.authorities:
+                context.load_verify_locations(cadata=authority)
+
+    def _check_certificate(self, link: Link) -> bool:
+        trust = self.settings.trust
+        return isinstance(link, TlsLink) and tls.check_peer_certificate(link.tls, trust)
+
     def serve_link(self, link: Link, now: float) -> bool:
         """Write and read `link` once, and return whether it may have more to read."""
         try:
@@ -157,6 +218,12 @@ class Server:
                     if link.peer is None:
                         if type(message) is Hello:
                             self._open(link, message, now)
+                    elif type(message) is SettingUpdate:
+                        self._receive_setting(link.peer, message.setting, now)
+                        if self.links.get(link.descriptor) is not link:
+                            return False
+                    elif type(message) is AuthorityReport:
+                        self.rotation.handle_report(link.peer, message)
                     elif type(message) is MissingLinks:
                         self._node_lists.handle_missing_links(link.peer, message)
                         self.maintenance_time = now
@@ -267,6 +334,7 @@ class Server:
     def _open(self, link: Link, hello: Hello, now: float) -> None:
         own_hello = self._create_hello(hello.role)
         peer = session.accept_hello(link.reader, hello, own_hello, link.get_required_name())
+        is_rotated = self._check_certificate(link)
         if link.dialed is None and peer in self.dialers and peer.role is not own_hello.role:
             raise ProtocolError(f"{peer} must accept this link, not open it")
         if (existing := self.peers.get(peer)) and existing.peer_instance != hello.instance:
@@ -282,6 +350,11 @@ class Server:
             self.close_link(existing, ConnectionResetError("replaced by a new link"), now)
         if link.dialed is None:
             link.write(encode_message(own_hello))
+        # Before any other message, so that a node with an empty disk learns who is revoked first.
+        self._setting_exchange.add_peer(peer, hello.setting_versions)
+        for update in self._setting_exchange.take_updates(peer, self.settings.settings):
+            link.write(encode_message(update))
+        self.rotation.set_peer(peer, is_rotated)
         if peer in self.dialers:
             self.dialers[peer].record_success()
         link.peer, link.peer_instance = peer, hello.instance
@@ -294,6 +367,8 @@ class Server:
         self.handle_open(peer, now)
 
     def close_link(self, link: Link, error: Exception, now: float) -> None:
+        if self.links.get(link.descriptor) is not link:  # A setting on another link has closed it.
+            return
         if is_refusal := isinstance(error, ProtocolError | ssl.SSLError):
             self._report_refusal(link, error, now)
         self._record_traffic(link)
@@ -309,6 +384,8 @@ class Server:
             del self.peers[link.peer], self.machine.peer_versions[link.peer]
             del self.machine.peer_instances[link.peer]
             self._node_lists.remove_peer(link.peer)
+            self._setting_exchange.remove_peer(link.peer)
+            self.rotation.remove_peer(link.peer)
             self.machine.handle_disconnect(link.peer, now)
         if link.peer or link.dialed:  # Step again at once: the machine or the dialer has work.
             self.maintenance_time = now
@@ -319,12 +396,15 @@ class Server:
         peer = error.peer if isinstance(error, FixedKeyError) else link.dialed
         if peer is not None and link.peer is None:
             self.machine.peer_refusals[peer], self._refusal_times[peer] = str(error), now
-        if now - self._warned_at >= WARNING_INTERVAL_S:
-            self._warned_at = now
-            logger.warning("closed link to %s: %s", link.peer or link.dialed or "a peer", error)
+        self._log_warning(f"closed link to {link.peer or link.dialed or 'a peer'}: {error}", now)
         if not isinstance(error, PeerRefusedError):
             with suppress(OSError):
                 link.write(encode_message(Goodbye(str(error)[:512])))
+
+    def _log_warning(self, text: str, now: float) -> None:
+        if now - self._warned_at >= WARNING_INTERVAL_S:
+            self._warned_at = now
+            logger.warning("%s", text)
 
     def maintain_links(self, now: float) -> None:
         """Dial, send heartbeats, and close links that have been silent for the timeout."""
@@ -349,6 +429,9 @@ class Server:
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
+        self.settings.start_write()
+        for peer, report in self.rotation.take_reports():
+            self.send_data(self.peers[peer], encode_message(report), now)
         missing_roles = frozenset(peer.role for peer in self.dialers if peer not in self.peers)
         for peer, message in self._node_lists.update_problems(missing_roles):
             self.send_data(self.peers[peer], encode_message(message), now)

@@ -1,10 +1,16 @@
 """Mutual TLS. A certificate's common name and first DNS name are its node's id."""
 
 import ssl
+from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
-from spectrum_watch.errors import InputError
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.protocol.settings import Trust
 
 
 def create_context(authority_path: Path, certificate_path: Path, *, server: bool) -> ssl.SSLContext:
@@ -28,3 +34,36 @@ def get_peer_name(connection: ssl.SSLObject) -> str:
     certificate: dict[str, Any] = connection.getpeercert() or {}
     subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
     return str(subject.get("commonName", ""))
+
+
+def is_revoked(certificate: x509.Certificate, name: str, trust: Trust) -> bool:
+    return certificate.not_valid_before_utc.timestamp() < trust.revoked_before.get(name, 0)
+
+
+def check_peer_certificate(connection: ssl.SSLObject, trust: Trust) -> bool:
+    """Raise unless `trust` accepts it. Return whether the newer of two authorities issued it.
+
+    OpenSSL has verified it, but a context cannot forget an authority, nor judge an open link again.
+    """
+    name = get_peer_name(connection)  # A solver may present its coordinator's certificate.
+    if not trust.authorities and name not in trust.revoked_before:
+        return False
+    certificate = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
+    if is_revoked(certificate, name, trust):
+        raise ProtocolError(
+            f"the certificate of {name} is revoked; `spectrum-watch certify` issues another"
+        )
+    if not trust.authorities:
+        return False
+    for index, authority in enumerate(trust.authorities):
+        if _is_issued_by(certificate, authority):
+            return index > 0
+    raise ProtocolError(f"the certificate of {name} is from a retired authority")
+
+
+@lru_cache(maxsize=4096)
+def _is_issued_by(certificate: x509.Certificate, authority: bytes) -> bool:
+    with suppress(ValueError, TypeError, InvalidSignature):
+        certificate.verify_directly_issued_by(x509.load_der_x509_certificate(authority))
+        return True
+    return False

@@ -22,6 +22,7 @@ from spectrum_watch.gateway.history.database import compress, decompress, open_s
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
+from spectrum_watch.protocol.settings import SignedSetting
 
 MAX_LISTED_CHANGE_COUNT = 1000
 
@@ -66,6 +67,7 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     """The sites in a gateway's `cluster.toml`. They apply only to receivers that the log lacks."""
     site_change: api.SiteChange | None = None
     quiet_level_change: api.QuietLevelChange | None = None
+    setting: SignedSetting | None = None
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
@@ -128,6 +130,10 @@ def summarize_change(
     band: Band, frame: int, licence_count: int | None, attachment: Attachment
 ) -> api.SavedChange | None:
     """Return None for an attachment about incidents, and for a part of a licence table."""
+    if setting := attachment.setting:
+        summary = api.SettingChange(setting.name, setting.version, setting.description)
+        time = band.format_time(frame)
+        return api.SavedChange(frame, time, author=attachment.author, setting_change=summary)
     roster_change, quiet_level = attachment.roster_change, attachment.quiet_level_change
     sites = attachment.site_change.summarize_entries() if attachment.site_change else None
     if licence_count is None and not (roster_change or sites or quiet_level):

@@ -1,0 +1,111 @@
+"""Publishes the cluster directory's signed settings, and the `publish` command."""
+
+import os
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from spectrum_watch.api import SavedChange, SettingReport
+from spectrum_watch.cli.options import ClusterArgument, TokenOption, console
+from spectrum_watch.cli.queries import send_json
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.cluster import settings
+from spectrum_watch.cluster.authority import load_current_authority
+from spectrum_watch.cluster.certificates import list_revoked_nodes
+from spectrum_watch.cluster.files import lock_configuration
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.settings import RECIPIENTS
+
+RETRY_TIMEOUT_S = 3.0
+
+
+class Publisher:
+    """Sends the token to no gateway that is revoked or in `excluded`, unless there is no other."""
+
+    def __init__(self, cluster: Cluster, token: str | None, excluded: Collection[NodeId]) -> None:
+        configuration, self._cluster = cluster.configuration, cluster
+        gateways = configuration.list_nodes(Role.GATEWAY)
+        avoided = {*excluded, *list_revoked_nodes(cluster, gateways)}
+        urls = dict(zip(gateways, cluster.get_api_urls(), strict=True))
+        self.subscriber = Subscriber(
+            [url for node, url in urls.items() if node not in avoided] or list(urls.values()),
+            token=token or os.environ.get("SPECTRUM_WATCH_TOKEN") or cluster.read_token("admin"),
+            authority_path=cluster.authority_path if configuration.tls else None,
+            retry_timeout_s=RETRY_TIMEOUT_S,
+            cluster_id=configuration.cluster_id,
+        )
+        self.report: SettingReport | None = None
+        """What was in force at the start. None if no gateway told, for the reason `failure`."""
+        self.failure: Exception | None = None
+
+    def fetch_settings(self) -> None:
+        try:
+            self.report = self.subscriber.get_object("/v1/settings", SettingReport)
+        except (GatewayUnavailableError, InputError) as error:
+            self.failure = error
+        else:
+            settings.merge_settings(self._cluster, self.report.settings)
+
+    def publish_settings(self, *, repeats: bool = False) -> SavedChange | None:
+        """Save the directory's settings that were not in force, or all. Return the last change."""
+        local, change = settings.read_settings(self._cluster), None
+        in_force = self.report.settings if self.report and not repeats else []
+        for setting in (local[name] for name in RECIPIENTS if name in local):
+            if setting in in_force:
+                continue
+            try:
+                content = send_json(self.subscriber, "POST", "/v1/settings", setting)
+            except (GatewayUnavailableError, InputError) as error:
+                raise InputError(
+                    f"`{setting.description}` is signed, but may not be in force: {error}. "
+                    f"Run `spectrum-watch publish {self._cluster.directory}`"
+                ) from None
+            change = msgspec.json.decode(content, type=SavedChange)
+        return change
+
+    def change_setting(self, name: str, value: object, description: str) -> SavedChange:
+        settings.sign_settings(self._cluster, {name: value}, description)
+        change = self.publish_settings()
+        assert change is not None
+        return change
+
+
+def load_original(directory: Path | None) -> Cluster:
+    if directory is None:
+        raise InputError("pass --cluster-directory: the one with tls/authority.key, which signs")
+    return Cluster.load(directory)
+
+
+@contextmanager
+def open_publisher(
+    cluster: Cluster,
+    token: str | None = None,
+    excluded: Collection[NodeId] = (),
+    *,
+    requires_gateway: bool = True,
+) -> Iterator[Publisher]:
+    """Lock the cluster directory, and bring its settings up to date."""
+    load_current_authority(cluster)  # Fails on any machine but the administrator's.
+    with lock_configuration(cluster.directory):
+        publisher = Publisher(cluster, token, excluded)
+        with publisher.subscriber:
+            publisher.fetch_settings()
+            if publisher.failure and requires_gateway:
+                raise publisher.failure
+            yield publisher
+
+
+def change_setting(cluster: Cluster, name: str, value: object, description: str) -> int:
+    """Sign and publish `value`, and return its frame. It takes the directory's lock."""
+    with open_publisher(cluster) as publisher:
+        return publisher.change_setting(name, value, description).frame
+
+
+def publish_settings(directory: ClusterArgument, token: TokenOption = None) -> None:
+    """Put in force the revocations and other settings that were signed during an outage."""
+    with open_publisher(Cluster.load(directory), token) as publisher:
+        change = publisher.publish_settings(repeats=True)
+    console.print(f"In force by frame {change.frame}." if change else "No setting is signed.")

@@ -1,0 +1,110 @@
+"""Signed settings: named, versioned JSON documents that every node forwards to its peers. No I/O.
+
+A node believes a setting because the authority signed it, never because of who sent it. So no
+node's key can change one, and the highest version wins wherever two nodes meet.
+See journal/decisions/operations/signed-settings.md.
+"""
+
+from collections.abc import Mapping
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.framing import Message
+
+MAX_VALUE_BYTES = 128 << 10
+FILE_NAME = "settings.json"
+TRUST, TOKENS = "trust", "tokens"
+
+_NODE_ROLES = frozenset(Role) - {Role.RADIO}
+RECIPIENTS: dict[str, frozenset[Role]] = {
+    "servers": _NODE_ROLES,
+    TOKENS: frozenset({Role.GATEWAY, Role.HOLDER, Role.COORDINATOR}),
+    TRUST: _NODE_ROLES,
+}
+"""The roles that get each setting, in the order of sending. `TRUST` is last, since it can retire
+the authority that signed the previous versions of the others."""
+
+Value = TypeVar("Value")
+Version = Annotated[int, Meta(ge=1, lt=2**53)]
+
+
+class SignedSetting(Struct, frozen=True):
+    name: Annotated[str, Meta(max_length=32)]
+    version: Version
+    value: Annotated[str, Meta(max_length=MAX_VALUE_BYTES)]
+    """JSON."""
+    description: Annotated[str, Meta(max_length=1000)]
+    """What changed since the previous version."""
+    signature: Annotated[bytes, Meta(max_length=256)] = b""
+
+    def format_statement(self, cluster_id: str) -> str:
+        """Return the text that the authority signs."""
+        fields = cluster_id, self.name, self.version, self.description, self.value
+        return f"spectrum-watch setting 1 {msgspec.json.encode(fields).decode()}"
+
+    def decode_value(self, value_type: type[Value]) -> Value:
+        try:
+            return msgspec.json.decode(self.value, type=value_type)
+        except msgspec.DecodeError as error:
+            raise InputError(f"the setting {self.name} is malformed: {error}") from None
+
+
+class SettingList(Struct, frozen=True):
+    """The content of `FILE_NAME`."""
+
+    settings: list[SignedSetting]
+    format_version: Annotated[int, Meta(ge=8, le=8)] = 8
+
+
+class Trust(Struct, frozen=True):
+    """The value of the setting `TRUST`."""
+
+    revoked_before: dict[str, int] = {}
+    """By node name, a Unix time. Its certificates with an earlier `notBefore` are revoked."""
+    authorities: tuple[bytes, ...] = ()
+    """The DER certificates that may issue nodes' certificates, oldest first. If there is none,
+    those in each machine's `tls/authority.crt` may."""
+
+
+class SettingUpdate(Message, frozen=True, tag=4):
+    setting: SignedSetting
+
+
+class AuthorityReport(Message, frozen=True, tag=5):
+    """While two authorities are trusted: which nodes are connected under the newer one."""
+
+    bitmaps: dict[Role, Annotated[bytes, Meta(max_length=2048)]]
+
+
+class SettingExchange:
+    """Tracks which versions each peer has, so that a setting crosses a link at most once."""
+
+    def __init__(self) -> None:
+        self._peer_versions: dict[NodeId, dict[str, int]] = {}
+
+    def add_peer(self, peer: NodeId, versions: Mapping[str, int]) -> None:
+        self._peer_versions[peer] = dict(versions)
+
+    def remove_peer(self, peer: NodeId) -> None:
+        del self._peer_versions[peer]
+
+    def record_receipt(self, peer: NodeId, setting: SignedSetting) -> None:
+        if setting.name in RECIPIENTS:
+            versions = self._peer_versions[peer]
+            versions[setting.name] = max(setting.version, versions.get(setting.name, 0))
+
+    def take_updates(
+        self, peer: NodeId, settings: Mapping[str, SignedSetting]
+    ) -> list[SettingUpdate]:
+        """Return the `settings` that `peer` lacks and may have, and count them as sent."""
+        versions, updates = self._peer_versions[peer], []
+        for name, roles in RECIPIENTS.items():
+            setting = settings.get(name)
+            if setting and peer.role in roles and setting.version > versions.get(name, 0):
+                versions[name] = setting.version
+                updates.append(SettingUpdate(setting))
+        return updates
