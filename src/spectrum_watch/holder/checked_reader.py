@@ -33,6 +33,7 @@ class CheckedReader:
         self._read_error: str | None = None
         self._scrub_error: str | None = None
         """The latest read error of the current or last pass."""
+        self._scrub_frame: int
         self._restart_verification()
 
     @property

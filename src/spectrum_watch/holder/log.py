@@ -133,8 +133,9 @@ class HolderLog:
             )
         ]
         positions = window.start, window.saved, window.end
-        details = self.holder_count, self.first, self.cut, seal
-        state = StoredState(self.promise, self.log_epoch, *positions, *details)
+        state = StoredState(
+            self.promise, self.log_epoch, *positions, self.holder_count, self.first, self.cut, seal
+        )
         self._store.write(state, self._unwritten_blocks, records)
         self._stored_start_frame, self._unwritten_frame = window.start.frame, window.end.frame
         self._unwritten_blocks, self.is_dirty = [], False
