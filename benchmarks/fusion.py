@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
+from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.iteration import Iteration

@@ -7,19 +7,16 @@ python -m experiments.virtual_latency RECEIVER_COUNT SEED [DURATION_S [VARIANT .
 import sys
 from collections import Counter
 from contextlib import ExitStack
-from functools import lru_cache, partialmethod
+from functools import lru_cache
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
-from spectrum_watch.aggregation import deadline
-from spectrum_watch.aggregation.pacing import LinkPacing
+from spectrum_watch.aggregator.pacing import Pacing
 from spectrum_watch.cluster.provisioning import choose_aggregator_count
 from spectrum_watch.configuration import Band, Endpoint, ReceiverSite, Timing
-from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.fusion import Request, Sums
 from spectrum_watch.simulation.scenarios import Scenario
@@ -29,43 +26,9 @@ from tests.simulator import clients, world
 from tests.simulator import cluster as simulator
 
 WARM_UP_S = 1.5
-run_scheduler = Coordinator._run_scheduler
-
-
-def has_planned_query(scheduler: Scheduler, min_iteration: int) -> bool:
-    return any(
-        job.next_query and len(job.exchanges) + 1 >= min_iteration for job in scheduler._jobs
-    )
-
-
-def send_between_ticks(self: Coordinator, scheduler: Scheduler, now: float, first: int) -> float:
-    """Send an extra message as soon as a query of iteration `first` or later is planned."""
-    wake_time = run_scheduler(self, scheduler, now)
-    if has_planned_query(scheduler, first):
-        self._overflow_time = now
-    return wake_time
-
-
-def send_tick_early(self: Coordinator, scheduler: Scheduler, now: float) -> float:
-    """Send the next tick as soon as a query is planned, but only one tick per period."""
-    wake_time = run_scheduler(self, scheduler, now)
-    if self._tick_time - now < self._tick_period_s and has_planned_query(scheduler, 2):
-        tick_time, self._tick_time = self._tick_time, now
-        wake_time = run_scheduler(self, scheduler, now)
-        self._tick_time = tick_time + self._tick_period_s
-    return wake_time
-
 
 VARIANTS = {
-    "between-ticks": lambda: patch.object(
-        Coordinator, "_run_scheduler", partialmethod(send_between_ticks, first=2)
-    ),
-    "third-between-ticks": lambda: patch.object(
-        Coordinator, "_run_scheduler", partialmethod(send_between_ticks, first=3)
-    ),
-    "early-tick": lambda: patch.object(Coordinator, "_run_scheduler", send_tick_early),
-    "earlier-target": lambda: patch.object(deadline, "TARGET_FRACTION", 0.3),
-    "no-skipping": lambda: patch.object(LinkPacing, "get_period", lambda *_: 1),
+    "no-skipping": lambda: patch.object(Pacing, "get_skipping", lambda *_: 0),
     "no-loss": lambda: patch.object(
         world.World,
         "_draw_access_delay_s",

@@ -28,6 +28,7 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment, Subscribe
 from spectrum_watch.protocol.records import FRAME_LIMIT, decode_record
 from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.solver.machine import Solver
 from tests.peers import COORDINATOR, generate_matrix, generate_values
 from tests.simulator.clients import get_first_frame
 from tests.simulator.cluster import create_configuration
@@ -38,6 +39,7 @@ BAND = Band(channel_count=128, projection_count=16, frame_period_ms=50)
 TIMING = Timing(tick_period_ms=25)
 ACTIVE_CHANNEL = 17
 HOLDER = NodeId(Role.HOLDER, 0)
+SOLVERS = NodeId(Role.SOLVER, 0), NodeId(Role.SOLVER, 1)
 
 
 @cache
@@ -179,6 +181,8 @@ class ScriptedCluster:
         HolderProcess(world, HOLDER, create_holder, [], get_genesis(configuration))
         Process(world, COORDINATOR, create_coordinator, [HOLDER, *aggregators])
         Process(world, NodeId(Role.GATEWAY, 0), lambda _: self.observer, [HOLDER, COORDINATOR])
+        for node in SOLVERS:
+            Process(world, node, lambda _: Solver(configuration), [COORDINATOR, *aggregators])
         for node in aggregators:
             Process(world, node, lambda _: AggregatorWithReceivers(configuration, self))
         for process in world.processes.values():
@@ -199,6 +203,10 @@ class ScriptedCluster:
         frame = self.current_frame
         self.world.run_for(duration_s)
         return [record for record in self.observer.records if record.frame > frame]
+
+    def stall_aggregator(self, number, duration_s):
+        for peer in COORDINATOR, *SOLVERS:
+            self.world.stall(NodeId(Role.AGGREGATOR, number), peer, duration_s)
 
     def get_latency_s(self, record):
         return self.observer.saved_times[record.frame] - self.band.get_start_time(record.frame + 1)

@@ -10,16 +10,17 @@ from msgspec.structs import replace
 
 from spectrum_watch.aggregator.tasks import OpenTask
 from spectrum_watch.configuration import NodeId, Role, Timing
-from spectrum_watch.coordinator import solver
-from spectrum_watch.coordinator.job import Exchange, Job
+from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.coordinator.routing import DEMOTION_S, LOSS_WINDOW_S
+from spectrum_watch.coordinator.routing import MAX_BACKOFF_S, STABLE_PERIOD_S
 from spectrum_watch.coordinator.scheduler import Scheduler
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.replication import Prepare
+from spectrum_watch.solver import attempt
+from spectrum_watch.solver.exchange import Exchange
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.coordinator.test_scheduler import check_maps
 from tests.peers import COORDINATOR
@@ -73,7 +74,7 @@ def count_reachable_objects(roots, counted_types, excluded):
 
 def require_iterations(monkeypatch, count):
     """Make each frame need `count` consecutive iterations over the same contributors."""
-    verify_frame, evaluated = solver.verify_frame, {}
+    verify_frame, evaluated = attempt.verify_frame, {}
 
     def verify_hard_frame(shape, iterations):
         evaluated[id(iterations[-1].query)] = iterations[-1]  # Later answers carry no progress.
@@ -81,7 +82,7 @@ def require_iterations(monkeypatch, count):
         is_fixed = len({item.total.contributors for item in recent}) == 1
         return verify_frame(shape, iterations) if is_fixed and len(iterations) >= count else None
 
-    monkeypatch.setattr(solver, "verify_frame", verify_hard_frame)
+    monkeypatch.setattr(attempt, "verify_frame", verify_hard_frame)
 
 
 def run_throttled(cluster, duration_s):
@@ -349,29 +350,26 @@ def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_f
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     aggregator.link_delay_s = 1.2
     cluster.run_for(3)
-    records = cluster.run_for(2 * DEMOTION_S)
+    records = cluster.run_for(2 * MAX_BACKOFF_S)
     check_maps(records, ((0, 19),))
     assert max(map(cluster.get_latency_s, records)) < 0.2
     assert cluster.observer.status.slow_aggregators == [1]
     aggregator.link_delay_s = 0
-    cluster.run_for(DEMOTION_S + 1)
+    cluster.run_for(MAX_BACKOFF_S + 1)
     assert cluster.observer.status.slow_aggregators == []
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/scheduling/slow-link-to-the-primary-aggregator.md"
-)
 def test_receivers_with_slow_primary_links_move_to_their_backup(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 0)].machine
     aggregator.link_delays_s.update(dict.fromkeys(range(6), 1.0))
-    cluster.run_for(DEMOTION_S)
+    cluster.run_for(MAX_BACKOFF_S)
     check_maps(cluster.run_for(2), ((0, 19),))
 
 
 def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_timeout(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     aggregator.link_delay_s = math.inf
-    records = cluster.run_for(2 * DEMOTION_S)
+    records = cluster.run_for(2 * MAX_BACKOFF_S)
     check_maps(records, ((0, 19),))
     assert max(map(cluster.get_latency_s, records)) < 0.5
     assert max(map(cluster.get_latency_s, records[100:])) < 0.2
@@ -447,7 +445,7 @@ def test_flapping_aggregator_does_not_restart_long_frames_forever(monkeypatch, c
     assert get_backlog_s(cluster) < 3
     assert cluster.observer.status.slow_aggregators == [0]
     monkeypatch.undo()
-    cluster.run_for(LOSS_WINDOW_S + DEMOTION_S + 1)
+    cluster.run_for(STABLE_PERIOD_S + MAX_BACKOFF_S + 1)
     assert cluster.observer.status.slow_aggregators == []
 
 
@@ -491,7 +489,7 @@ def test_leader_yields_if_its_quorum_needs_unstable_links(cluster, numbers, loss
         cluster.run_for(0.15)
     cluster.run_for(1)
     assert prepares[-1].yields == expected
-    cluster.run_for(LOSS_WINDOW_S)
+    cluster.run_for(STABLE_PERIOD_S)
     assert not prepares[-1].yields
 
 
@@ -621,7 +619,7 @@ def test_recovery_keeps_pace_while_every_radio_is_too_late_for_live_maps(monkeyp
 
 def test_backlogs_outages_and_elections_leave_no_state_behind():
     cluster, sizes = ScriptedCluster(RECEIVER_COUNT), []
-    roles = Role.COORDINATOR, Role.AGGREGATOR
+    roles = Role.COORDINATOR, Role.SOLVER, Role.AGGREGATOR
     machines = [
         item.machine for node, item in cluster.world.processes.items() if node.role in roles
     ]

@@ -7,16 +7,23 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
-from spectrum_watch.coordinator.routing import DEMOTION_S
+from spectrum_watch.coordinator.routing import MAX_BACKOFF_S
 from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.control import Change, RosterAction
-from spectrum_watch.protocol.fusion import Outcome, Tick
+from spectrum_watch.protocol.fusion import Orders, Outcome
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Exclusion, Status
 from spectrum_watch.recovery.crowding import CrowdingMonitor
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.query import decode_query
 from spectrum_watch.replication.cluster_clock import ClusterClock
-from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, BAND, HOLDER, TIMING, ScriptedCluster
+from tests.coordinator.scripted_fleet import (
+    ACTIVE_CHANNEL,
+    BAND,
+    HOLDER,
+    SOLVERS,
+    TIMING,
+    ScriptedCluster,
+)
 from tests.peers import COORDINATOR
 from tests.simulator.world import UNIX_OFFSET_S
 
@@ -210,7 +217,8 @@ def test_overlapping_sum_is_refused_and_its_query_reissued(cluster):
     records = cluster.run_for(1)
     check_maps(records, ((0, 39),))
     assert {record.score_tenths for record in records} == {expected.score_tenths}
-    assert cluster.observer.status.counters["coordinator_refused_sums"] >= 5
+    solvers = [cluster.world.processes[node].machine for node in SOLVERS]
+    assert sum(solver.counters["refused_sums"] for solver in solvers) >= 5
 
 
 @pytest.mark.parametrize(
@@ -253,8 +261,8 @@ def test_old_backlog_waits_for_a_receiver_that_is_too_slow_for_live_frames(clust
 def test_new_coordinator_takes_its_first_hints_from_the_last_map(cluster):
     queries = []
     cluster.world.processes[COORDINATOR].stop()
-    cluster.world.send_observers[Tick].append(
-        lambda _, __, tick: queries.extend(task.query for task, _ in tick.tasks)
+    cluster.world.send_observers[Orders].append(
+        lambda _, __, message: queries.extend(order.query for order in message.orders)
     )
     cluster.world.processes[COORDINATOR].start()
     cluster.run_for(1)
@@ -280,20 +288,20 @@ def test_receiver_that_stalls_briefly_is_waited_for_after_its_first_timely_answe
     check_maps(cluster.run_for(1)[1:], ((0, 39),))
 
 
-@pytest.mark.parametrize(("round_trip_s", "lead_tick_count"), [(0.02, 0), (0.06, 1), (0.4, 2)])
-def test_distant_fleet_is_asked_before_a_frame_ends(cluster, round_trip_s, lead_tick_count):
+@pytest.mark.parametrize("round_trip_s", [0.02, 0.06, 0.4])
+def test_distant_fleet_is_asked_before_a_frame_ends(cluster, round_trip_s):
     cluster.delays_s = dict.fromkeys(range(40), round_trip_s)
     cluster.run_for(6)  # The round trips are measured meanwhile.
     leads_s = []
 
-    def record_lead(sender, recipient, tick):
-        for task, _ in tick.tasks:
-            end_time = BAND.get_start_time(tick.progress.saved_end_frame + task.frame_offset + 1)
-            leads_s.append(end_time - UNIX_OFFSET_S - cluster.world.now)
+    def record_lead(sender, recipient, message):
+        for order in message.orders:
+            leads_s.append(BAND.get_start_time(order.frame + 1) - UNIX_OFFSET_S - cluster.world.now)
 
-    cluster.world.send_observers[Tick].append(record_lead)
+    cluster.world.send_observers[Orders].append(record_lead)
     check_maps(cluster.run_for(2), ((0, 39),))
-    assert max(leads_s) == pytest.approx(lead_tick_count * TIMING.tick_period_ms / 1000, abs=0.004)
+    excess_s = max(leads_s) - min(round_trip_s / 2, BUDGET_S / 4)
+    assert 0 <= excess_s <= 1.5 * TIMING.tick_period_ms / 1000
 
 
 def test_slow_fleet_makes_maps_while_receivers_restart(cluster):
@@ -337,16 +345,16 @@ def test_fault_within_a_long_timeout_leaves_only_live_maps(fault):
 def test_second_iteration_does_not_wait_for_the_first_ones_stragglers(cluster):
     task_times = {}
 
-    def record_tasks(sender, recipient, tick):
-        for task, _ in tick.tasks:
-            frame = tick.progress.saved_end_frame + task.frame_offset
-            task_times.setdefault(frame, {})[task.id] = UNIX_OFFSET_S + cluster.world.now
+    def record_tasks(sender, recipient, message):
+        for order in message.orders:
+            times = task_times.setdefault(order.frame, {})
+            times.setdefault(order.task_id, UNIX_OFFSET_S + cluster.world.now)
 
-    cluster.world.send_observers[Tick].append(record_tasks)
+    cluster.world.send_observers[Orders].append(record_tasks)
     cluster.delays_s = dict.fromkeys(range(30, 40), math.inf)
     frame = cluster.current_frame + 1  # The stragglers are not yet known to be lagging.
     cluster.run_for(2 * BUDGET_S)
-    second_time = sorted(task_times[frame].values())[1]
+    second_time = max(task_times[frame].values())
     assert second_time - BAND.get_start_time(frame + 1) < 0.3 * BUDGET_S
 
 
@@ -383,21 +391,22 @@ def test_frozen_aggregator_is_given_up_within_the_budget(cluster):
 
 
 @pytest.mark.parametrize("pause_s", [0.06, 0.15, 0.5])
-def test_isolated_pauses_demote_no_aggregator(cluster, pause_s):
+def test_aggregator_regains_its_receivers_soon_after_isolated_pauses(cluster, pause_s):
     for _ in range(3):
         cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].pause(pause_s)
         cluster.run_for(1)
-        assert cluster.observer.status.slow_aggregators == []
+    cluster.run_for(0.5)
+    assert cluster.observer.status.slow_aggregators == []
     check_history(cluster)
 
 
 def test_slow_aggregator_loses_its_receivers_until_it_has_recovered(cluster):
     for _ in range(20):
-        cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
+        cluster.stall_aggregator(1, 0.09)
         cluster.run_for(0.1)
     assert cluster.observer.status.slow_aggregators == [1]
     assert max(map(cluster.get_latency_s, cluster.observer.records[-10:])) < 0.06
-    cluster.run_for(DEMOTION_S + 1)
+    cluster.run_for(MAX_BACKOFF_S + 1)
     assert cluster.observer.status.slow_aggregators == []
     check_history(cluster)
 
@@ -408,7 +417,7 @@ def test_coordinator_that_reaches_no_aggregator_loses_no_frame(cluster, is_silen
     aggregators = [p for node, p in cluster.world.processes.items() if node.role is Role.AGGREGATOR]
     for process in aggregators:
         if is_silent:
-            cluster.world.stall(process.node, COORDINATOR, duration_s)
+            cluster.stall_aggregator(process.node.number, duration_s)
         else:
             process.stop()
     assert cluster.run_for(duration_s) == []

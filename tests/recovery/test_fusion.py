@@ -4,7 +4,7 @@ from scipy.optimize import brentq
 
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from spectrum_watch.api.supporters import rests_on_one_receiver
-from spectrum_watch.coordinator.job import MAX_UNPINNED_ITERATION_COUNT
+from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.protocol.records import LIMIT_BOUND
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy

@@ -21,6 +21,7 @@ from spectrum_watch.holder.store import get_genesis
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.replication.proposer import Proposer
 from spectrum_watch.simulation.links import assign_links
+from spectrum_watch.solver.machine import Solver
 from tests.simulator import clients, workloads
 from tests.simulator.disks import HolderProcess, ReceiverProcess
 from tests.simulator.world import START_TIME, Process, World
@@ -145,6 +146,9 @@ class SimulatedCluster:
 
         for node in configuration.list_nodes(Role.AGGREGATOR):
             Process(world, node, lambda item: Aggregator(configuration, item.read_wall_clock))
+        for node in configuration.list_nodes(Role.SOLVER):
+            peers = configuration.list_nodes(Role.COORDINATOR, Role.AGGREGATOR)
+            Process(world, node, lambda _: Solver(configuration), peers)
         for node in configuration.list_nodes(Role.RECEIVER):
             aggregators = configuration.get_aggregators(node.number)
             ReceiverProcess(world, node, create_receiver, aggregators)

@@ -73,7 +73,8 @@ class FaultInjector:
         self._receivers = cluster.list_processes(Role.RECEIVER)
         self._nodes = self._holders + self._coordinators
         if cluster.settings.is_full:
-            self._nodes += cluster.list_processes(Role.AGGREGATOR) + self._receivers[:3]
+            self._nodes += cluster.list_processes(Role.AGGREGATOR, Role.SOLVER)
+            self._nodes += self._receivers[:3]
         self._wrong_clock = random.choice(self._nodes + cluster.list_processes(Role.RADIO)[:2])
         self._lost_disks = set()
         """Holders that have not acknowledged a leader's log since they lost their disk."""

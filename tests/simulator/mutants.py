@@ -10,14 +10,13 @@ import msgspec
 
 from spectrum_watch.coordinator import job
 from spectrum_watch.coordinator.backfill import Backfill
-from spectrum_watch.coordinator.solver import Solver
 from spectrum_watch.holder.machine import Holder
-from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
 from spectrum_watch.protocol.replication import NO_EPOCH, Synchronize
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.replication.proposer import Proposer
+from spectrum_watch.solver.exchange import Exchange
 
 
 def load_without_recovering(holder, original):
@@ -60,13 +59,12 @@ def create_epoch_from_id(proposer, original):
     return counter if is_unused and counter else counter + 1, proposer._node.number
 
 
-def add_overlapping_sums(solver, original, message, now):
-    """Hide the overlap from both the solver's check and that of `ScoreSum.merge`."""
-    for task_id, bitmap, _ in message.sums:
-        if task_id in solver._tasks and (replies := solver._tasks[task_id][1].replies).total:
-            replies.total.contributors &= ~decode_bitmap(bitmap)
-            replies.contributors = replies.total.contributors
-    original(solver, message, now)
+def add_overlapping_sums(exchange, original, shape, aggregator, contributors, data):
+    """Hide the overlap from both the check of the route and that of `decode_sum`."""
+    exchange.routes[aggregator] = exchange.routes.get(aggregator, 0) | contributors
+    if exchange.iteration:
+        exchange.iteration.total.contributors &= ~contributors
+    return original(exchange, shape, aggregator, contributors, data)
 
 
 def omit_unrecovered_frames(backfill, original, record, is_recoverable, *_):
@@ -125,7 +123,7 @@ LOG_MUTANTS = {
     "skipped-fsync": (Holder, "advance", skip_some_fsyncs),
 }
 FULL_MUTANTS = {
-    "no-duplicate-check": (Solver, "add_sums", add_overlapping_sums),
+    "no-duplicate-check": (Exchange, "add_sum", add_overlapping_sums),
     "guessed-map": (job.Job, "create_insufficient_record", publish_without_quorum),
     "early-acknowledgement": (Receiver, "handle_message", acknowledge_on_arrival),
     "dropped-channels": (job.Job, "create_map", drop_channels),

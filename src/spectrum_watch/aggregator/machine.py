@@ -1,35 +1,38 @@
-"""An aggregator's state machine: forwards tasks within each link's credits. No durable state."""
+"""An aggregator's state machine: joins the solvers' tasks into requests. No durable state."""
 
 import math
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
 
-from spectrum_watch.aggregation.clocks import ClockMedian
-from spectrum_watch.aggregation.credits import CreditTable
-from spectrum_watch.aggregation.deadline import is_bulk_frame
-from spectrum_watch.aggregation.pacing import LinkPacing
+from spectrum_watch.aggregator.credits import CreditTable
 from spectrum_watch.aggregator.levels import LevelMerger
+from spectrum_watch.aggregator.membership import MembershipLog
+from spectrum_watch.aggregator.pacing import MAX_PERIOD, Pacing
 from spectrum_watch.aggregator.tasks import TaskTable
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap, iterate_bits
+from spectrum_watch.protocol.bitmap_arrays import unpack_ids
+from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
+from spectrum_watch.protocol.clock_median import ClockMedian
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
+    DELAY_FIELDS,
     Answer,
+    Assignment,
     ClockProbe,
     ClockReading,
     ClockReply,
     Health,
     Membership,
     OpenFrames,
+    Orders,
     Poll,
     Progress,
     Request,
-    Tick,
+    Sums,
 )
 from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery
 from spectrum_watch.protocol.machine import StateMachine
@@ -37,24 +40,14 @@ from spectrum_watch.protocol.replication import NO_EPOCH
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.query import decode_query
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.replication.contention import ContentionMonitor
 
-REPORT_PHASE = 0.75
-"""Overdue answers are reported once per tick, this far into it: just in time for the next."""
-
-
-@dataclass(slots=True)
-class _Unreported:
-    """What one coordinator has not been told."""
-
-    changes: dict[int, Health | None] = field(default_factory=dict)
-    round_trips_ms: dict[int, int] = field(default_factory=dict)
-
-
-@lru_cache(maxsize=32)
-def _list_ids(receivers: int) -> Integers:
-    """The caller must not modify the result."""
-    return np.fromiter(iterate_bits(receivers), np.int64)
+IDLE_REQUEST_PERIOD_S = 0.25
+"""A link without tasks gets a request this often, which carries the progress and measures it."""
+CLOCK_SAMPLE_COUNT = 8
+ACKNOWLEDGEMENT_BUDGET_FRACTION = 0.25
+"""A solver gets `Sums` within this share of the latency budget after `Orders`, even empty ones."""
+_ROUNDING_TICKS = 0.01
+_MAX_DELAY_MS = 2**16 - 1
 
 
 class Aggregator(StateMachine):
@@ -68,59 +61,58 @@ class Aggregator(StateMachine):
         self,
         configuration: Configuration,
         read_wall_clock: Callable[[], float] | None = None,
-        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
-        read_cpu_time: Callable[[], float] = lambda: 0.0,
         multicast: Callable[[int, Message], None] | None = None,
     ) -> None:
         super().__init__()
         self._multicast = multicast or self._send_to_receivers
-        self._read_runnable_time, self._read_cpu_time = read_runnable_time, read_cpu_time
-        self._contention = ContentionMonitor()
         self._clocks = ClockMedian(read_wall_clock)
-        self._band = band = configuration.band
-        self._tick_period_s = configuration.timing.tick_period_ms / 1000
-        self._latency_budget_s = configuration.timing.latency_budget_ms / 1000
+        band, timing = configuration.band, configuration.timing
+        self._tick_period_s = timing.tick_period_ms / 1000
+        self._ingest_delay_s = timing.ingest_delay_ms / 1000
+        self._acknowledgement_s = ACKNOWLEDGEMENT_BUDGET_FRACTION * timing.latency_budget_ms / 1000
         self._table = TaskTable(Shape(band.projection_count, band.channel_count), self.counters)
         self._levels = LevelMerger(self.send)
         self._credits = CreditTable()
+        self._pacing = Pacing(self._tick_period_s)
         self._healths: dict[int, Health] = {}
         self._linked = 0
         """The keys of `_healths`."""
-        self._unreported: dict[NodeId, _Unreported] = {}
-        self._coordinator: NodeId | None = None
+        self._logs: dict[NodeId, MembershipLog] = {}
+        self._leader: NodeId | None = None
         self._epoch = NO_EPOCH
-        self._sequence = self._forwarded_tick = 0
-        self._pacing = LinkPacing(self._tick_period_s)
-        self._request_period, self._deadline_s = 1, 0.0
-        """Those of the last tick."""
-        self._has_new_round_trips = False
-        self._progress: Progress | None = None
-        """That of the last tick, until it is forwarded. The ticks of one step share a request."""
-        self._assigned = 0
-        """A subset of `_linked`."""
-        self._due = 0
-        """The receivers that are due a request, whatever their period."""
-        self._report_time = math.inf
+        self._assignment: Assignment | None = None
+        """Without one, no request is sent."""
+        self._clock_offsets_s: deque[float] = deque(maxlen=CLOCK_SAMPLE_COUNT)
+        """The cluster's time minus `now`. Transit makes each too low."""
         self._open_frames: OpenFrames | None = None
+        self._assigned = self._suspects = 0
+        self._due = 0
+        """The receivers that get a request in the next tick, whatever their period."""
+        self._has_planned_query = self._was_urgent_sent = False
+        self._sequence = self._tick = 0
+        self._idle_request_time = 0.0
+        self._acknowledgement_times: dict[NodeId, float] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.COORDINATOR:
-            self._unreported[peer] = _Unreported(dict(self._healths))
+            self._logs[peer] = MembershipLog(self._healths, self._linked)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
-        if peer.role is Role.COORDINATOR:
-            del self._unreported[peer]
-            if peer == self._coordinator:  # Holders restored from a backup may issue lower epochs.
-                self._coordinator, self._epoch, self._open_frames = None, NO_EPOCH, None
-                self._table.close_all_tasks()
-        elif peer.role is Role.RECEIVER and peer.number in self._healths:
-            del self._healths[peer.number]
+        if peer.role is Role.SOLVER:
+            self._table.close_attempts(peer)
+            self._acknowledgement_times.pop(peer, None)
+        elif peer.role is Role.COORDINATOR:
+            del self._logs[peer]
+            if peer == self._leader:  # Holders restored from a backup may issue lower epochs.
+                self._leader = self._assignment = self._open_frames = None
+                self._table.return_receivers(-1)
+        elif self._healths.pop(peer.number, None):
             self._linked &= ~(1 << peer.number)
             self._assigned &= self._linked
-            self._table.remove_receiver(peer.number)
+            self._table.return_receivers(1 << peer.number)
             self._clocks.remove_peer(peer)
-            self._record_change(peer.number, None)
-            for coordinator in self._unreported:  # At once, so that no frame waits for it.
+            for coordinator, log in self._logs.items():  # At once, so that no frame waits for it.
+                log.add_change(peer.number, None, has_new_matrix=False)
                 self._report_membership(coordinator, None, now)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
@@ -128,21 +120,18 @@ class Aggregator(StateMachine):
             if not self.has_health(peer.number):
                 raise ProtocolError(f"{peer} sent an answer before its health")
             self.handle_answers(np.array([peer.number], np.int64), [message], now)
-        elif type(message) is Tick:
-            self._accept_tick(peer, message, now)
+        elif type(message) is Orders:
+            self._accept_orders(peer, message, now)
         elif type(message) is Poll:
-            if peer == self._coordinator:
-                times_s = self._read_runnable_time(now), self._read_cpu_time()
-                self._contention.add_sample(*times_s, now, is_leader=False)
-                self._record_round_trips(self._credits.take_updated_ids(_list_ids(self._assigned)))
-                self._update_pacing()
+            self._logs[peer].confirm_messages(message.membership_count)
+            self._accept_assignment(peer, message.assignment, now)
             self._report_membership(peer, message.sent_at, now)
         elif type(message) is OpenFrames:
             self._open_frames = message
             self._multicast(self._assigned, message)
         elif type(message) is ClockProbe:
-            if self._coordinator:
-                self.send(self._coordinator, replace(message, receiver_id=peer.number))
+            if self._leader:
+                self.send(self._leader, replace(message, receiver_id=peer.number))
         elif type(message) is ClockReply:
             self._multicast(self._linked & 1 << message.probe.receiver_id, message)
         elif type(message) is LevelAnswer:
@@ -161,6 +150,17 @@ class Aggregator(StateMachine):
         self._credits.return_credits(ids, sequences, now)
         self._table.add_answers(zip(ids.tolist(), answers, strict=True))
 
+    def advance(self, now: float) -> float:
+        tick_time = self._run_tick(self._assignment, now) if self._assignment else math.inf
+        messages = self._table.take_sums(now)
+        for solver, time in list(self._acknowledgement_times.items()):
+            if solver in messages or now >= time:
+                del self._acknowledgement_times[solver]
+                messages.setdefault(solver, Sums([], [], []))
+        self.outbox += messages.items()
+        times = self._table.report_time, *self._acknowledgement_times.values()
+        return min(tick_time, self._levels.advance(now), *times)
+
     def _handle_health(self, peer: NodeId, health: Health, now: float) -> None:
         if health.unix_time is not None:
             self._clocks.add_reading(peer, ClockReading(health.unix_time), now)
@@ -172,117 +172,118 @@ class Aggregator(StateMachine):
         elif previous == health:
             return
         self._healths[peer.number] = health
-        self._record_change(peer.number, health)
-        if self._coordinator and previous and previous.fingerprint != health.fingerprint:
-            self._report_membership(self._coordinator, None, now)  # Before any sum that uses it.
+        has_new_matrix = previous is None or previous.fingerprint != health.fingerprint
+        for log in self._logs.values():
+            log.add_change(peer.number, health, has_new_matrix=has_new_matrix)
+        if has_new_matrix and previous:
+            self._table.return_receivers(1 << peer.number)
 
-    def advance(self, now: float) -> float:
-        if progress := self._progress:
-            self._progress = None
-            self._forward_tasks(progress, now)
-        if now >= self._report_time:
-            self._report_time = now + self._tick_period_s if self._table.tasks else math.inf
-            self._table.expire_deadlines(now + (1 - REPORT_PHASE) * self._tick_period_s)
-        if self._coordinator and (sums := self._table.take_sums(self._epoch)):
-            self.send(self._coordinator, sums)
-        return min(self._report_time, self._levels.advance(now))
-
-    def _accept_tick(self, coordinator: NodeId, tick: Tick, now: float) -> None:
-        for task, _ in tick.tasks:
-            if bool(task.query and decode_query(task.query)) != (task.frame_count == 1):
-                raise ProtocolError(f"task {task.id} must have one frame and query, or neither")
-        if tick.epoch < self._epoch:
-            self.counters["stale_ticks"] += 1
+    def _accept_assignment(self, sender: NodeId, assignment: Assignment | None, now: float) -> None:
+        if assignment is None:
+            self._assignment = None if sender == self._leader else self._assignment
             return
-        if tick.epoch != self._epoch:
-            self._table.close_all_tasks()
-        self._coordinator, self._epoch = coordinator, tick.epoch
-        self._table.close_saved_tasks(tick.progress.saved_end_frame)
-        self._report_time = min(self._report_time, now + REPORT_PHASE * self._tick_period_s)
-        self._open_tasks(tick, now)
-
-    def _open_tasks(self, tick: Tick, now: float) -> None:
-        self._progress = progress = tick.progress
-        self._deadline_s = tick.deadline_s
-        if tick.request_period != self._request_period:
-            self._request_period = tick.request_period
-            self._record_round_trips(self._credits.find_measured_ids(_list_ids(self._assigned)))
-        assigned, lagging = decode_bitmap(tick.assigned) & self._linked, decode_bitmap(tick.lagging)
-        if changed := self._assigned ^ assigned:
-            self._due |= changed
+        if self._leader and assignment.epoch < self._epoch:
+            self.counters["stale_assignments"] += 1
+            return
+        if assignment.epoch != self._epoch:
+            self._table.return_receivers(-1)
+            self._clock_offsets_s.clear()
+        self._leader, self._epoch, self._assignment = sender, assignment.epoch, assignment
+        self._clock_offsets_s.append(assignment.clock_time - now)
+        assigned = decode_bitmap(assignment.assigned) & self._linked
+        if added := assigned & ~self._assigned:
+            self._due |= added
             if self._open_frames:
-                self._multicast(changed & assigned, self._open_frames)
-            self._credits.discard_samples(_list_ids(changed & assigned))
-            self._assigned, self._has_new_round_trips = assigned, True
-            self._update_pacing()
-        for task, excluded in tick.tasks:
-            frame = progress.saved_end_frame + task.frame_offset
-            lead_s = self._band.get_start_time(frame + 1) - progress.clock_time_ms / 1000
-            deadline = now + max(lead_s, 0) + tick.deadline_s
-            is_bulk = is_bulk_frame(-lead_s, self._latency_budget_s) or task.frame_offset < 0
-            slow = None if is_bulk else self._pacing.slow
-            receivers = assigned & ~decode_bitmap(excluded)
-            self._table.open_task(task, frame, receivers, lagging, slow, deadline)
+                self._multicast(added, self._open_frames)
+        self._assigned, self._suspects = assigned, decode_bitmap(assignment.suspects)
 
-    def _forward_tasks(self, progress: Progress, now: float) -> None:
-        """Send a request on each link that is due. One with no task still carries the progress."""
-        self._sequence += 1
-        tick = int(progress.clock_time_ms / (1000 * self._tick_period_s))
-        skipping = self._pacing.get_skipping(self._request_period, self._forwarded_tick, tick)
-        self._forwarded_tick = tick
-        due = self._due & self._linked | self._assigned & ~skipping
-        if self._linked and not self._assigned:  # Measure the links, to regain their receivers.
-            due |= 1 << list(self._healths)[self._sequence % len(self._healths)]
-        recipients = self._credits.take_credits(due, self._sequence, now)
-        groups, overflowing = self._table.take_unsent_tasks(recipients)
-        self._due = due & ~recipients | overflowing
-        # The slowest links go first. They skip the fewest ticks, so they have the fewest tasks.
-        for receivers, entries in sorted(groups.items(), key=lambda group: len(group[1])):
-            tasks = [entry.forward(progress.saved_end_frame) for entry in entries]
-            self._multicast(receivers, Request(self._sequence, progress, tasks))
+    def _accept_orders(self, solver: NodeId, message: Orders, now: float) -> None:
+        for order in message.orders:
+            if bool(order.query and decode_query(order.query)) != (order.frame_count == 1):
+                raise ProtocolError(f"task {order.task_id} needs one frame and a query, or neither")
+        self._acknowledgement_times.setdefault(solver, now + self._acknowledgement_s)
+        if message.withdrawn:
+            self._table.withdraw_receivers(solver, decode_bitmap(message.withdrawn))
+        usable = 0
+        if self._leader and message.epoch == self._epoch:
+            usable = self._linked & ~self._logs[self._leader].unconfirmed
+        for order in message.orders:
+            receivers = decode_bitmap(order.receivers)
+            self._table.open_task(solver, order, receivers, usable, self._suspects, now)
+            self._due |= receivers & ~self._assigned
+            self._has_planned_query |= order.is_hurried and order.task_id != order.first_task_id
+        for first_task_id in message.closed:
+            self._table.close_attempt(solver, first_task_id)
+
+    def _run_tick(self, assignment: Assignment, now: float) -> float:
+        """Ticks are aligned to frame ends, `ingest_delay_ms` later. Return the next one's time."""
+        clock_time, pacing = now + max(self._clock_offsets_s), self._pacing
+        ticks = (clock_time - self._ingest_delay_s) / self._tick_period_s
+        tick, due = int(ticks + _ROUNDING_TICKS), 0
+        if tick != self._tick:
+            if self._table.tasks:
+                skipping = pacing.get_skipping(self._tick, tick)
+                due = self._assigned & ~skipping & ~(pacing.urgent * self._was_urgent_sent)
+            if now >= self._idle_request_time:
+                self._idle_request_time = now + IDLE_REQUEST_PERIOD_S
+                due |= decode_bitmap(assignment.probed) | self._assigned * (not self._table.tasks)
+            due, self._due = due | self._due, 0
+            self._tick, self._was_urgent_sent = tick, False
+        if self._has_planned_query:
+            self._has_planned_query, self._was_urgent_sent = False, True
+            due |= pacing.urgent
+        self._send_requests(due & self._linked, assignment, clock_time, now)
+        return now + (tick + 1 - ticks) * self._tick_period_s
+
+    def _send_requests(
+        self, due: int, assignment: Assignment, clock_time: float, now: float
+    ) -> None:
+        """A request without a task still carries the progress, and wakes a receiver's held ones."""
+        while due:
+            saved_end_frame = assignment.saved_end_frame
+            unclosed_count = max(saved_end_frame - assignment.closed_end_frame, 0)
+            progress = Progress(round(1000 * clock_time), saved_end_frame, unclosed_count)
+            self._sequence += 1
+            recipients = self._credits.take_credits(due, self._sequence, now)
+            self._due |= due & ~recipients
+            groups, due = self._table.take_unsent_tasks(recipients, saved_end_frame)
+            # The slowest links go first. They skip the fewest ticks, so they have the fewest tasks.
+            for receivers, entries in sorted(groups.items(), key=lambda group: len(group[1])):
+                tasks = [entry.forward(saved_end_frame) for entry in entries]
+                self._multicast(receivers, Request(self._sequence, progress, tasks))
 
     def _send_to_receivers(self, receivers: int, message: Message) -> None:
         self.outbox += [(NodeId(Role.RECEIVER, key), message) for key in iterate_bits(receivers)]
 
-    def _record_round_trips(self, ids: Integers) -> None:
-        """Coordinators get the time from a tick to its answer, which includes skipped ticks."""
-        for receiver_id, round_trip_s in self._credits.get_round_trips_s(ids).items():
-            self._has_new_round_trips = True
-            period = self._pacing.get_period(receiver_id, self._request_period)
-            delay_ms = round(1000 * (round_trip_s + (period - 1) * self._tick_period_s))
-            for unreported in self._unreported.values():
-                unreported.round_trips_ms[receiver_id] = delay_ms
-
-    def _update_pacing(self) -> None:
-        if self._has_new_round_trips:
-            self._has_new_round_trips = False
-            round_trips_s = self._credits.get_round_trips_s(_list_ids(self._assigned))
-            self._pacing.set_round_trips(round_trips_s, self._deadline_s)
-
-    def _record_change(self, receiver_id: int, health: Health | None) -> None:
-        for unreported in self._unreported.values():
-            unreported.changes[receiver_id] = health
-
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
-        news, self._unreported[coordinator] = self._unreported[coordinator], _Unreported()
-        stalled, queueing_s, path_delay_s = 0, None, 0.0
-        if coordinator == self._coordinator:
-            limit_time = now - self._latency_budget_s
-            for receiver_id in self._credits.find_stalled_ids(_list_ids(self._linked), limit_time):
-                stalled |= 1 << receiver_id
-            queueing_s = self._credits.compute_queueing_s() if self._assigned else None
-            measured_ids = _list_ids(self._assigned or self._linked)
-            path_delay_s = self._credits.compute_path_delay_s(measured_ids)
+        delays, path_delay_s = b"", 0.0
+        if coordinator == self._leader and self._assignment and sent_at is not None:
+            delays, path_delay_s = self._measure_links(self._assignment, now)
         membership = Membership(
-            news.changes,
+            self._logs[coordinator].take_changes(),
             dict(self.counters),
-            news.round_trips_ms,
-            encode_bitmap(stalled),
             sent_at,
-            queueing_s,
+            delays,
+            self._pacing.period == MAX_PERIOD,
             min(self.peer_refusals.values() or self.node_list_problems, default=None),
             path_delay_s,
             self._clocks.compute_reading(now),
-            self._contention.timeout_factor,
         )
         self.send(coordinator, membership)
+
+    def _measure_links(self, assignment: Assignment, now: float) -> tuple[bytes, float]:
+        """Update the pacing, and return `Membership.delays` and `Membership.path_delay_s`."""
+        credits, ids = self._credits, unpack_ids(self._assigned)
+        awaited_s = credits.get_path_delays_s(unpack_ids(self._assigned & ~self._suspects))
+        awaited_s = np.sort(awaited_s[awaited_s < math.inf])
+        self._pacing.add_queueing_sample(credits.compute_queueing_s() * bool(self._assigned), now)
+        waits_s = self._pacing.assign_periods(ids, credits.get_path_delays_s(ids), awaited_s)
+        probed = decode_bitmap(assignment.probed) & self._linked & ~self._assigned
+        ids = np.concatenate((ids, unpack_ids(probed)))
+        samples_s, ages_s = credits.measure_delays_s(ids, now)
+        delays_s = np.stack((samples_s, np.maximum(samples_s, ages_s)))
+        delays_s[:, : len(waits_s)] += waits_s
+        delays = np.empty(len(ids), DELAY_FIELDS)
+        delays["id"] = ids
+        delays["sample_ms"], delays["delay_ms"] = np.minimum(1000 * delays_s, _MAX_DELAY_MS)
+        return delays.tobytes(), awaited_s.item(len(awaited_s) // 2) if len(awaited_s) else 0.0

@@ -1,57 +1,69 @@
-"""An aggregator's open tasks, and when their answers go to the coordinator. No I/O.
+"""An aggregator's open tasks, and when their answers go to the solvers. No I/O.
 
-Each answer enters exactly one sum. A frame is reported when most receivers have answered its latest
-task, so that the next query can be planned; when all have; and from the task's deadline on. Sets
-of receivers are bitmaps.
+Each answer enters exactly one sum. An attempt is reported when most receivers have answered its
+latest task, so that the next query can be planned; when all have; and from that task's deadline on.
+Sets of receivers are bitmaps.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.fusion import (
+    EARLY_REPORT_FRACTION,
     MAX_TASK_COUNT,
     PROVISIONAL_OUTCOMES,
     Answer,
+    Order,
     Outcome,
     Sums,
     Task,
 )
-from spectrum_watch.protocol.replication import Epoch
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import sum_payloads
 
-MIN_REPLY_FRACTION = 0.85
-MIN_PROMPT_FRACTION = 0.95
-"""A task is first reported when that share of the awaited receivers has answered, or as many as
-this share of the prompt ones."""
-
 MAX_OPEN_TASK_COUNT = 4096
-"""Beyond this the oldest task is dropped, and its missing answers count as late."""
+"""Beyond this the oldest attempt is dropped, and its missing answers count as late."""
+OVERDUE_REPORT_COUNT = 16
+"""After a deadline, the most reports within the time that the task was given."""
+
+
+@dataclass(slots=True, eq=False)
+class _Attempt:
+    """Its tasks are reported together, so a receiver's votes never arrive after its later terms."""
+
+    key: tuple[NodeId, int]
+    tasks: list["OpenTask"] = field(default_factory=list)
+    latest_task_id: int = -1
+    deadline: float = math.inf
+    report_period_s: float = 0.0
+    report_time: float = math.inf
 
 
 @dataclass(slots=True, eq=False)
 class OpenTask:
     id: int
-    """On the receivers' links, which outlive any coordinator's ids."""
-    task: Task
-    frame: int
-    deadline: float
+    """On the receivers' links, which outlive any solver's ids."""
+    order: Order
+    attempt: _Attempt
     pending_receivers: int
     unsent_receivers: int
     timely_receivers: int
-    """Those that are not lagging, and not known to lack the measurement. If pending, they are
+    """Those that are not suspect, and not known to lack the measurement. If pending, they are
     awaited."""
     report_count: int
     """The task is reported as soon as no more than this many receivers are awaited."""
     payloads: dict[int, bytes] = field(default_factory=dict)
     outcomes: dict[Outcome, int] = field(default_factory=dict)
+    returned_receivers: int = 0
 
     def forward(self, saved_end_frame: int) -> Task:
-        task, frame_offset = self.task, self.frame - saved_end_frame
-        return Task(self.id, frame_offset, task.query, task.frame_count, task.accepts_unproven)
+        order = self.order
+        frame_offset = order.frame - saved_end_frame
+        return Task(self.id, frame_offset, order.query, order.frame_count, order.accepts_unproven)
 
 
 class TaskTable:
@@ -60,43 +72,54 @@ class TaskTable:
         self._counters = counters
         self._next_id = 0
         self.tasks: dict[int, OpenTask] = {}
-        self._frames: dict[int, list[OpenTask]] = {}
-        self._due_frames: set[int] = set()
+        self._attempts: dict[tuple[NodeId, int], _Attempt] = {}
+        """By solver and `Order.first_task_id`."""
+        self._unsent: list[OpenTask] = []
+        self._unreported: dict[_Attempt, None] = {}
+
+    @property
+    def report_time(self) -> float:
+        return min([attempt.report_time for attempt in self._unreported], default=math.inf)
 
     def open_task(
-        self,
-        task: Task,
-        frame: int,
-        receivers: int,
-        lagging: int,
-        slow: int | None,
-        deadline: float,
+        self, solver: NodeId, order: Order, receivers: int, usable: int, suspects: int, now: float
     ) -> None:
-        """Without `slow`, nothing is planned from part of the answers, so none is reported."""
-        timely, report_count = receivers & ~lagging, 0
-        if slow is not None:
-            count, prompt_count = timely.bit_count(), (timely & ~slow).bit_count()
-            reply_count = min(MIN_REPLY_FRACTION * count, MIN_PROMPT_FRACTION * prompt_count)
-            report_count = count - math.ceil(reply_count)
-        entry = OpenTask(
-            self._next_id, task, frame, deadline, receivers, receivers, timely, report_count
-        )
+        """The `receivers` that are not `usable` are returned to `solver`."""
+        key, asked = (solver, order.first_task_id), receivers & usable
+        attempt = self._attempts.setdefault(key, _Attempt(key))
+        if order.task_id > attempt.latest_task_id:
+            attempt.latest_task_id = order.task_id
+            attempt.report_time = attempt.deadline = now + order.report_delay_s
+            attempt.report_period_s = order.report_delay_s / OVERDUE_REPORT_COUNT
+        timely = asked & ~suspects
+        report_count = int(order.is_hurried * (1 - EARLY_REPORT_FRACTION) * timely.bit_count())
+        entry = OpenTask(self._next_id, order, attempt, receivers, asked, timely, report_count)
         self._next_id += 1
-        if receivers:
-            self.tasks[entry.id] = entry
-            self._frames.setdefault(frame, []).append(entry)
+        self.tasks[entry.id] = entry
+        attempt.tasks.append(entry)
+        self._unsent.append(entry)
+        self._return_receivers(entry, ~usable)
         if len(self.tasks) > MAX_OPEN_TASK_COUNT:
-            self._close_task(next(iter(self.tasks.values())))
+            self.close_attempt(*next(iter(self._attempts)))
 
-    def take_unsent_tasks(self, receivers: int) -> tuple[dict[int, list[OpenTask]], int]:
+    def take_unsent_tasks(
+        self, receivers: int, saved_end_frame: int
+    ) -> tuple[dict[int, list[OpenTask]], int]:
         """Partition `receivers` by the tasks of their next request, which are oldest first.
 
         Also return the receivers with more than MAX_TASK_COUNT.
         """
         groups: dict[int, list[OpenTask]] = {receivers: []} if receivers else {}
         full = overflowing = 0
-        for entry in self.tasks.values():
-            if not (recipients := entry.unsent_receivers & receivers & entry.pending_receivers):
+        self._unsent = [
+            entry
+            for entry in self._unsent
+            if entry.unsent_receivers & entry.pending_receivers
+            and (entry.order.is_recovery or entry.order.frame >= saved_end_frame)
+        ]
+        for entry in self._unsent:
+            recipients = entry.unsent_receivers & receivers & entry.pending_receivers
+            if not recipients or (entry.order.is_recovery and entry.order.frame >= saved_end_frame):
                 continue
             overflowing |= recipients & full
             recipients &= ~full
@@ -111,88 +134,96 @@ class TaskTable:
                     full |= group & recipients
         return groups, overflowing
 
-    def close_saved_tasks(self, saved_end_frame: int) -> None:
-        for entry in list(self.tasks.values()):
-            if entry.frame < saved_end_frame and entry.task.frame_offset >= 0:
-                self._close_task(entry)
+    def close_attempt(self, solver: NodeId, first_task_id: int) -> None:
+        if attempt := self._attempts.pop((solver, first_task_id), None):
+            self._unreported.pop(attempt, None)
+            for entry in attempt.tasks:
+                entry.pending_receivers = 0
+                del self.tasks[entry.id]
 
-    def close_all_tasks(self) -> None:
-        self.tasks, self._frames = {}, {}
+    def close_attempts(self, solver: NodeId | None = None) -> None:
+        """Close those of `solver`, or all."""
+        for key in [key for key in self._attempts if solver in (None, key[0])]:
+            self.close_attempt(*key)
 
     def add_answers(self, answers: Iterable[tuple[int, Answer]]) -> None:
         """Take each answer with its receiver's id."""
-        tasks, updated = self.tasks, set()
+        tasks, updated = self.tasks, {}
         for receiver_id, answer in answers:
             receiver = 1 << receiver_id
             for task_id, payload in answer.payloads.items():
                 if (entry := tasks.get(task_id)) and entry.pending_receivers & receiver:
                     entry.pending_receivers ^= receiver
                     entry.payloads[receiver_id] = payload
-                    updated.add(entry)
+                    updated[task_id] = entry
             if answer.outcomes:
                 for task_id, outcome in answer.outcomes.items():
                     if (entry := tasks.get(task_id)) and entry.pending_receivers & receiver:
                         self._add_outcome(entry, receiver, outcome)
-        for entry in updated:
-            self._update_due_frames(entry)
+                        updated[task_id] = entry
+        for entry in updated.values():
+            self._schedule_report(entry)
 
-    def remove_receiver(self, receiver_id: int) -> None:
+    def return_receivers(self, receivers: int) -> None:
+        """Stop awaiting `receivers`, and tell the solvers so."""
         for entry in self.tasks.values():
-            entry.pending_receivers &= ~(1 << receiver_id)
-            self._update_due_frames(entry)
+            self._return_receivers(entry, receivers)
 
-    def expire_deadlines(self, time: float) -> None:
-        """Make the frames due whose latest task has a deadline up to `time`."""
-        self._due_frames.update(
-            [frame for frame, entries in self._frames.items() if entries[-1].deadline <= time]
-        )
+    def withdraw_receivers(self, solver: NodeId, receivers: int) -> None:
+        for entry in self.tasks.values():
+            if entry.attempt.key[0] == solver:
+                entry.pending_receivers &= ~receivers
+                entry.returned_receivers &= ~receivers
+                entry.payloads = {k: x for k, x in entry.payloads.items() if not receivers >> k & 1}
+                self._schedule_report(entry)
 
-    def take_sums(self, epoch: Epoch) -> Sums | None:
-        """Return what is new for the due frames.
+    def take_sums(self, now: float) -> dict[NodeId, Sums]:
+        """Return by solver what is new for the attempts that are due."""
+        messages: defaultdict[NodeId, Sums] = defaultdict(lambda: Sums([], [], []))
+        for attempt in [item for item in self._unreported if item.report_time <= now]:
+            del self._unreported[attempt]
+            attempt.report_time = max(attempt.deadline, now + attempt.report_period_s)
+            for entry in attempt.tasks:
+                self._report_task(entry, messages[attempt.key[0]])
+                if not entry.pending_receivers:
+                    del self.tasks[entry.id]
+            attempt.tasks = [entry for entry in attempt.tasks if entry.pending_receivers]
+            if not attempt.tasks:
+                del self._attempts[attempt.key]
+        return messages
 
-        A frame's earlier tasks come too, so a receiver's votes never arrive after its later terms.
-        """
-        if not self._due_frames:
-            return None
-        message = Sums(epoch, [], [])
-        for frame in sorted(self._due_frames):
-            for entry in list(self._frames.get(frame, ())):
-                self._report_task(entry, message)
-        self._due_frames.clear()
-        return message if message.sums or message.outcomes else None
+    def _return_receivers(self, entry: OpenTask, receivers: int) -> None:
+        if returned := entry.pending_receivers & receivers:
+            entry.pending_receivers ^= returned
+            entry.returned_receivers |= returned
+            self._schedule_report(entry)
 
     def _add_outcome(self, entry: OpenTask, receiver: int, outcome: Outcome) -> None:
         entry.outcomes[outcome] = entry.outcomes.get(outcome, 0) | receiver
-        if not (entry.task.is_live and outcome in PROVISIONAL_OUTCOMES):
+        is_live = entry.order.frame_count == 1 and not entry.order.is_recovery
+        if not (is_live and outcome in PROVISIONAL_OUTCOMES):
             entry.pending_receivers ^= receiver
-        elif outcome is Outcome.IMMINENT:
-            return
-        entry.timely_receivers &= ~receiver
-        self._update_due_frames(entry)
+        elif outcome is not Outcome.IMMINENT:
+            entry.timely_receivers &= ~receiver
 
-    def _update_due_frames(self, entry: OpenTask) -> None:
-        awaited = entry.pending_receivers & entry.timely_receivers
+    def _schedule_report(self, entry: OpenTask) -> None:
+        attempt, awaited = entry.attempt, entry.pending_receivers & entry.timely_receivers
+        self._unreported[attempt] = None
         if awaited.bit_count() <= entry.report_count or not entry.pending_receivers:
             entry.report_count = 0 if awaited else -1
-            if entry is self._frames[entry.frame][-1]:
-                self._due_frames.add(entry.frame)
+            if entry.order.task_id == attempt.latest_task_id:
+                attempt.report_time = -math.inf
 
     def _report_task(self, entry: OpenTask, message: Sums) -> None:
-        task, outcomes = entry.task, entry.outcomes
-        if entry.payloads and task.query:
-            total, malformed = sum_payloads(self._shape, task.query, entry.payloads)
+        task_id, query = entry.order.task_id, entry.order.query
+        if entry.payloads and query:
+            total, malformed = sum_payloads(self._shape, query, entry.payloads)
             if total is not None:
-                message.sums.append((task.id, encode_bitmap(total.contributors), total.encode()))
+                message.sums.append((task_id, encode_bitmap(total.contributors), total.encode()))
             if malformed:  # Their measurements may be valid, so they count as late.
                 self._counters["malformed_answers"] += len(malformed)
-        for outcome, receivers in outcomes.items():
-            message.outcomes.append((task.id, outcome, encode_bitmap(receivers)))
-        entry.payloads, entry.outcomes = {}, {}
-        if not entry.pending_receivers:
-            self._close_task(entry)
-
-    def _close_task(self, entry: OpenTask) -> None:
-        del self.tasks[entry.id]
-        self._frames[entry.frame].remove(entry)
-        if not self._frames[entry.frame]:
-            del self._frames[entry.frame]
+        for outcome, receivers in entry.outcomes.items():
+            message.outcomes.append((task_id, outcome, encode_bitmap(receivers)))
+        if entry.returned_receivers:
+            message.returned.append((task_id, encode_bitmap(entry.returned_receivers)))
+        entry.payloads, entry.outcomes, entry.returned_receivers = {}, {}, 0

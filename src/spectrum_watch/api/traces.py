@@ -14,7 +14,6 @@ StageName = Literal[
     "quorum",
     "stragglers",
     "verification",
-    "tick",
     "further_iterations",
     "earlier_frame",
     "status",

@@ -23,7 +23,6 @@ _ACTIVITIES: dict[StageName, str] = {
     "quorum": "waiting for 60% of the receivers to answer a further query",
     "stragglers": "waiting for more receivers after 60% had answered",
     "verification": "verifying the answers and planning the next query",
-    "tick": "waiting for the coordinator to send a planned query",
     "further_iterations": "in further iterations, too many to trace one by one",
     "earlier_frame": "waiting for an earlier frame, since maps are saved in order",
     "status": "waiting for later frames to decide whether the band was saturated",

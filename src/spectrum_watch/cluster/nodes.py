@@ -35,7 +35,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module("spectrum_watch.recovery.compilation").compile_kernels()
     if role is Role.AGGREGATOR:
         import_module("spectrum_watch.aggregator.server").compile_aggregator_kernels()
-    if role in (Role.SOLVER, Role.COORDINATOR):
+    if role is Role.SOLVER:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.RECEIVER:
         import_module(RECEIVER_MIGRATION_MODULE)

@@ -167,12 +167,15 @@ class FleetHealth:
             self._late_counts, self._map_count = Counter(), 0
 
     def list_counters(
-        self, connected: int, peer_instances: Mapping[NodeId, int]
+        self,
+        connected: int,
+        solver_counters: dict[NodeId, dict[str, int]],
+        peer_instances: Mapping[NodeId, int],
     ) -> dict[str, ProcessCounters]:
         """Return each node's own counts. A total would fall whenever one of its nodes restarts."""
         counters = {
-            str(aggregator): ProcessCounters(peer_instances.get(aggregator, 0), counts)
-            for aggregator, counts in self._aggregator_counters.items()
+            str(node): ProcessCounters(peer_instances.get(node, 0), counts)
+            for node, counts in (self._aggregator_counters | solver_counters).items()
         }
         counted = connected & self._with_counters
         for receiver_id in iterate_bits(self._counted & ~counted):

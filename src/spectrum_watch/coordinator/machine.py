@@ -1,14 +1,12 @@
 """A coordinator's state machine. It has no durable state.
 
 Every coordinator tracks the fleet and takes part in elections. The elected one runs a `Scheduler`
-from the end of the log that it adopted, and appends the finished maps through its `Proposer`.
+from the end of the log that it adopted, and appends the solvers' maps through its `Proposer`.
 """
 
-import math
 from collections.abc import Callable
 from random import Random
 
-from spectrum_watch.aggregation.clocks import ClockMedian
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.backfill import Backfill
 from spectrum_watch.coordinator.changes import ChangeSchedule
@@ -18,32 +16,27 @@ from spectrum_watch.coordinator.outage_policy import OutageTimer
 from spectrum_watch.coordinator.roster_reader import RosterReader
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.scheduler import Scheduler
+from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.tracing import Tracer
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
+from spectrum_watch.protocol.clock_median import ClockMedian
 from spectrum_watch.protocol.control import Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import (
-    MAX_TASK_COUNT,
-    ClockProbe,
-    ClockReply,
-    Membership,
-    Poll,
-    Progress,
-    Sums,
-    Task,
-    Tick,
-)
+from spectrum_watch.protocol.fusion import Assignment, ClockProbe, ClockReply, Membership, Poll
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.replication import Epoch, PreVote
+from spectrum_watch.protocol.solving import NoQuorum, Planned, Solved, SolverPoll, SolverState, View
 from spectrum_watch.protocol.traces import TraceQuery
 from spectrum_watch.replication.proposer import Proposer
 
 POLLS_PER_TIMEOUT = 6
 STATUS_PERIOD_S = 0.25
-OVERFLOW_PERIOD_S = 0.02
-"""The tasks that do not fit in a `Tick` follow at this interval, unless the next tick is sooner."""
+MIN_POLL_INTERVAL_S = 0.005
+"""New routes are announced by a poll, at once unless the last one is this recent."""
+MAX_LEAD_BUDGET_FRACTION = 0.25
+"""A frame opens half a round trip before its end, so that its first query is there in time."""
 
 
 class Coordinator(StateMachine):
@@ -63,7 +56,9 @@ class Coordinator(StateMachine):
         self._poll_period_s = configuration.timing.election_timeout_ms / 1000 / POLLS_PER_TIMEOUT
         self._proposer = Proposer(configuration, node, random, read_runnable_time, read_cpu_time)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._routing = Routing(configuration)
+        self._pool = SolverPool(self._budget_s, self.send)
         self._levels = LevelCollector(
             configuration.band, self.send, lambda: self._routing.assignments
         )
@@ -76,8 +71,7 @@ class Coordinator(StateMachine):
         self._saved_roster = RosterReader(self._changes.get_roster(first_frame), first_frame)
         self._epoch: Epoch | None = None
         self._scheduler: Scheduler | None = None
-        self._tick_time = self._poll_time = self._status_time = self._idle_tick_time = 0.0
-        self._overflow_time = math.inf
+        self._tick_time = self._poll_time = self._polled_at = self._status_time = 0.0
         self._gateways: list[NodeId] = []
         self._aggregator_refusals: dict[NodeId, str | None] = {}
 
@@ -85,7 +79,9 @@ class Coordinator(StateMachine):
         if peer.role is Role.HOLDER:
             self._proposer.handle_connect(peer, now)
         elif peer.role is Role.AGGREGATOR:
-            self._routing.add_aggregator(peer)
+            self._routing.add_aggregator(peer.number)
+        elif peer.role is Role.SOLVER:
+            self._pool.add_solver(peer.number)
         elif peer.role is Role.GATEWAY:
             self._gateways.append(peer)
 
@@ -94,21 +90,25 @@ class Coordinator(StateMachine):
             self._proposer.handle_disconnect(peer, now)
             self._saved_roster.handle_disconnect(peer)
         elif peer.role is Role.AGGREGATOR:
-            self._routing.remove_aggregator(peer, now)
+            self._routing.remove_aggregator(peer.number, now)
             self._health.remove_aggregator(peer)
             self._clocks.remove_peer(peer)
             self._proposer.round_trips.remove_peer(peer)
+        elif peer.role is Role.SOLVER:
+            self._pool.remove_solver(peer.number)
         elif peer.role is Role.GATEWAY:
             self._gateways.remove(peer)
             self._tracer.remove_gateway(peer)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
-        if type(message) is Sums:
-            self._routing.note_answer(peer)
-            if self._scheduler and message.epoch == self._epoch:
-                self._scheduler.solver.add_sums(message, now)
+        if isinstance(message, Planned | Solved | NoQuorum):
+            self._pool.silence.record_answer(peer.number, now)
+            if self._scheduler:
+                self._scheduler.dispatcher.handle_report(peer.number, message, now)
+        elif type(message) is SolverState:
+            self._pool.apply_state(peer.number, message, now)
         elif type(message) is Membership:
-            self._routing.apply_membership(peer, message, now)
+            self._routing.apply_membership(peer.number, message, now)
             self._health.apply_membership(peer, message)
             self._aggregator_refusals[peer] = message.refusal
             self._clocks.add_reading(peer, message.clock, now)
@@ -140,15 +140,16 @@ class Coordinator(StateMachine):
     def advance(self, now: float) -> float:
         self._follow_election(now)
         self._follow_fleet(now)
-        deadline = self._run_scheduler(self._scheduler, now) if self._scheduler else math.inf
-        deadline = min(deadline, self._proposer.advance(now), self._poll_time)
+        if self._scheduler:
+            self._run_scheduler(self._scheduler, now)
+        deadline = min(self._proposer.advance(now), self._poll_time)
         self.outbox += self._changes.confirm_changes(self._proposer.saved_end_frame)
         self._follow_election(now)
         self._tracer.complete_traces(self._proposer.saved_end_frame, now)
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status(now)
-        return min(deadline, self._tick_time, self._overflow_time) if self._scheduler else deadline
+        return min(deadline, self._tick_time) if self._scheduler else deadline
 
     def _get_min_time(self, now: float) -> float | None:
         """Return a time that both the holders' clocks and half of the other nodes' have reached."""
@@ -159,19 +160,54 @@ class Coordinator(StateMachine):
         routing, health, roster = self._routing, self._health, self._saved_roster.roster
         if self._scheduler:
             roster = self._changes.get_roster(self._scheduler.next_frame)
+        routing.silence.judge_peers(now)
+        self._pool.silence.judge_peers(now)
         if now >= self._poll_time:
-            self._poll_time, poll = now + self._poll_period_s, Poll(now)
-            aggregators = routing.start_poll(roster.enabled, self._proposer.contention_delay_s, now)
-            self.outbox += [(aggregator, poll) for aggregator in aggregators]
-        lost_routes = routing.update_assignments(now)
-        if self._scheduler:
-            for aggregator, receivers in lost_routes.items():
-                self._scheduler.solver.forget_routes(aggregator, receivers)
+            routing.judge_links(roster, now)
+        unreachable = self._pool.update_usable_solvers(routing.silence)
+        if routing.update_assignments(unreachable, now):
+            self._poll_time = min(self._poll_time, self._polled_at + MIN_POLL_INTERVAL_S)
         health.follow_assignments(routing.assignments)
         health.update_state(routing.connected, roster, now)
         usable = routing.stably_connected & health.sending_valid & ~health.duplicates
-        self._proposer.eligible = roster.has_quorum(usable)
+        self._proposer.eligible = roster.has_quorum(usable) and bool(self._pool.usable)
         self._proposer.has_aggregator = bool(routing.assignments)
+        if now >= self._poll_time:
+            self._polled_at, self._poll_time = now, now + self._poll_period_s
+            self._poll_aggregators(now)
+            poll = SolverPoll(self._create_view(now))
+            for number in self._pool.silence.start_poll(now):
+                self.send(NodeId(Role.SOLVER, number), poll)
+
+    def _poll_aggregators(self, now: float) -> None:
+        routing, saved_end_frame = self._routing, self._proposer.saved_end_frame
+        clock_time = self._proposer.get_cluster_time(now)
+        for number in routing.silence.start_poll(now):
+            node, assignment = NodeId(Role.AGGREGATOR, number), None
+            membership_count, probed = routing.get_poll_fields(number)
+            if self._scheduler and self._epoch and clock_time is not None:
+                closed_end_frame = self._scheduler.backfill.get_closed_end_frame(saved_end_frame)
+                assigned = routing.assignments.get(node, 0)
+                bitmaps = map(encode_bitmap, (assigned, probed, assigned & routing.suspects))
+                assignment = Assignment(
+                    self._epoch, clock_time, saved_end_frame, closed_end_frame, *bitmaps
+                )
+            self.send(node, Poll(now, membership_count, assignment))
+
+    def _create_view(self, now: float) -> View | None:
+        if self._scheduler is None or self._epoch is None:
+            return None
+        routing = self._routing
+        return View(
+            self._epoch,
+            self._proposer.saved_end_frame,
+            {node.number: encode_bitmap(item) for node, item in routing.assignments.items()},
+            list(map(encode_bitmap, routing.delays.suspects.values())),
+            encode_bitmap(self._health.sending),
+            routing.delays.round_trip_s,
+            routing.path_delay_s,
+            routing.is_congested or self._scheduler.is_behind(now),
+        )
 
     def _follow_election(self, now: float) -> None:
         if self._proposer.epoch == self._epoch:
@@ -181,7 +217,8 @@ class Coordinator(StateMachine):
         self._tracer.start_term(now)
         record = self._proposer.last_record
         self._changes = ChangeSchedule(self._configuration, record, self._epoch)
-        self._tick_time, self._overflow_time = now, math.inf
+        self._pool.end_term()
+        self._tick_time = self._poll_time = now
         if self._epoch is not None:
             backfill = Backfill(
                 self._proposer.adopted_record,
@@ -191,6 +228,7 @@ class Coordinator(StateMachine):
             )
             self._scheduler = Scheduler(
                 self._configuration,
+                self._pool,
                 self._routing,
                 self._health,
                 self._outage_timer,
@@ -201,64 +239,37 @@ class Coordinator(StateMachine):
                 self._tracer,
             )
 
-    def _run_scheduler(self, scheduler: Scheduler, now: float) -> float:
-        """Return `now` if there is more to do at once."""
-        is_tick = now >= self._tick_time
-        has_work = not self._health.is_starting and scheduler.evaluate_jobs(now, is_tick)
-        if is_tick:
-            self._overflow_time = math.inf
-            self._send_tick(scheduler, now)
+    def _run_scheduler(self, scheduler: Scheduler, now: float) -> None:
+        cluster_time = self._proposer.get_cluster_time(now)
+        if now >= self._tick_time:
+            self._tick_time = now + self._tick_period_s
+            if cluster_time is not None:
+                self._run_tick(scheduler, cluster_time, now)
             for reader in scheduler.quiet_levels, scheduler.backfill:
                 if read := reader.create_read(self._proposer.followers, now):
                     self.send(*read)
-        elif now >= self._overflow_time:
-            self._overflow_time = math.inf
-            if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
-                tasks = scheduler.create_tasks(self._proposer.saved_end_frame, now)
-                self._send_tasks(scheduler, tasks, cluster_time, now)
+        scheduler.dispatcher.start_attempts(now)
         may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
-        cluster_time = self._proposer.get_cluster_time(now) if may_append else None
-        if cluster_time is not None and (records := scheduler.take_records(cluster_time, now)):
+        if cluster_time is None or not may_append:
+            return
+        if records := scheduler.take_records(cluster_time, now):
             self._health.count_late_receivers(records)
             self._proposer.append([self._levels.process_record(item, now) for item in records])
-        return now if has_work else math.inf
 
-    def _send_tick(self, scheduler: Scheduler, now: float) -> None:
-        """Ticks are aligned to frame ends, `ingest_delay_ms` later, by the cluster's clock."""
+    def _run_tick(self, scheduler: Scheduler, cluster_time: float, now: float) -> None:
+        """Ticks lie halfway between the aggregators', which leaves time for the solver's hop."""
         period_s, routing = self._tick_period_s, self._routing
-        cluster_time = self._proposer.get_cluster_time(now)
-        if cluster_time is None or self._epoch is None:
-            self._tick_time = now + period_s
-            return
+        next_time = cluster_time - self._configuration.timing.ingest_delay_ms / 1000 + period_s / 2
         # The margin keeps a correction of the clock estimate from landing just before a frame end.
         margin_s = period_s / 10
-        phase_time = cluster_time - self._configuration.timing.ingest_delay_ms / 1000 + margin_s
-        self._tick_time = now + period_s - phase_time % period_s + margin_s
+        self._tick_time = now + period_s - (next_time + margin_s) % period_s + margin_s
         saved_end_frame = self._proposer.saved_end_frame
         if page := scheduler.backfill.take_announcement(saved_end_frame, now):
             self.outbox += [(aggregator, page) for aggregator in routing.assignments]
-        tasks: list[tuple[Task, bytes]] = []
         if not self._health.is_starting:
-            end_frame = self._configuration.band.get_frame(phase_time + routing.deadlines.lead_s)
-            scheduler.open_frames(cluster_time, end_frame, saved_end_frame, now)
-            tasks = scheduler.create_tasks(saved_end_frame, now)
-        if tasks or scheduler.has_live_jobs or now >= self._idle_tick_time:
-            self._send_tasks(scheduler, tasks, cluster_time, now)
-
-    def _send_tasks(
-        self, scheduler: Scheduler, tasks: list[tuple[Task, bytes]], cluster_time: float, now: float
-    ) -> None:
-        assert self._epoch is not None
-        routing, saved_end_frame = self._routing, self._proposer.saved_end_frame
-        self._idle_tick_time = now + STATUS_PERIOD_S
-        if len(tasks) == MAX_TASK_COUNT:
-            self._overflow_time = now + OVERFLOW_PERIOD_S
-        unclosed_count = saved_end_frame - scheduler.backfill.get_closed_end_frame(saved_end_frame)
-        progress = Progress(round(1000 * cluster_time), saved_end_frame, unclosed_count)
-        for aggregator, assigned in routing.assignments.items():
-            bitmaps = encode_bitmap(assigned), encode_bitmap(assigned & routing.lagging)
-            timing = routing.deadlines.iteration_s, routing.pacing.period
-            self.send(aggregator, Tick(self._epoch, progress, tasks, *bitmaps, *timing))
+            lead_s = min(routing.delays.round_trip_s / 2, MAX_LEAD_BUDGET_FRACTION * self._budget_s)
+            end_frame = self._configuration.band.get_frame(next_time + margin_s + lead_s)
+            scheduler.run_tick(cluster_time, end_frame, saved_end_frame, now)
 
     def _accept_change(self, gateway: NodeId, change: Change, now: float) -> None:
         self._follow_election(now)
@@ -277,16 +288,19 @@ class Coordinator(StateMachine):
             active=self._scheduler is not None,
             aggregators=sorted(node.number for node in routing.assignments),
             connected=convert_to_ranges(routing.linked),
-            lagging=convert_to_ranges(routing.lagging | routing.linked & ~routing.connected),
+            lagging=convert_to_ranges(routing.suspects | routing.linked & ~routing.connected),
             problems={},
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
-            slow_aggregators=[node.number for node in routing.list_slow_aggregators()],
-            fleet_counters=self._health.list_counters(routing.linked, self.peer_instances),
-            round_trips_ms=dict(routing.round_trips_ms) if self._scheduler else {},
+            slow_aggregators=routing.list_slow_aggregators(),
+            fleet_counters=self._health.list_counters(
+                routing.linked, self._pool.list_counters(), self.peer_instances
+            ),
+            round_trips_ms=routing.list_round_trips_ms() if self._scheduler else {},
             quiet_level_db=quiet_levels.level_db if quiet_levels else None,
             is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
             has_traces=self._tracer.has_traces,
-            solvers=sorted(peer.number for peer in self.peer_instances if peer.role is Role.SOLVER),
+            solvers=sorted(self._pool.usable),
+            slow_solvers=sorted(set(self._pool.connected) - self._pool.usable),
             refusals=[
                 *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
                 *self.node_list_problems,

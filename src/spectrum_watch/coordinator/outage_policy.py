@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from enum import Enum, auto
 
-from spectrum_watch.aggregation.deadline import LIMIT_FRACTION, is_bulk_frame
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers
 from spectrum_watch.coordinator.job import Job
+from spectrum_watch.protocol.deadlines import NORMAL, is_old_frame
 from spectrum_watch.protocol.fusion import Outcome
 
 
@@ -15,24 +15,18 @@ class Shortfall(Enum):
     """Over 40% of the roster can never have a valid measurement."""
     SPLIT = auto()
     """Some frames of the range may have a quorum."""
-    RESTART = auto()
-    """Receivers that were not asked could complete a quorum."""
     UNPROVEN = auto()
     """A frame in recovery has a quorum only with unproven measurements."""
     UNDECIDED = auto()
 
 
-def classify_shortfall(job: Job, usable: int, stalled: int) -> Shortfall:
+def classify_shortfall(job: Job) -> Shortfall:
     replies = job.replies
     if not job.is_quorum(job.roster.possible & ~replies.lacking & ~job.proven_duplicates):
         return Shortfall.PROVEN
     stored = replies.holding | (replies.unproven if job.is_recovery else 0)
     if job.is_range and job.is_quorum(stored):
         return Shortfall.SPLIT
-    possible = replies.holding | (replies.pending & ~replies.outcomes[Outcome.WAITING] & ~stalled)
-    unasked = usable & ~replies.asked & ~stalled
-    if not job.is_quorum(possible) and job.is_quorum(possible | unasked):
-        return Shortfall.RESTART
     return Shortfall.UNPROVEN if job.is_quorum(stored) else Shortfall.UNDECIDED
 
 
@@ -76,7 +70,7 @@ class OutageTimer:
         self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._budget_s = configuration.timing.latency_budget_ms / 1000
-        self._wait_s = LIMIT_FRACTION * self._budget_s
+        self._wait_s = NORMAL.frame_budgets * self._budget_s
         self.tick_count = 0
         """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
         self._reset_tick = self._quorum_tick = 0
@@ -88,15 +82,15 @@ class OutageTimer:
         self._reset_tick = self._quorum_tick = self.tick_count
         self._timed_out = 0
 
-    def note_quorum(self, job: Job) -> None:
+    def record_quorum(self, job: Job) -> None:
         """`job` is the oldest live one. The next quorum is due a frame period later."""
         period_s = self._band.frame_period_ms / 1000
         self._quorum_tick = self.tick_count + round(period_s / self._tick_period_s)
         self._timed_out &= ~job.replies.contributors
-        if job.end_time is not None:  # The radios have confirmed the cluster's clock.
-            self._clock_offset_s = self._band.get_start_time(job.end_frame) - job.end_time
+        if job.ended_at is not None:  # The radios have confirmed the cluster's clock.
+            self._clock_offset_s = self._band.get_start_time(job.end_frame) - job.ended_at
 
-    def note_timeout(self, job: Job) -> None:
+    def record_timeout(self, job: Job) -> None:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
     def is_expired(self, job: Job, sending: int, with_radio: int, round_trip_s: float) -> bool:
@@ -107,7 +101,7 @@ class OutageTimer:
         assert job.waiting_tick is not None
         start_tick = max(job.waiting_tick, self._reset_tick)
         waited_s = (self.tick_count - start_tick) * self._tick_period_s
-        available = sending if is_bulk_frame(waited_s, self._budget_s) else with_radio
+        available = sending if is_old_frame(waited_s, self._budget_s) else with_radio
         limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)

@@ -35,12 +35,12 @@ class RecoveryWindow:
         urgency = min(2 * unrecovered_count / self._log_capacity, 1)
         return int(max(self._size, urgency * MAX_SIZE))
 
-    def note_backlog(self) -> None:
+    def record_backlog(self) -> None:
         """Live frames have fallen behind, so their latency was no baseline."""
         self._size, self._baseline_s = MIN_SIZE, 0.0
         self._baseline_expiry_time, self._probe_start_time = -math.inf, None
 
-    def note_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
+    def record_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
         """`recovery_count` is the number of recovery jobs in the window."""
         if not recovery_count:
             return

@@ -38,17 +38,16 @@ class StatusDecider:
         if frame_period_s < MAX_DELAY_S:
             self._timeout_s = min(MAX_UNDECIDED_COUNT * frame_period_s, MAX_DELAY_S)
 
-    def pool_live_results(self, jobs: list[Job], now: float) -> None:
-        """Pool the finished `jobs` at the head."""
-        for job in jobs:
-            if job.record is None:
-                self._await_job(self._live_run, job, now)
-                break
-            if job.unpooled_result:
-                if job.frame - self._live_run.end_frame > MAX_GAP_FRAME_COUNT:
-                    self._runs.appendleft(self._live_run)
-                    self._live_run = self._create_run(job.frame)
-                self._pool_result(self._live_run, job, job.unpooled_result, now)
+    def pool_live_result(self, job: Job, now: float) -> None:
+        """Call for each finished live job, in frame order."""
+        if job.result:
+            if job.frame - self._live_run.end_frame > MAX_GAP_FRAME_COUNT:
+                self._runs.appendleft(self._live_run)
+                self._live_run = self._create_run(job.frame)
+            self._pool_result(self._live_run, job, job.result, now)
+
+    def await_live_job(self, job: Job, now: float) -> None:
+        self._await_job(self._live_run, job, now)
 
     def pool_recovery_results(self, jobs: list[Job], now: float) -> None:
         """Pool the finished `jobs` that follow no unfinished frame."""
@@ -56,11 +55,11 @@ class StatusDecider:
         for job in sorted(jobs, key=attrgetter("frame")):
             if job.frame <= blocked_frame:
                 blocked_frame = job.end_frame + MAX_GAP_FRAME_COUNT
-            elif job.unpooled_result:
+            elif job.result and job.status_deadline is None:
                 if run := self._find_run(job.frame):
                     self._runs.remove(run)
                 self._runs.appendleft(run or self._create_run(job.frame))
-                self._pool_result(self._runs[0], job, job.unpooled_result, now)
+                self._pool_result(self._runs[0], job, job.result, now)
             elif job.record is None and not job.is_range:
                 blocked_frame = job.end_frame + MAX_GAP_FRAME_COUNT
                 if run := self._find_run(job.frame):
@@ -79,14 +78,13 @@ class StatusDecider:
 
     def _await_job(self, run: _Run, job: Job, now: float) -> None:
         """Suspend the timeouts of `run` while `job`, the next frame of a backlog, is unsolved."""
-        if job.is_bulk and job.frame == run.end_frame:
+        if job.is_old and job.frame == run.end_frame:
             for item in run.lookahead.undecided:
                 item.status_deadline = now + self._timeout_s
 
     def _pool_result(self, run: _Run, job: Job, result: Occupancy, now: float) -> None:
         """Update the records of `job`, whose `result` this is, and of the undecided jobs."""
-        job.unpooled_result, job.status_deadline = None, now + self._timeout_s
-        job.levels = result.levels
+        job.status_deadline = now + self._timeout_s
         run.end_frame, undecided = job.end_frame, run.lookahead.undecided
         candidates = [*undecided, job]
         for item in run.lookahead.add_frame(job, result):
@@ -98,4 +96,5 @@ class StatusDecider:
 
     def get_final_record(self, job: Job, now: float) -> MapRecord | None:
         """Return `job`'s record, unless it has none or may still become `saturated`."""
-        return None if job.unpooled_result or now < job.status_deadline else job.record
+        is_decided = job.status_deadline is not None and now >= job.status_deadline
+        return job.record if is_decided or not job.result else None

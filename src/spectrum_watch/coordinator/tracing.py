@@ -1,6 +1,6 @@
 """Records the stages of each live frame, and serves them to the gateways. No I/O.
 
-Nothing here feeds back into scheduling. The code that solves a frame needs only a `Timeline`.
+Nothing here feeds back into scheduling.
 """
 
 import math
@@ -10,46 +10,23 @@ from collections.abc import Callable
 import msgspec
 
 from spectrum_watch.configuration import Band, NodeId
-from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.traces import (
     MAX_BATCH_COUNT,
     Batch,
     Histograms,
     Span,
     Stage,
+    Timeline,
     Trace,
     TraceQuery,
     Traces,
 )
 
-MAX_SPAN_COUNT = 64
-"""From then on, the stages of all further iterations are one `FURTHER_ITERATIONS` span."""
 MAX_TRACE_COUNT = 256
 """In one batch."""
 RETAINED_BATCH_COUNT = 40
 
 _encode = msgspec.msgpack.Encoder().encode
-
-
-class Timeline:
-    __slots__ = ("awaited", "spans")
-
-    def __init__(self) -> None:
-        self.spans: list[Span] = []
-        self.awaited = 0
-        """The receivers that the last span awaits. The caller sets it."""
-
-    def enter_stage(self, stage: Stage, time: float, iteration: int = 0) -> None:
-        spans = self.spans
-        if spans:
-            last = spans[-1]
-            if len(spans) >= MAX_SPAN_COUNT and iteration:
-                stage, iteration = Stage.FURTHER_ITERATIONS, 0
-            if last.stage is stage and last.iteration == iteration:
-                return
-            if self.awaited:
-                last.awaited, self.awaited = encode_bitmap(self.awaited), 0
-        spans.append(Span(stage, time, iteration))
 
 
 class Tracer:

@@ -1,4 +1,4 @@
-"""Messages of the fusion tree: coordinator, aggregators, receivers. See docs/scheduling.md.
+"""Messages on the aggregators' links. See docs/scheduling.md.
 
 A task is one iteration of one frame, or one range query. Its id is never reused on a link, so an
 answer to an abandoned attempt cannot enter another attempt's sum.
@@ -18,9 +18,17 @@ from spectrum_watch.protocol.replication import Epoch, Seconds
 MAX_TASK_COUNT = 64
 MAX_OPEN_RANGE_COUNT = 256
 """In one message."""
+EARLY_REPORT_FRACTION = 0.85
+"""Of the awaited receivers, whose answers are enough to plan the next query."""
 
 NUMBER_LIMIT = 2**62
 Number = Annotated[int, Meta(ge=0, lt=NUMBER_LIMIT)]
+FrameCount = Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)]
+Duration = Annotated[float, Meta(ge=0, le=1e9)]
+
+DELAY_FIELDS = [("id", "<u2"), ("sample_ms", "<u2"), ("delay_ms", "<u2")]
+"""A link's latest time from a task to its answer, and the greater of that and the age of its oldest
+unanswered task."""
 
 
 class Outcome(IntEnum):
@@ -54,7 +62,7 @@ class Task(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     """The first frame minus `Progress.saved_end_frame`. It is negative for a frame in recovery."""
     query: bytes
     """Empty for a range query, which only asks for an `Outcome`."""
-    frame_count: Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)] = 1
+    frame_count: FrameCount = 1
     accepts_unproven: bool = False
     """Whether `query` is to be answered where the outcome would be `UNPROVEN`."""
 
@@ -73,19 +81,33 @@ class Progress(Struct, array_like=True, frozen=True, gc=False):
     """How far before `saved_end_frame` the first frame lies that may still be recovered."""
 
 
-class Tick(Message, frozen=True, tag=20):
+class Order(Struct, array_like=True, frozen=True, gc=False):
+    """Asks an aggregator for one task's sum. A task may be ordered again, for other receivers."""
+
+    task_id: Number
+    first_task_id: Number
+    """That of the attempt's first iteration. Later iterations have higher ids."""
+    frame: Frame
+    frame_count: FrameCount
+    query: bytes
+    receivers: bytes
+    report_delay_s: Duration
+    """How long the aggregator may hold answers."""
+    is_recovery: bool = False
+    accepts_unproven: bool = False
+    is_hurried: bool = False
+    """Whether to report `EARLY_REPORT_FRACTION` of the answers at once."""
+
+
+class Orders(Message, frozen=True, tag=20):
+    """From a solver. The aggregator applies the fields in this order, and soon sends `Sums`."""
+
     epoch: Epoch
-    progress: Progress
-    tasks: Annotated[list[tuple[Task, bytes]], Meta(max_length=MAX_TASK_COUNT)]
-    """Each task, with the bitmap of the receivers that must not be asked."""
-    assigned: bytes
-    """This aggregator's receivers. Assignments of different aggregators are disjoint."""
-    lagging: bytes
-    """The receivers that no live frame waits for."""
-    deadline_s: Annotated[float, Meta(ge=0)]
-    """How long the aggregator may hold answers to these tasks."""
-    request_period: Annotated[int, Meta(ge=1, le=64)] = 1
-    """In ticks, for a link of the usual round trip."""
+    withdrawn: bytes
+    """The receivers whose answers to this solver's earlier orders must not be reported."""
+    orders: list[Order]
+    closed: list[Number]
+    """The `first_task_id` of each attempt that needs no further answer."""
 
 
 class Request(Message, frozen=True, tag=21):
@@ -105,11 +127,12 @@ class Answer(Message, frozen=True, omit_defaults=True, tag=22):
 class Sums(Message, frozen=True, tag=23):
     """Answers that an aggregator has not reported before."""
 
-    epoch: Epoch
     sums: list[tuple[Number, bytes, bytes]]
     """(task id, contributor bitmap, score sum)."""
     outcomes: list[tuple[Number, Outcome, bytes]]
     """(task id, outcome, receiver bitmap)."""
+    returned: list[tuple[Number, bytes]]
+    """(task id, bitmap of the receivers that this aggregator can no longer ask)."""
 
 
 Counters = Annotated[
@@ -152,10 +175,30 @@ class Health(Message, frozen=True, tag=24):
     """Identifies the process that `counters` belong to. Set like `package_version`."""
 
 
+class Assignment(Struct, array_like=True, frozen=True, gc=False):
+    """What an aggregator needs from the leader to send requests."""
+
+    epoch: Epoch
+    clock_time: Seconds
+    saved_end_frame: Frame
+    closed_end_frame: Frame
+    """No earlier frame can still get a map."""
+    assigned: bytes
+    """This aggregator's receivers. Those of different aggregators are disjoint."""
+    probed: bytes
+    """The receivers that return to this aggregator once their links are fast."""
+    suspects: bytes
+    """The receivers that no live frame waits for."""
+
+
 class Poll(Message, frozen=True, tag=25):
     """A coordinator's liveness check. The aggregator answers with `Membership`."""
 
     sent_at: float
+    membership_count: Number = 0
+    """How many `Membership` messages the coordinator has read from this link."""
+    assignment: Assignment | None = None
+    """None unless the coordinator leads."""
 
 
 class Membership(Message, frozen=True, tag=26):
@@ -164,21 +207,18 @@ class Membership(Message, frozen=True, tag=26):
     changes: dict[ReceiverId, Health | None]
     """None marks a disconnected receiver."""
     counters: Counters
-    round_trips_ms: dict[ReceiverId, Annotated[int, Meta(ge=0, lt=2**31)]]
-    stalled: bytes
-    """The receivers whose answers are long overdue."""
     poll_sent_at: float | None
     """That of the `Poll` which this message answers, if any."""
-    queueing_s: Annotated[float, Meta(ge=0)] | None = None
-    """By how much the median recent answer exceeded its link's shortest round trip."""
+    delays: bytes = b""
+    """An array of `DELAY_FIELDS` for the assigned and probed links. Only the leader gets it."""
+    is_congested: bool = False
+    """Whether answers queue although the links skip as many ticks as they may."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
     """Why the aggregator currently refuses one of its peers, or which have other node lists."""
-    path_delay_s: Annotated[float, Meta(ge=0)] = 0.0
+    path_delay_s: Duration = 0.0
     """The median of the receiver links' shortest recent round trips."""
     clock: ClockReading | None = None
     """Of the aggregator and its receivers."""
-    timeout_factor: Annotated[float, Meta(ge=1, le=100)] = 1.0
-    """By how much CPU contention on the aggregator's host lengthens its delays."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):
@@ -206,7 +246,9 @@ class ClockReply(Message, frozen=True, tag=29):
     clock_time_ms: Number
 
 
-CoordinatorToAggregator = Tick | ClockReply | Poll | LevelQuery | OpenFrames
-AggregatorToCoordinator = Sums | ClockProbe | Membership | LevelSummary
+CoordinatorToAggregator = ClockReply | Poll | LevelQuery | OpenFrames
+AggregatorToCoordinator = ClockProbe | Membership | LevelSummary
+SolverToAggregator = Orders
+AggregatorToSolver = Sums
 AggregatorToReceiver = Request | ClockReply | LevelRequest | OpenFrames
 ReceiverToAggregator = Answer | ClockProbe | Health | LevelAnswer

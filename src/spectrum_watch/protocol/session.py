@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol import control, fusion, ingest, reads, replication
+from spectrum_watch.protocol import control, fusion, ingest, reads, replication, solving
 from spectrum_watch.protocol.framing import Message, MessageReader
 from spectrum_watch.protocol.node_lists import ListSummary, MissingLinks, summarize_lists
 from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate, SignedSetting
@@ -29,10 +29,10 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.AGGREGATOR, Role.RECEIVER): (fusion.AggregatorToReceiver, 256 * KIB),
     (Role.AGGREGATOR, Role.COORDINATOR): (fusion.AggregatorToCoordinator, 16 * MIB),
     (Role.COORDINATOR, Role.AGGREGATOR): (fusion.CoordinatorToAggregator, 256 * KIB),
-    (Role.SOLVER, Role.COORDINATOR): (MissingLinks, 16 * MIB),
-    (Role.COORDINATOR, Role.SOLVER): (MissingLinks, 16 * MIB),
-    (Role.SOLVER, Role.AGGREGATOR): (MissingLinks, 16 * MIB),
-    (Role.AGGREGATOR, Role.SOLVER): (MissingLinks, 16 * MIB),
+    (Role.SOLVER, Role.COORDINATOR): (solving.SolverToCoordinator, 16 * MIB),
+    (Role.COORDINATOR, Role.SOLVER): (solving.CoordinatorToSolver, 16 * MIB),
+    (Role.SOLVER, Role.AGGREGATOR): (fusion.SolverToAggregator, 16 * MIB),
+    (Role.AGGREGATOR, Role.SOLVER): (fusion.AggregatorToSolver, 16 * MIB),
     (Role.COORDINATOR, Role.HOLDER): (replication.CoordinatorToHolder, 32 * MIB),
     (Role.HOLDER, Role.COORDINATOR): (replication.HolderToCoordinator, 32 * MIB),
     (Role.HOLDER, Role.HOLDER): (replication.HolderToHolder, 32 * MIB),

@@ -1,6 +1,6 @@
 """Where each frame's latency went: messages from coordinators to gateways. See docs/tracing.md.
 
-Every time in a `Trace` is read from the monotonic clock of the coordinator that saved the frame.
+Every time in a `Trace` is by the monotonic clock of the coordinator that saved the frame.
 """
 
 from bisect import bisect_left
@@ -10,10 +10,13 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
+from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.framing import Message
 
 MAX_BATCH_COUNT = 8
 """In one message."""
+MAX_SPAN_COUNT = 64
+"""From then on, the stages of all further iterations are one `FURTHER_ITERATIONS` span."""
 BUCKET_BOUNDS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0)
 BUCKET_COUNT = len(BUCKET_BOUNDS_S) + 1
 
@@ -27,12 +30,11 @@ class Stage(IntEnum):
     QUORUM = 3
     STRAGGLERS = 4
     VERIFICATION = 5
-    TICK = 6
-    FURTHER_ITERATIONS = 7
-    EARLIER_FRAME = 8
-    STATUS = 9
-    SAVE = 10
-    DELIVERY = 11
+    FURTHER_ITERATIONS = 6
+    EARLIER_FRAME = 7
+    STATUS = 8
+    SAVE = 9
+    DELIVERY = 10
 
 
 class Span(Struct, array_like=True, gc=False):
@@ -43,6 +45,27 @@ class Span(Struct, array_like=True, gc=False):
     iteration: int = 0
     awaited: bytes = b""
     """The bitmap of the receivers that were awaited last."""
+
+
+class Timeline:
+    __slots__ = ("awaited", "spans")
+
+    def __init__(self) -> None:
+        self.spans: list[Span] = []
+        self.awaited = 0
+        """The receivers that the last span awaits. The caller sets it."""
+
+    def enter_stage(self, stage: Stage, time: float, iteration: int = 0) -> None:
+        spans = self.spans
+        if spans:
+            last = spans[-1]
+            if len(spans) >= MAX_SPAN_COUNT and iteration:
+                stage, iteration = Stage.FURTHER_ITERATIONS, 0
+            if last.stage is stage and last.iteration == iteration:
+                return
+            if self.awaited:
+                last.awaited, self.awaited = encode_bitmap(self.awaited), 0
+        spans.append(Span(stage, time, iteration))
 
 
 class Trace(Struct, array_like=True, frozen=True, gc=False):

@@ -22,7 +22,7 @@ def compile_kernels() -> None:
 
 
 def compile_fusion_kernels() -> None:
-    """Also load those of the planner and the verifier, which only a coordinator imports."""
+    """Also load those of the planner and the verifier, which only a solver imports."""
     from spectrum_watch.recovery.calibration import calibrate_evidence
     from spectrum_watch.recovery.elimination import create_elimination_query
     from spectrum_watch.recovery.iteration import Iteration

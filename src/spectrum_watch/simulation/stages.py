@@ -64,7 +64,7 @@ def _name_span(span: TraceSpan) -> str:
     return f"{span.stage}_{span.iteration}"
 
 
-_ITERATION_STAGES = "tick", "quorum", "stragglers", "verification"
+_ITERATION_STAGES = "quorum", "stragglers", "verification"
 _NAMES = [name for name in STAGE_NAMES.values() if name not in _ITERATION_STAGES]
 _FURTHER_INDEX = _NAMES.index("further_iterations")
 STAGE_ORDER = [

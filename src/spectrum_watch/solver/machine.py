@@ -1,16 +1,219 @@
-"""A solver's state machine. It only keeps its links open."""
+"""A solver's state machine: runs the leader's attempts and routes their tasks. No durable state."""
 
+import heapq
+import itertools
 import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
-from spectrum_watch.configuration import NodeId
-from spectrum_watch.errors import ProtocolError
+from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.fusion import Order, Orders, Sums
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.solving import Cancel, Solve, SolverPoll, SolverState, View
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.verifier import USED_ITERATION_COUNT
+from spectrum_watch.solver.attempt import Attempt, Context
+from spectrum_watch.solver.exchange import Exchange
+
+REPORT_LEAD_S = 0.002
+"""Aggregators report this long before a deadline, so that their sums arrive by then."""
+
+
+@dataclass(slots=True)
+class _AggregatorLink:
+    assigned: int = 0
+    """The receivers that are routed through it."""
+    unanswered_since: float = math.inf
+    withdrawn: int = 0
+    orders: list[Order] = field(default_factory=list)
+    closed: list[int] = field(default_factory=list)
+    """These three are the unsent parts of `Orders`."""
 
 
 class Solver(StateMachine):
+    def __init__(
+        self, configuration: Configuration, read_clock: Callable[[], float] | None = None
+    ) -> None:
+        """`read_clock` reads the clock of `now`, for traces. Without it, a step takes no time."""
+        super().__init__()
+        self._shape = Shape(configuration.band.projection_count, configuration.band.channel_count)
+        self._budget_s = configuration.timing.latency_budget_ms / 1000
+        self._read_clock = read_clock
+        self._leader: NodeId | None = None
+        self._context: Context | None = None
+        self._task_ids = itertools.count()
+        self._links: dict[int, _AggregatorLink] = {}
+        self._assignments: dict[int, int] = {}
+        """Those of the view that this solver can reach."""
+        self._has_new_view = False
+        self._attempts: dict[int, Attempt] = {}
+        self._tasks: dict[int, tuple[Attempt, Exchange]] = {}
+        self._ready: dict[int, tuple[bool, int]] = {}
+        """The attempts with news, and their ranks: live frames first, and then the oldest."""
+        self._wake_times: dict[int, float] = {}
+        self._timers: list[tuple[float, int]] = []
+        """A heap with the items of `_wake_times`, and superseded ones."""
+
+    def handle_connect(self, peer: NodeId, now: float) -> None:
+        if peer.role is Role.AGGREGATOR:
+            self._links[peer.number] = _AggregatorLink()
+
+    def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        if peer == self._leader:  # Holders restored from a backup may issue lower epochs.
+            self._end_term()
+        elif peer.role is Role.AGGREGATOR:
+            del self._links[peer.number]
+            self._assignments.pop(peer.number, None)
+            for _, exchange in self._tasks.values():
+                exchange.routes.pop(peer.number, None)
+
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
-        raise ProtocolError(f"{peer} sent an unexpected {type(message).__name__}")
+        if type(message) is Sums:
+            self._add_sums(peer.number, message)
+        elif type(message) is SolverPoll:
+            if message.view:
+                self._accept_view(peer, message.view)
+            silences_s = {key: max(now - x.unanswered_since, 0) for key, x in self._links.items()}
+            self.send(peer, SolverState(now, silences_s, dict(self.counters)))
+        elif peer != self._leader or self._context is None:
+            self.counters["stale_orders"] += 1
+        elif type(message) is Cancel and message.attempt in self._attempts:
+            self._remove_attempt(message.attempt)
+        elif type(message) is Solve and message.attempt not in self._attempts:
+            self._attempts[message.attempt] = attempt = Attempt(message, self._context, now)
+            self._mark_ready(attempt)
 
     def advance(self, now: float) -> float:
-        return math.inf
+        if (context := self._context) is None:
+            return math.inf
+        if self._has_new_view:
+            self._has_new_view = False
+            self._follow_view(context.view)
+        while self._timers and self._timers[0][0] <= now:
+            wake_time, key = heapq.heappop(self._timers)
+            if self._wake_times.get(key) == wake_time:
+                del self._wake_times[key]
+                self._mark_ready(self._attempts[key])
+        evaluation_count = context.evaluation_count
+        for key in sorted(self._ready, key=self._ready.__getitem__):
+            self._advance_attempt(key, now)
+            if context.evaluation_count > evaluation_count:
+                break  # Its query or result leaves before the next evaluation delays it.
+        for number, link in self._links.items():
+            if link.orders or link.withdrawn or (link.closed and not self._attempts):
+                self._send_orders(context.view, number, link, now)
+        return now if self._ready else self._timers[0][0] if self._timers else math.inf
+
+    def _accept_view(self, coordinator: NodeId, view: View) -> None:
+        if self._context and view.epoch < self._context.view.epoch:
+            return
+        if self._context is None or view.epoch != self._context.view.epoch:
+            self._end_term()
+            arguments = self._shape, self._budget_s, self._read_time, self._task_ids
+            self._context = Context(*arguments, view)
+        self._context.set_view(view)
+        self._leader, self._has_new_view = coordinator, True
+
+    def _end_term(self) -> None:
+        for key in list(self._attempts):
+            self._remove_attempt(key)
+        self._leader = self._context = None
+
+    def _follow_view(self, view: View) -> None:
+        """Withdraw the receivers that have moved. Their attempts then ask them on the new route."""
+        for number, link in self._links.items():
+            assigned = decode_bitmap(view.assignments.get(number, b""))
+            if moved := link.assigned & ~assigned:
+                link.withdrawn |= moved
+                for _, exchange in self._tasks.values():
+                    exchange.remove_routes(number, moved)
+            link.assigned = self._assignments[number] = assigned
+        for key, attempt in list(self._attempts.items()):
+            if attempt.order.frame < view.saved_end_frame and not attempt.order.is_recovery:
+                self._remove_attempt(key)
+            else:
+                self._mark_ready(attempt)
+
+    def _add_sums(self, aggregator: int, message: Sums) -> None:
+        self._links[aggregator].unanswered_since = math.inf
+        for task_id, bitmap, data in message.sums:
+            if task := self._tasks.get(task_id):
+                self._mark_ready(task[0])
+                if not task[1].add_sum(self._shape, aggregator, decode_bitmap(bitmap), data):
+                    self.counters["refused_sums"] += 1
+        for task_id, outcome, bitmap in message.outcomes:
+            if task := self._tasks.get(task_id):
+                self._mark_ready(task[0])
+                task[1].add_outcome(aggregator, outcome, decode_bitmap(bitmap))
+        for task_id, bitmap in message.returned:  # The next view tells where to ask them.
+            if task := self._tasks.get(task_id):
+                task[1].remove_routes(aggregator, decode_bitmap(bitmap))
+
+    def _mark_ready(self, attempt: Attempt) -> None:
+        self._ready[attempt.order.attempt] = attempt.order.is_recovery, attempt.order.frame
+
+    def _advance_attempt(self, key: int, now: float) -> None:
+        assert self._leader is not None
+        attempt = self._attempts[key]
+        exchanges, wake_time = attempt.exchanges, attempt.advance(now)
+        self.outbox += [(self._leader, message) for message in attempt.outbox]
+        attempt.outbox.clear()
+        if exchanges is not attempt.exchanges:
+            self.counters["restarted_attempts"] += 1
+            self._close_tasks(exchanges)
+        if attempt.is_done:
+            self._remove_attempt(key)
+            return
+        for exchange in () if attempt.is_solved else attempt.exchanges[-USED_ITERATION_COUNT:]:
+            self._tasks[exchange.task_id] = attempt, exchange
+            for aggregator, receivers in exchange.add_routes(self._assignments).items():
+                order = self._create_order(attempt, exchange, receivers, now)
+                self._links[aggregator].orders.append(order)
+        if wake_time > now:
+            del self._ready[key]
+            if wake_time < self._wake_times.get(key, math.inf):
+                self._wake_times[key] = wake_time
+                heapq.heappush(self._timers, (wake_time, key))
+
+    def _create_order(
+        self, attempt: Attempt, exchange: Exchange, receivers: int, now: float
+    ) -> Order:
+        assert self._context is not None
+        solve, report_time = attempt.order, exchange.asked_at + self._context.view.round_trip_s
+        return Order(
+            exchange.task_id,
+            attempt.exchanges[0].task_id,
+            solve.frame,
+            solve.frame_count,
+            exchange.query.encoded if exchange.query else b"",
+            encode_bitmap(receivers),
+            max(report_time - REPORT_LEAD_S - now, 0),
+            solve.is_recovery,
+            solve.accepts_unproven,
+            attempt.is_hurried,
+        )
+
+    def _send_orders(self, view: View, number: int, link: _AggregatorLink, now: float) -> None:
+        withdrawn = encode_bitmap(link.withdrawn)
+        orders = Orders(view.epoch, withdrawn, link.orders, link.closed)
+        self.send(NodeId(Role.AGGREGATOR, number), orders)
+        link.withdrawn, link.orders, link.closed = 0, [], []
+        link.unanswered_since = min(link.unanswered_since, now)
+
+    def _remove_attempt(self, key: int) -> None:
+        self._close_tasks(self._attempts.pop(key).exchanges)
+        self._ready.pop(key, None)
+        self._wake_times.pop(key, None)
+
+    def _close_tasks(self, exchanges: list[Exchange]) -> None:
+        aggregators = set()
+        for exchange in exchanges:
+            self._tasks.pop(exchange.task_id, None)
+            aggregators |= {key for key, receivers in exchange.routes.items() if receivers}
+        for aggregator in aggregators:
+            self._links[aggregator].closed.append(exchanges[0].task_id)
+
+    def _read_time(self, now: float) -> float:
+        return self._read_clock() if self._read_clock else now

@@ -1,5 +1,7 @@
 """The solver process. It listens on no port, and dials every coordinator and aggregator."""
 
+import time
+
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.votes import list_widths
@@ -12,4 +14,4 @@ def run_solver(cluster: Cluster, node: NodeId) -> None:
     configuration = cluster.configuration
     list_widths(configuration.band.projection_count)  # Cached, so that no frame waits for it.
     peers = configuration.list_nodes(Role.COORDINATOR, Role.AGGREGATOR)
-    Server(cluster, node, Solver(), dial=peers).run()
+    Server(cluster, node, Solver(configuration, time.monotonic), dial=peers).run()

@@ -2,7 +2,7 @@
 
 MAX_CHANGE_PROBABILITY = 0.03
 """The mean over the maps, of the estimate for each."""
-CAPACITY = 4.0
+CAPACITY = 2.0
 """In changed maps. It covers the time in which a receiver that has just stopped looks healthy."""
 
 
@@ -11,13 +11,10 @@ class MismatchBudget:
 
     def __init__(self) -> None:
         self._remaining = CAPACITY
-        self.unresponsive = 0
-        """The receivers that missed an extended deadline, and have not contributed since."""
 
     def can_afford(self, change_probability: float) -> bool:
         return change_probability <= self._remaining + MAX_CHANGE_PROBABILITY
 
-    def note_map(self, contributors: int, change_probability: float) -> None:
+    def record_map(self, change_probability: float) -> None:
         remaining = self._remaining + MAX_CHANGE_PROBABILITY - change_probability
         self._remaining = min(max(remaining, 0), CAPACITY)
-        self.unresponsive &= ~contributors

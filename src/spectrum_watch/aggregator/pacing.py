@@ -1,0 +1,74 @@
+"""Decides when each link gets a request. No I/O.
+
+A request costs a receiver a wake-up and two packets, whatever it carries. The last iteration waits
+for the slowest links, so those get a planned query at once. The faster ones skip ticks, and take
+turns so that their receivers do not wake together. While answers queue, all skip more.
+"""
+
+import math
+
+import numpy as np
+
+from spectrum_watch.protocol.bitmap_arrays import pack_ids
+from spectrum_watch.recovery.kernels.algebra import Floats, Integers
+
+REFERENCE_QUANTILE, SLOWEST_QUANTILE = 0.7, 0.97
+"""Of the path delays: the first has most of the answers from which a query is planned."""
+MIN_QUEUEING_TICKS = 0.6
+"""This much queueing adds a tick to the period, as does each doubling. Jitter stays below it."""
+MAX_PERIOD = 5
+RELEASE_TIME_S = 4.0
+
+
+class Pacing:
+    """Periods are in ticks, and sets of receivers are bitmaps."""
+
+    def __init__(self, tick_period_s: float) -> None:
+        self._tick_period_s = tick_period_s
+        self._queueing_s = self._sampled_at = 0.0
+        self._groups: dict[tuple[int, int], int] = {}
+        """The links that skip ticks, by period and phase."""
+        self.urgent = 0
+        """The links that do not wait for a tick to get a planned query."""
+
+    @property
+    def period(self) -> int:
+        """That of a link with the reference path delay and no slower ones."""
+        return 1 + int(self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)).bit_length()
+
+    def add_queueing_sample(self, queueing_s: float, now: float) -> None:
+        """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
+        decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
+        limit_s = (2 ** (MAX_PERIOD - 2) + 1) * MIN_QUEUEING_TICKS * self._tick_period_s
+        self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now
+
+    def assign_periods(self, ids: Integers, path_delays_s: Floats, awaited_s: Floats) -> Floats:
+        """Return for how long each link of `ids` may delay a task.
+
+        `awaited_s` has the path delays of the measured links that frames wait for, in order.
+        """
+        ordered = awaited_s / self._tick_period_s if len(awaited_s) else np.zeros(1)
+        reference = ordered[int(REFERENCE_QUANTILE * len(ordered))]
+        slowest = ordered[int(SLOWEST_QUANTILE * len(ordered))]
+        ticks = np.where(path_delays_s < math.inf, path_delays_s / self._tick_period_s, slowest)
+        excess = np.floor(np.maximum(ticks - reference, 0) + 0.25)
+        is_fast = ticks <= slowest - 0.75
+        periods = np.where(is_fast, self.period + 1, self.period - excess)
+        periods = periods.clip(1, MAX_PERIOD).astype(np.int64)
+        is_urgent = (excess > 0) & (periods == 1)
+        self.urgent = pack_ids(ids[is_urgent])
+        keys = periods * MAX_PERIOD + np.arange(len(ids)) % periods * is_fast
+        self._groups = {
+            divmod(key, MAX_PERIOD): pack_ids(ids[keys == key])
+            for key in set(keys[periods > 1].tolist())
+        }
+        waits_s: Floats = periods * ~is_urgent * self._tick_period_s
+        return waits_s
+
+    def get_skipping(self, previous_tick: int, tick: int) -> int:
+        """Return the receivers that get no request after `previous_tick` up to `tick`."""
+        skipping = 0
+        for (period, phase), receivers in self._groups.items():
+            if (tick - phase) // period == (previous_tick - phase) // period:
+                skipping |= receivers
+        return skipping

@@ -1,0 +1,56 @@
+"""Finds the polled peers of one role that have stopped answering. No I/O."""
+
+import math
+from statistics import median_low
+
+BUDGET_FRACTION = 0.3
+"""The rest of the latency budget is for repeating a silent peer's work at another."""
+PEER_DELAY_FACTOR = 3
+PEAK_DECAY_S = 2.0
+JUDGEMENT_PERIOD_S = 0.005
+
+
+class SilenceDetector:
+    """The timeout grows with the delays of the typical peer, so an overload singles out nobody."""
+
+    def __init__(self, budget_s: float) -> None:
+        self._min_timeout_s = self.timeout_s = BUDGET_FRACTION * budget_s
+        self._unanswered_since: dict[int, float] = {}
+        self._peaks_s: dict[int, float] = {}
+        """Each peer's longest recent delay, which decays."""
+        self._judged_at = 0.0
+        self.responsive: frozenset[int] = frozenset()
+        """The peers that have answered, and have not been silent since."""
+
+    def add_peer(self, peer: int) -> None:
+        self._unanswered_since[peer], self._peaks_s[peer] = math.inf, 0.0
+
+    def remove_peer(self, peer: int) -> None:
+        del self._unanswered_since[peer], self._peaks_s[peer]
+        self.responsive -= {peer}
+
+    def record_answer(self, peer: int, now: float) -> None:
+        """Any message counts, since the answer to a poll may queue behind others."""
+        self._peaks_s[peer] = max(self._peaks_s[peer], now - self._unanswered_since[peer])
+        self._unanswered_since[peer] = math.inf
+        if peer not in self.responsive:
+            self.responsive |= {peer}
+
+    def judge_peers(self, now: float) -> None:
+        """Call after the peers' messages have been read."""
+        if now < self._judged_at + JUDGEMENT_PERIOD_S:
+            return
+        decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
+        for peer, since in self._unanswered_since.items():
+            self._peaks_s[peer] = max(decay * self._peaks_s[peer], now - since)
+        usual_s = median_low(self._peaks_s.values() or [0.0])
+        self.timeout_s = self._min_timeout_s + PEER_DELAY_FACTOR * usual_s
+        for peer, since in self._unanswered_since.items():
+            if now - since > self.timeout_s:
+                self.responsive -= {peer}
+
+    def start_poll(self, now: float) -> list[int]:
+        """Return the peers to poll."""
+        for peer, since in self._unanswered_since.items():
+            self._unanswered_since[peer] = min(since, now)
+        return list(self._unanswered_since)

@@ -1,0 +1,142 @@
+"""The solvers that a coordinator may use, and the attempts that it has given them. No I/O.
+
+One rule covers every failure of a solver: an unfinished job needs an attempt at a usable solver.
+Its earlier attempts go on, and the first result wins.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.coordinator.job import Job
+from spectrum_watch.coordinator.silence import SilenceDetector
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.solving import Cancel, SolverState
+
+CLOCK_DRIFT_S = 1e-5
+"""The most by which two monotonic clocks diverge between polls."""
+
+
+@dataclass(slots=True)
+class _SolverView:
+    jobs: dict[int, Job] = field(default_factory=dict)
+    """By attempt."""
+    load: int = 0
+    """How many of them are unfinished."""
+    last_attempt: int = -1
+    silences_s: dict[int, float] = field(default_factory=dict)
+    clock_offset_s: float = -math.inf
+    """Its monotonic clock minus this coordinator's."""
+    counters: dict[str, int] = field(default_factory=dict)
+
+
+class SolverPool:
+    """Solvers and aggregators are named by their ids."""
+
+    def __init__(self, budget_s: float, send: Callable[[NodeId, Message], None]) -> None:
+        self._send = send
+        self._solvers: dict[int, _SolverView] = {}
+        self._attempt_ids = itertools.count()
+        self._orphans: list[Job] = []
+        self._inputs: tuple[frozenset[int], frozenset[int]] | None = None
+        """The responsive aggregators and solvers for which `_unreachable` was computed."""
+        self._unreachable: frozenset[int] = frozenset()
+        self.silence = SilenceDetector(budget_s)
+        self.usable: frozenset[int] = frozenset()
+
+    @property
+    def connected(self) -> Collection[int]:
+        return self._solvers.keys()
+
+    def list_counters(self) -> dict[NodeId, dict[str, int]]:
+        return {NodeId(Role.SOLVER, key): item.counters for key, item in self._solvers.items()}
+
+    def add_solver(self, solver: int) -> None:
+        self._solvers[solver] = _SolverView()
+        self.silence.add_peer(solver)
+
+    def remove_solver(self, solver: int) -> None:
+        for attempt, job in self._solvers.pop(solver).jobs.items():
+            del job.attempts[attempt]
+            self._orphans.append(job)
+        self.silence.remove_peer(solver)
+        self.usable -= {solver}
+
+    def apply_state(self, solver: int, state: SolverState, now: float) -> None:
+        view = self._solvers[solver]
+        self.silence.record_answer(solver, now)
+        view.silences_s, view.counters, self._inputs = state.silences_s, state.counters, None
+        view.clock_offset_s = max(view.clock_offset_s - CLOCK_DRIFT_S, state.sent_at - now)
+
+    def get_clock_offset_s(self, solver: int) -> float:
+        return self._solvers[solver].clock_offset_s
+
+    def update_usable_solvers(self, silence: SilenceDetector) -> frozenset[int]:
+        """Return the responsive aggregators of `silence` that most solvers do not hear.
+
+        The usable solvers are the responsive ones that reach the most of the others. Their timeout
+        is longer than the coordinator's, so that a silent aggregator disqualifies none of them.
+        """
+        aggregators, timeout_s = silence.responsive, 2 * silence.timeout_s
+        if self._inputs == (aggregators, self.silence.responsive):
+            return self._unreachable
+        self._inputs = aggregators, self.silence.responsive
+        missing = {
+            key: {x for x in aggregators if view.silences_s.get(x, math.inf) > timeout_s}
+            for key, view in self._solvers.items()
+            if key in self.silence.responsive
+        }
+        unreachable = frozenset(
+            key
+            for key in set[int]().union(*missing.values())
+            if 2 * sum(key in item for item in missing.values()) > len(missing)
+        )
+        counts = {key: len(item - unreachable) for key, item in missing.items()}
+        min_count = min(counts.values(), default=0)
+        usable = frozenset(key for key, count in counts.items() if count == min_count)
+        for key in sorted(self.usable - usable):
+            self._orphans += self._solvers[key].jobs.values()
+        self.usable, self._unreachable = usable, unreachable
+        return unreachable
+
+    def take_orphans(self) -> list[Job]:
+        """Return the unfinished jobs that may have lost their last usable attempt."""
+        orphans, self._orphans = self._orphans, []
+        return [job for job in orphans if job.record is None]
+
+    def needs_attempt(self, job: Job) -> bool:
+        return job.record is None and self.usable.isdisjoint(job.attempts.values())
+
+    def start_attempt(self, job: Job, create_order: Callable[[int], Message]) -> None:
+        """Choose the usable solver with the fewest unfinished jobs. They take turns on a tie."""
+        solvers, attempt = self._solvers, next(self._attempt_ids)
+        solver = min(self.usable, key=lambda key: (solvers[key].load, solvers[key].last_attempt))
+        view = solvers[solver]
+        view.jobs[attempt], view.last_attempt, job.attempts[attempt] = job, attempt, solver
+        view.load += 1
+        self._send(NodeId(Role.SOLVER, solver), create_order(attempt))
+
+    def get_job(self, solver: int, attempt: int) -> Job | None:
+        return self._solvers[solver].jobs.get(attempt)
+
+    def end_attempts(self, job: Job, winner: int | None = None) -> None:
+        """Cancel those of the unfinished `job`. The `winner` may still improve its result."""
+        for attempt, solver in list(job.attempts.items()):
+            self._solvers[solver].load -= 1
+            if attempt != winner:
+                del self._solvers[solver].jobs[attempt], job.attempts[attempt]
+                self._send(NodeId(Role.SOLVER, solver), Cancel(attempt))
+
+    def forget_job(self, job: Job) -> None:
+        """Ignore further results for the finished `job`."""
+        for attempt, solver in job.attempts.items():
+            del self._solvers[solver].jobs[attempt]
+        job.attempts.clear()
+
+    def end_term(self) -> None:
+        for view in self._solvers.values():
+            for job in list(view.jobs.values()):
+                self.forget_job(job) if job.record else self.end_attempts(job)
+        self._orphans.clear()

@@ -1,0 +1,40 @@
+"""How long an iteration with a quorum awaits the other receivers. See docs/scheduling.md.
+
+Times are multiples of the latency budget B and of the fleet's round trip R, so every deadline
+scales with a fleet that is slow as a whole.
+"""
+
+from typing import NamedTuple
+
+OLD_AGE_BUDGETS = 4
+"""A frame that is this late has no latency to protect."""
+
+
+class Wait(NamedTuple):
+    frame_budgets: float
+    """The deadline is at least this many B after the frame's end,"""
+    query_budgets: float
+    round_trips: float
+    """and this many B and R after the query."""
+    suspect_budgets: float
+    """A receiver is not awaited if its delay exceeds both this many B and twice a quorum's."""
+
+    def get_deadline(
+        self, budget_s: float, round_trip_s: float, ended_at: float, asked_at: float
+    ) -> float:
+        query_deadline = asked_at + self.query_budgets * budget_s + self.round_trips * round_trip_s
+        return max(ended_at + self.frame_budgets * budget_s, query_deadline)
+
+
+SHORT = Wait(0.15, 0, 1, 0.5)
+"""If the missing receivers are few, and unlikely to change the map."""
+NORMAL = Wait(0.7, 0, 1.5, 0.5)
+"""The rest of the budget is for the commit and the delivery."""
+EXTENDED = Wait(0, 2, 2, 1)
+"""If excluding anyone is too costly. It outlasts a retransmission timeout."""
+OLD = Wait(0, OLD_AGE_BUDGETS, 2, OLD_AGE_BUDGETS)
+WAITS = SHORT, NORMAL, EXTENDED, OLD
+
+
+def is_old_frame(age_s: float, budget_s: float) -> bool:
+    return age_s > OLD_AGE_BUDGETS * budget_s

@@ -1,0 +1,269 @@
+"""One frame's state machine: whom to ask, and when to go on without the rest. No I/O.
+
+The second query is planned as soon as most receivers have answered, and goes to all of them. Late
+answers still join the earlier iterations, so only the last iteration excludes anyone.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
+from spectrum_watch.protocol.deadlines import EXTENDED, NORMAL, OLD, SHORT, WAITS, Wait
+from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.fusion import EARLY_REPORT_FRACTION, Outcome
+from spectrum_watch.protocol.replies import Replies
+from spectrum_watch.protocol.solving import NoQuorum, Planned, Solve, Solved, View
+from spectrum_watch.protocol.traces import Stage, Timeline
+from spectrum_watch.recovery.encoding import decode_hint, encode_hint, encode_occupancy
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.planner import (
+    Policy,
+    get_prediction,
+    plan_first_query,
+    plan_query,
+    requires_all_replies,
+)
+from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.verifier import verify_frame
+from spectrum_watch.solver.exchange import Exchange
+from spectrum_watch.solver.mismatch_budget import MAX_CHANGE_PROBABILITY, MismatchBudget
+
+PLANNING_FRACTION = 0.87 * EARLY_REPORT_FRACTION
+"""Of the awaited receivers. It lets one aggregator in eight be behind."""
+MAX_MISSING_FRACTION = 0.015
+"""The most that a `SHORT` wait may exclude."""
+MAX_UNPINNED_ITERATION_COUNT = 4
+"""The verifier starts again whenever the contributors change, so later ones only shrink."""
+MAX_CHEAP_PATH_DELAY_S = 0.005
+"""Over a longer path, wider queries are worth the round trips that they save."""
+
+
+@dataclass(slots=True)
+class Context:
+    """What a solver's attempts share. Sets of receivers are bitmaps."""
+
+    shape: Shape
+    budget_s: float
+    read_time: Callable[[float], float]
+    """Returns, for traces only, the time within the step that began at its argument."""
+    task_ids: Iterator[int]
+    view: View
+    connected: int = 0
+    sending: int = 0
+    suspects: dict[Wait, int] = field(default_factory=dict)
+    mismatch_budget: MismatchBudget = field(default_factory=MismatchBudget)
+    evaluation_count: int = 0
+
+    def set_view(self, view: View) -> None:
+        self.view, self.sending, self.connected = view, decode_bitmap(view.sending), 0
+        self.suspects = dict(zip(WAITS, map(decode_bitmap, view.suspects), strict=True))
+        for assigned in view.assignments.values():
+            self.connected |= decode_bitmap(assigned)
+
+
+class Attempt:
+    """The driver adds replies to `exchanges`, calls `advance`, and then routes their receivers."""
+
+    def __init__(self, order: Solve, context: Context, now: float) -> None:
+        self.order = order
+        self._context = context
+        self._hints = list(map(decode_hint, order.hints))
+        self._enabled = decode_bitmap(order.enabled)
+        self._ended_at = now + (order.end_delay_s or 0)
+        self._is_old = order.end_delay_s is None
+        self._wait = OLD if self._is_old else NORMAL
+        self.exchanges: list[Exchange] = []
+        self._result: Occupancy | None = None
+        """What the last iteration verified when it was last evaluated."""
+        self._shortfall: NoQuorum | None = None
+        self._repeat_time = now + context.budget_s
+        self.is_solved = False
+        self.is_done = False
+        """Whether it is solved, and awaits no answer that could improve the result."""
+        self._timeline = Timeline()
+        self.outbox: list[Message] = []
+
+    @property
+    def is_hurried(self) -> bool:
+        """Whether it plans from part of the answers, which costs CPU time but saves waiting."""
+        return self._wait is NORMAL and not self._context.view.is_overloaded
+
+    def advance(self, now: float) -> float:
+        """Act on the replies so far. Return the latest time for the next call."""
+        if not self.exchanges:
+            self._ask_first_query(now)
+        exchange = self.exchanges[-1]
+        if self.is_solved:
+            self._improve_result(exchange)
+            return math.inf
+        if len(self.exchanges) == 1:  # A receiver that joined later would need another scan.
+            exchange.add_receivers(self._enabled & self._context.connected)
+        if exchange.replies.contributors.bit_count() < self.order.quorum:
+            return self._await_quorum(exchange, now)
+        if exchange.quorum_at is None:
+            exchange.quorum_at = now
+        if self._shortfall:
+            self._report_plan(exchange, None)
+        deadline = self._await_stragglers(exchange, now)
+        return deadline if exchange is self.exchanges[-1] else now
+
+    def _await_quorum(self, exchange: Exchange, now: float) -> float:
+        """Only the coordinator gives up on a frame, so tell it what is missing."""
+        context, quorum, replies = self._context, self.order.quorum, self._summarize_replies()
+        possible = replies.holding | replies.expected & ~context.suspects[EXTENDED]
+        unasked = self._enabled & context.connected & ~exchange.asked & ~context.suspects[EXTENDED]
+        if possible.bit_count() < quorum <= (possible | unasked).bit_count():
+            self.exchanges, self._wait = [], OLD if self._is_old else NORMAL
+            self._ask_first_query(now)
+            return now
+        deadline = self._get_deadline(NORMAL, exchange)
+        is_expected = (replies.contributors | replies.expected).bit_count() >= quorum
+        if now >= deadline or not is_expected or self._shortfall:
+            shortfall = NoQuorum(self.order.attempt, replies.encode(), now >= deadline)
+            if shortfall != self._shortfall:
+                self._shortfall = shortfall
+                self.outbox.append(shortfall)
+        return deadline if now < deadline else math.inf
+
+    def _await_stragglers(self, exchange: Exchange, now: float) -> float:
+        awaited = self._get_awaited_receivers(exchange)
+        count, missing_count = exchange.replies.contributors.bit_count(), awaited.bit_count()
+        deadline, short_deadline = self._get_deadline(self._wait, exchange), math.inf
+        if self._wait is NORMAL:
+            short_deadline = self._get_deadline(SHORT, exchange)
+        is_due, is_overdue = not awaited or now >= deadline, now >= short_deadline
+        has_most = count >= PLANNING_FRACTION * (count + missing_count)
+        if is_due or (is_overdue and missing_count <= MAX_MISSING_FRACTION * count):
+            self._evaluate_answers(exchange, awaited, now, is_early=False)
+            if self._result and (is_due or _is_cheap(self._result, missing_count)):
+                self._finish_frame(exchange, self._result)
+                return math.inf if self.is_solved else now
+        elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
+            self._evaluate_answers(exchange, awaited, now, is_early=True)
+        if exchange is self.exchanges[-1]:
+            self._enter_stage(Stage.STRAGGLERS, now)
+            self._timeline.awaited = awaited
+        if postponed := awaited & exchange.replies.postponed:
+            if now >= self._repeat_time:
+                self._repeat_time = now + self._context.budget_s
+                exchange.repeat_receivers(postponed)
+            deadline = min(deadline, self._repeat_time)
+        return deadline if is_overdue else min(deadline, short_deadline)
+
+    def _get_awaited_receivers(self, exchange: Exchange) -> int:
+        replies, context = exchange.replies, self._context
+        if self._is_old:
+            awaited = replies.expected | replies.postponed & context.sending
+        else:
+            awaited = replies.expected & ~replies.outcomes[Outcome.DELAYED]
+        return awaited & context.connected & ~context.suspects[self._wait]
+
+    def _get_deadline(self, wait: Wait, exchange: Exchange) -> float:
+        round_trip_s, asked_at = self._context.view.round_trip_s, exchange.asked_at
+        if exchange.quorum_at is not None and wait is not SHORT:
+            round_trip_s = max(round_trip_s, exchange.quorum_at - asked_at)
+        return wait.get_deadline(self._context.budget_s, round_trip_s, self._ended_at, asked_at)
+
+    def _evaluate_answers(
+        self, exchange: Exchange, awaited: int, now: float, *, is_early: bool
+    ) -> None:
+        """Set the result or ask the next query, or neither if the awaited answers will do."""
+        shape, contributors = self._context.shape, exchange.replies.contributors
+        if self._result and exchange.evaluated_count == contributors.bit_count():
+            return
+        self._enter_stage(Stage.VERIFICATION, now)
+        iterations = self._start_evaluation(exchange)
+        is_hint = is_early and len(iterations) == 1
+        self._result = None if is_hint else verify_frame(shape, iterations)
+        policy = self._choose_policy(contributors | awaited)
+        if self._result or (
+            is_early and not is_hint and requires_all_replies(shape, iterations, policy)
+        ):
+            return
+        query, asked = plan_query(shape, iterations, policy), exchange.asked
+        if len(iterations) == 1:
+            self._report_plan(exchange, get_prediction(query))
+        if self._wait is not NORMAL:  # Whoever has outlasted a long wait causes no other.
+            asked = contributors
+        elif len(iterations) == MAX_UNPINNED_ITERATION_COUNT:
+            self._wait = EXTENDED
+            asked = contributors | self._get_awaited_receivers(exchange)
+        self._ask_query(query, asked, now)
+
+    def _start_evaluation(self, exchange: Exchange) -> list[Iteration]:
+        exchange.evaluated_count = exchange.replies.contributors.bit_count()
+        self._context.evaluation_count += 1
+        return [item.iteration for item in self.exchanges if item.iteration]
+
+    def _finish_frame(self, exchange: Exchange, result: Occupancy) -> None:
+        """Report `result`, unless the healthy receivers that it lacks must be awaited."""
+        context, first = self._context, self.exchanges[0].replies
+        healthy = context.connected & ~context.suspects[EXTENDED]
+        missing = (first.contributors | first.silent) & healthy & ~exchange.replies.contributors
+        probability = result.estimate_change_probability(missing.bit_count())
+        may_extend = self._wait is NORMAL and exchange.replies.silent & healthy
+        if may_extend and not context.mismatch_budget.can_afford(probability):
+            self._wait = EXTENDED
+            return
+        context.mismatch_budget.record_map(probability)
+        self.is_solved = True
+        self.is_done = self._is_old or not self._get_awaited_receivers(exchange)
+        self._report_result(result)
+
+    def _improve_result(self, exchange: Exchange) -> None:
+        """Maps leave in order, so a frame behind an unfinished one need not exclude anyone."""
+        if not self._get_awaited_receivers(exchange):
+            self.is_done = True
+            if exchange.replies.contributors.bit_count() > exchange.evaluated_count and (
+                result := verify_frame(self._context.shape, self._start_evaluation(exchange))
+            ):
+                self._report_result(result)
+
+    def _ask_first_query(self, now: float) -> None:
+        asked, query = self._enabled & self._context.connected, None
+        if self.order.frame_count == 1:
+            query = plan_first_query(self._context.shape, self._hints, self._choose_policy(asked))
+        self._ask_query(query, asked, now)
+
+    def _ask_query(self, query: Query | None, asked: int, now: float) -> None:
+        is_live = query is not None and not self.order.is_recovery
+        exchange = Exchange(next(self._context.task_ids), query, is_live, max(now, self._ended_at))
+        exchange.add_receivers(asked)
+        self.exchanges.append(exchange)
+        self._enter_stage(Stage.QUORUM if len(self.exchanges) > 1 else Stage.MEASUREMENT, now)
+
+    def _choose_policy(self, expected: int) -> Policy:
+        view = self._context.view
+        is_distant = view.path_delay_s > MAX_CHEAP_PATH_DELAY_S
+        return Policy(expected.bit_count(), is_distant and not (self._is_old or view.is_overloaded))
+
+    def _summarize_replies(self) -> Replies:
+        """Return the last iteration's replies, with what only the earlier ones have shown."""
+        last = self.exchanges[-1].replies
+        summary = Replies(last.pending & self._context.connected, last.contributors)
+        for exchange in self.exchanges:
+            summary.outcomes[Outcome.WAITING] &= ~exchange.asked
+            summary.outcomes[Outcome.DELAYED] = summary.outcomes[Outcome.IMMINENT] = 0
+            for outcome, receivers in exchange.replies.outcomes.items():
+                summary.outcomes[outcome] |= receivers & ~exchange.replies.contributors
+        return summary
+
+    def _report_plan(self, exchange: Exchange, prediction: Occupancy | None) -> None:
+        self._shortfall, contributors = None, encode_bitmap(exchange.replies.contributors)
+        hint = encode_hint(prediction) if prediction else b""
+        self.outbox.append(Planned(self.order.attempt, contributors, hint))
+
+    def _report_result(self, result: Occupancy) -> None:
+        replies, spans = self._summarize_replies().encode(), self._timeline.spans
+        data = encode_occupancy(result), encode_hint(result)
+        self.outbox.append(Solved(self.order.attempt, replies, *data, len(self.exchanges), spans))
+
+    def _enter_stage(self, stage: Stage, now: float) -> None:
+        self._timeline.enter_stage(stage, self._context.read_time(now), len(self.exchanges))
+
+
+def _is_cheap(occupancy: Occupancy, missing_count: int) -> bool:
+    return occupancy.estimate_change_probability(missing_count) <= MAX_CHANGE_PROBABILITY

@@ -1,0 +1,76 @@
+"""One task of an attempt, the route to each of its receivers, and the sum of their answers."""
+
+from dataclasses import dataclass, field
+
+from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Outcome
+from spectrum_watch.protocol.replies import Replies
+from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import decode_sum
+
+
+@dataclass(slots=True, eq=False)
+class Exchange:
+    """Late replies join it for as long as its attempt lasts. Sets of receivers are bitmaps."""
+
+    task_id: int
+    query: Query | None
+    """None for a range."""
+    is_live: bool
+    """Whether receivers answer again after a provisional outcome."""
+    asked_at: float
+    """When it was sent, or the frame's end if that is later."""
+    asked: int = 0
+    replies: Replies = field(default_factory=Replies)
+    routes: dict[int, int] = field(default_factory=dict)
+    """Disjoint sets of pending receivers, by the aggregator that is asking them. Only that one's
+    sum can add a receiver, and only once."""
+    iteration: Iteration | None = None
+    quorum_at: float | None = None
+    evaluated_count: int = 0
+    """How many contributors it had when it was last evaluated."""
+
+    def add_receivers(self, receivers: int) -> None:
+        self.replies.pending |= receivers & ~self.asked
+        self.asked |= receivers
+
+    def repeat_receivers(self, receivers: int) -> None:
+        """Ask `receivers` again, whose provisional outcomes ended their tasks."""
+        self.replies.pending |= receivers
+        for outcome in PROVISIONAL_OUTCOMES:
+            self.replies.outcomes[outcome] &= ~receivers
+
+    def add_routes(self, assignments: dict[int, int]) -> dict[int, int]:
+        """Route the pending receivers that have no route, and return those by aggregator."""
+        unrouted, added = self.replies.pending, {}
+        for receivers in self.routes.values():
+            unrouted &= ~receivers
+        for aggregator, assigned in assignments.items() if unrouted else ():
+            if receivers := unrouted & assigned:
+                added[aggregator] = receivers
+                self.routes[aggregator] = self.routes.get(aggregator, 0) | receivers
+        return added
+
+    def remove_routes(self, aggregator: int, receivers: int) -> None:
+        if aggregator in self.routes:
+            self.routes[aggregator] &= ~receivers
+
+    def add_sum(self, shape: Shape, aggregator: int, contributors: int, data: bytes) -> bool:
+        """Return False if the sum is refused. It cannot be taken apart, so all of it is."""
+        is_routed = not contributors & ~self.routes.get(aggregator, 0)
+        self.remove_routes(aggregator, contributors)
+        if not (is_routed and self.query):
+            return False
+        base = self.iteration.total if self.iteration else None
+        total = decode_sum(shape, self.query, contributors, data, base)
+        self.iteration, self.replies.contributors = Iteration(self.query, total), total.contributors
+        self.replies.pending &= ~contributors
+        return True
+
+    def add_outcome(self, aggregator: int, outcome: Outcome, receivers: int) -> None:
+        receivers &= self.routes.get(aggregator, 0)
+        self.replies.outcomes[outcome] |= receivers
+        if not (self.is_live and outcome in PROVISIONAL_OUTCOMES):
+            self.replies.pending &= ~receivers
+            self.remove_routes(aggregator, receivers)
