@@ -9,27 +9,28 @@ import pytest
 from numba import njit
 
 from spectrum_watch.recovery.kernels.proposals import compute_scan_size, write_proposals
-from spectrum_watch.recovery.kernels.simd import add_byte_products, load_vector, store_vector
+from spectrum_watch.recovery.kernels.simd import add_nibble_products, load_vector, store_vector
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
 
 
 @njit
-def add_products(totals, unsigned, signed):
-    sums = add_byte_products(load_vector(totals, 0, 64), load_vector(unsigned, 0, 64), signed)
+def add_products(totals, words, low, high):
+    sums = add_nibble_products(load_vector(totals, 0, 64), load_vector(words, 0, 64), low, high)
     store_vector(totals, 0, sums)
 
 
-def test_byte_products_are_exact():
-    unsigned = np.random.default_rng(0).integers(0, 256, (64, 4), np.uint8)
-    unsigned[0] = 255
-    for signed in np.array([[-128] * 4, [127] * 4, [3, -77, 0, 101]], np.int8):
+def test_nibble_products_are_exact():
+    packed = np.random.default_rng(0).integers(0, 256, (64, 4), np.uint8)
+    packed[0] = 255
+    nibbles = np.hstack([packed & 15, packed >> 4]).astype(int)
+    for signed in np.array([[-128] * 8, [127] * 8, [3, -77, 0, 101, -5, 64, 9, -120]], np.int8):
         totals = np.arange(64, dtype=np.int32)
-        add_products(totals, unsigned.view(np.int32).ravel(), signed.view(np.int32)[0])
-        assert np.array_equal(totals, np.arange(64) + unsigned.astype(int) @ signed)
+        add_products(totals, packed.view(np.int32).ravel(), *signed.view(np.int32))
+        assert np.array_equal(totals, np.arange(64) + nibbles @ signed)
 
 
-def test_byte_products_are_exact_on_a_generic_cpu():
-    code = f"import {__name__} as tests; tests.test_byte_products_are_exact()"
+def test_nibble_products_are_exact_on_a_generic_cpu():
+    code = f"import {__name__} as tests; tests.test_nibble_products_are_exact()"
     environment = os.environ | {
         "NUMBA_CPU_NAME": "generic",
         "PYTHONPATH": os.pathsep.join(sys.path),

@@ -28,7 +28,7 @@ from spectrum_watch.recovery.kernels.fit import (
     remove_span,
 )
 from spectrum_watch.recovery.kernels.simd import (
-    add_byte_products,
+    add_nibble_products,
     convert_lanes,
     count_bits,
     fill_vector,
@@ -47,14 +47,14 @@ Nibbles = NDArray[np.int32]
 
 UNIT_MAGNITUDE = 1024
 """The magnitude of a term of 1. That of M, plus the quantisation error, is within int16."""
-_BLOCK_CHANNEL_COUNT = 64
+_BLOCK_CHANNEL_COUNT = 32
+"""A block's sums and maxima fit the 16 registers of AVX2."""
 _NIBBLE_MIDPOINT = 8
 _MAX_LEVEL = 7  # Levels are symmetric and include 0, which a sparse column needs.
-_LOW_NIBBLES = 0x0F0F0F0F
 _MAGNITUDE_MASK = 2**63 - 1  # `np.iinfo` in a kernel would import SciPy at each start.
 _MAX_MULTIPLIER = 127
 _MAX_MAGNITUDE = 32767
-_PREFETCH_ROW_COUNT = 16
+_PREFETCH_ROW_COUNT = 32
 _LINE_WORD_COUNT = 16
 _BATCH_CHANNEL_COUNT = 8
 _MAX_CODE_LENGTH = 55
@@ -68,7 +68,7 @@ def get_packed_shape(channel_count: int, projection_count: int) -> tuple[int, in
 
 def compute_scan_size(channel_count: int, projection_count: int) -> int:
     """Return the length of a scan's workspace."""
-    return 6 * channel_count + projection_count + 16 * _BLOCK_CHANNEL_COUNT
+    return 6 * channel_count + projection_count + 32 * _BLOCK_CHANNEL_COUNT
 
 
 @compile_entry_point
@@ -154,14 +154,15 @@ def _correlate(
     offsets = fill_vector(np.int32(-_NIBBLE_MIDPOINT * total), _BLOCK_CHANNEL_COUNT)
     maxima = blocks = fill_vector(np.int16(0), _BLOCK_CHANNEL_COUNT)
     for block in range(block_count):
-        low, high = offsets, fill_vector(np.int32(0), _BLOCK_CHANNEL_COUNT)
+        totals = offsets
         for row in range(row_count):
             _prefetch_row(packed, block, row + _PREFETCH_ROW_COUNT)
             words = load_vector(packed, (block, row, 0), _BLOCK_CHANNEL_COUNT)
-            low = add_byte_products(low, words & _LOW_NIBBLES, quadruples[2 * row])
-            high = add_byte_products(high, words & ~_LOW_NIBBLES, quadruples[2 * row + 1])
+            totals = add_nibble_products(
+                totals, words, quadruples[2 * row], quadruples[2 * row + 1]
+            )
         _prefetch_row(packed, block, row_count + _PREFETCH_ROW_COUNT)
-        sums = convert_lanes(take_magnitudes(low + (high >> 4)), np.float32)
+        sums = convert_lanes(take_magnitudes(totals), np.float32)
         sums = sums * load_vector(gains, (block, row_count, 0), _BLOCK_CHANNEL_COUNT) * scale + 0.5
         latest = convert_lanes(convert_lanes(sums, np.int32), np.int16)
         blocks, maxima = select_lanes(maxima >= latest, blocks, block), max(maxima, latest)

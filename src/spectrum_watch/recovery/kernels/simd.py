@@ -18,8 +18,8 @@ from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 Vector = Any
-_INT32 = ir.IntType(32)
-_VNNI_LANE_COUNT = 16
+_INT16, _INT32 = ir.IntType(16), ir.IntType(32)
+_AVX2_LANE_COUNT, _VNNI_LANE_COUNT = 8, 16
 _FLOAT_FLAGS = ("contract",)
 
 
@@ -162,33 +162,72 @@ def sum_lanes(_: Any, vector: Any) -> Any:
 
 
 @intrinsic
-def add_byte_products(_: Any, totals: Any, unsigned: Any, signed: Any) -> Any:
-    """To each int32 lane of `totals`, add the inner product of the four unsigned bytes in that lane
-    of `unsigned` and the four signed bytes of the int32 `signed`. Lanes come in multiples of 16."""
+def add_nibble_products(_: Any, totals: Any, words: Any, low: Any, high: Any) -> Any:
+    """To each int32 lane of `totals`, add the inner products of the four low and of the four high
+    nibbles of that lane of `words`, unsigned, with the signed bytes of the int32 `low` and `high`.
+
+    Lanes come in multiples of 16.
+    """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vectors = *arguments[:2], _broadcast(context, builder, arguments[2], signed, totals)
-        has_instruction = "+avx512vnni" in context.codegen().magic_tuple()[2].split(",")
-        return (_emit_vnni if has_instruction else _emit_byte_products)(builder, *vectors)
+        multipliers = [_broadcast(context, builder, value, low, totals) for value in arguments[2:]]
+        features = context.codegen().magic_tuple()[2].split(",")
+        emit, lane_count = _emit_portable, totals.lane_count
+        if "+avx512vnni" in features:
+            emit, lane_count = _emit_vnni, _VNNI_LANE_COUNT
+        elif "+avx2" in features:
+            emit, lane_count = _emit_avx2, _AVX2_LANE_COUNT
+        return _emit_in_parts(builder, emit, lane_count, *arguments[:2], *multipliers)
 
-    return totals(totals, unsigned, signed), generate
+    return totals(totals, words, low, high), generate
 
 
-def _emit_vnni(builder: Any, *vectors: Any) -> Any:
-    if (count := vectors[0].type.count) == _VNNI_LANE_COUNT:
-        return _call_llvm(builder, "llvm.x86.avx512.vpdpbusd.512", vectors[0].type, list(vectors))
+def _emit_in_parts(builder: Any, emit: Callable[..., Any], lane_count: int, *vectors: Any) -> Any:
+    """Call `emit` on each `lane_count` lanes of `vectors`, and join its results."""
+    if (count := vectors[0].type.count) == lane_count:
+        return emit(builder, *vectors)
     halves = [
-        _emit_vnni(builder, *[_take_lanes(builder, vector, vector, half) for vector in vectors])
+        _emit_in_parts(
+            builder, emit, lane_count, *[_take_lanes(builder, x, x, half) for x in vectors]
+        )
         for half in (range(count // 2), range(count // 2, count))
     ]
     return _take_lanes(builder, halves[0], halves[1], range(count))
+
+
+def _split_nibbles(builder: Any, words: Any) -> list[Any]:
+    shifted = builder.lshr(words, words.type(4))
+    return [builder.and_(value, words.type(0x0F0F0F0F)) for value in (words, shifted)]
+
+
+def _emit_avx2(builder: Any, totals: Any, words: Any, *multipliers: Any) -> Any:
+    """Four products of a nibble and a byte fit an int16, so nothing saturates."""
+    shorts = ir.VectorType(_INT16, 2 * _AVX2_LANE_COUNT)
+    octets, sums = ir.VectorType(ir.IntType(8), 2 * shorts.count), shorts(None)
+    for pair in zip(_split_nibbles(builder, words), multipliers, strict=True):
+        operands = [builder.bitcast(value, octets) for value in pair]
+        sums = builder.add(sums, _call_llvm(builder, "llvm.x86.avx2.pmadd.ub.sw", shorts, operands))
+    sums = _call_llvm(builder, "llvm.x86.avx2.pmadd.wd", totals.type, [sums, shorts(1)])
+    return builder.add(totals, sums)
+
+
+def _emit_vnni(builder: Any, totals: Any, words: Any, *multipliers: Any) -> Any:
+    for pair in zip(_split_nibbles(builder, words), multipliers, strict=True):
+        totals = _call_llvm(builder, "llvm.x86.avx512.vpdpbusd.512", totals.type, [totals, *pair])
+    return totals
+
+
+def _emit_portable(builder: Any, totals: Any, words: Any, *multipliers: Any) -> Any:
+    for pair in zip(_split_nibbles(builder, words), multipliers, strict=True):
+        totals = _emit_byte_products(builder, totals, *pair)
+    return totals
 
 
 def _emit_byte_products(builder: Any, totals: Any, unsigned: Any, signed: Any) -> Any:
     """Multiply the even and then the odd bytes as pairs of int16, for which most CPUs have one
     instruction."""
     count = 2 * totals.type.count
-    shorts, integers = ir.VectorType(ir.IntType(16), count), ir.VectorType(_INT32, count)
+    shorts, integers = ir.VectorType(_INT16, count), ir.VectorType(_INT32, count)
     for shift in (8, 0):
         left, right = (
             builder.shl(builder.bitcast(v, shorts), shorts(shift)) for v in (unsigned, signed)
