@@ -27,7 +27,7 @@ class Wait(NamedTuple):
 
 
 SHORT = Wait(0.15, 0, 1, 0.5)
-"""If the missing receivers are few, and unlikely to change the map."""
+"""If few receivers are missing."""
 NORMAL = Wait(0.7, 0, 1.5, 0.5)
 """The rest of the budget is for the commit and the delivery."""
 EXTENDED = Wait(0, 2, 2, 1)

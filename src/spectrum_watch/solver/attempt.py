@@ -29,11 +29,11 @@ from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.solver.exchange import Exchange
-from spectrum_watch.solver.mismatch_budget import MAX_CHANGE_PROBABILITY, MismatchBudget
+from spectrum_watch.solver.mismatch_budget import MismatchBudget
 
 PLANNING_FRACTION = 0.87 * EARLY_REPORT_FRACTION
 """Of the awaited receivers. It lets one aggregator in eight be behind."""
-MAX_MISSING_FRACTION = 0.015
+MAX_MISSING_FRACTION = 0.025
 """The most that a `SHORT` wait may exclude."""
 MAX_UNPINNED_ITERATION_COUNT = 4
 """The verifier starts again whenever the contributors change, so later ones only shrink."""
@@ -138,7 +138,7 @@ class Attempt:
         has_most = count >= PLANNING_FRACTION * (count + missing_count)
         if is_due or (is_overdue and missing_count <= MAX_MISSING_FRACTION * count):
             self._evaluate_answers(exchange, awaited, now, is_early=False)
-            if self._result and (is_due or _is_cheap(self._result, missing_count)):
+            if self._result:
                 self._finish_frame(exchange, self._result)
                 return math.inf if self.is_solved else now
         elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
@@ -263,7 +263,3 @@ class Attempt:
 
     def _enter_stage(self, stage: Stage, now: float) -> None:
         self._timeline.enter_stage(stage, self._context.read_time(now), len(self.exchanges))
-
-
-def _is_cheap(occupancy: Occupancy, missing_count: int) -> bool:
-    return occupancy.estimate_change_probability(missing_count) <= MAX_CHANGE_PROBABILITY

@@ -1,0 +1,139 @@
+"""Switch a running cluster between scheduling variants every few seconds, and compare them.
+
+The variants share one start, one host and one kind of traffic, so small differences show.
+See journal/decisions/scheduling/request-timing.md.
+
+python -m experiments.scheduling_variants RECEIVER_COUNT SCENARIO LINKS ROUND_COUNT VARIANT ...
+
+A variant is `default`, or comma-separated NAME=VALUE pairs with the names of `SETTINGS`.
+"""
+
+import mmap
+import secrets
+import sys
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from spectrum_watch.aggregator import pacing, tasks
+from spectrum_watch.aggregator.machine import Aggregator
+from spectrum_watch.cluster.provisioning import Layout, create_cluster
+from spectrum_watch.coordinator import delays
+from spectrum_watch.coordinator.machine import Coordinator
+from spectrum_watch.simulation import usage
+from spectrum_watch.simulation.geography import create_locations
+from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
+from spectrum_watch.simulation.links import assign_links
+from spectrum_watch.simulation.network import Network
+from spectrum_watch.simulation.scenarios import Scenario
+from spectrum_watch.simulation.sources import ScenarioSource
+from spectrum_watch.simulation.stages import summarize_stages
+from spectrum_watch.solver import attempt
+from spectrum_watch.solver.machine import Solver
+
+SLICE_FRAME_COUNT, SETTLING_FRAME_COUNT = 400, 60
+SETTINGS = {
+    "early": (tasks, "EARLY_REPORT_FRACTION"),
+    "plan": (attempt, "PLANNING_FRACTION"),
+    "missing": (attempt, "MAX_MISSING_FRACTION"),
+    "cheap": (attempt, "MAX_CHEAP_PATH_DELAY_S"),
+    "quantile": (delays, "ROUND_TRIP_QUANTILE"),
+    "period": (pacing.Pacing, "period"),
+    "queueing": (pacing, "MIN_QUEUEING_TICKS"),
+}
+DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}
+shared = np.frombuffer(mmap.mmap(-1, 24), np.float64)
+"""The current variant's index, and an aggregator's latest period and queueing time."""
+
+
+def follow_variants(variants: list[str]) -> None:
+    """Make the nodes, which are forked later, apply the variant that `shared` names."""
+    applied = [-1]
+
+    def wrap_advance(machine_type: type) -> None:
+        advance = machine_type.advance
+
+        def advance_with_variant(self, now):
+            if applied[0] != (index := int(shared[0])):
+                applied[0] = index
+                pairs = [item.split("=") for item in variants[index].split(",") if "=" in item]
+                for name, value in (DEFAULTS | {key: float(x) for key, x in pairs}).items():
+                    setattr(*SETTINGS[name], value)
+            return advance(self, now)
+
+        machine_type.advance = advance_with_variant
+
+    for machine_type in Aggregator, Solver, Coordinator:
+        wrap_advance(machine_type)
+    add_sample = pacing.Pacing.add_queueing_sample
+
+    def record_sample(self, queueing_s, now):
+        add_sample(self, queueing_s, now)
+        shared[1:] = self.period, 1000 * queueing_s
+
+    pacing.Pacing.add_queueing_sample = record_sample
+
+
+def format_stages(stages_ms: dict[str, float]) -> str:
+    return " ".join(
+        f"{name[:3]}{name[-1] * name[-1].isdigit()}={value:.0f}"
+        for name, value in stages_ms.items()
+        if value >= 0.5
+    )
+
+
+def compare_variants(count: int, scenario: str, links: str, rounds: int, variants: list[str]):
+    seed, rows = secrets.randbelow(2**31), []
+    network = Network(assign_links(links, count, seed))
+    layout = network.assign_hosts(Layout(create_locations(range(count)), tls=True))
+    follow_variants(variants)
+    with tempfile.TemporaryDirectory(prefix=".bench-", dir=".") as directory:
+        cluster = create_cluster(Path(directory), layout)
+        source, log_path = ScenarioSource(Scenario(scenario, seed)), Path(directory, "nodes.log")
+        with SimulatedCluster(cluster, source, log_path, network=network) as simulation:
+            simulation.wait_until_ready()
+            pids = {"links": network.forwarder_pids, "radios": simulation.radios.pids}
+            before_s = usage.measure_cpu_seconds(cluster, pids) | usage.read_unused_seconds()
+            frames = simulation.start_radios((rounds * len(variants) + 1) * SLICE_FRAME_COUNT)
+            for item, latency_ms in simulation.follow_maps(frames):
+                used_count = sum(last - first + 1 for first, last in item.contributors)
+                idle_s = (
+                    usage.read_unused_seconds()["idle_cores"] if len(rows) % 20 == 0 else np.nan
+                )
+                rows.append((latency_ms, used_count / count, item.iterations, *shared[1:], idle_s))
+                shared[0] = max(len(rows) // SLICE_FRAME_COUNT - 1, 0) % len(variants)
+            after_s = usage.measure_cpu_seconds(cluster, pids) | usage.read_unused_seconds()
+            table, indexes = np.array(rows), defaultdict(list)
+            print(
+                *(f"{k[:4]}={(x - before_s[k]) * 100 / len(rows):.1f}" for k, x in after_s.items())
+            )
+            print("start:", *table[:SLICE_FRAME_COUNT, 0].reshape(-1, 20).max(axis=1).astype(int))
+            for index in range(SLICE_FRAME_COUNT, len(rows)):
+                if index % SLICE_FRAME_COUNT >= SETTLING_FRAME_COUNT:
+                    indexes[variants[(index // SLICE_FRAME_COUNT - 1) % len(variants)]].append(
+                        index
+                    )
+            with connect_subscriber(cluster, 60) as subscriber:
+                for variant, selected in indexes.items():
+                    latencies_ms, shares, iterations, periods, queueing_ms, idle_s = table[
+                        selected
+                    ].T
+                    idle_count = 5 * np.median(np.diff(idle_s[~np.isnan(idle_s)]))
+                    print(
+                        variant,
+                        "/".join(f"{x:.0f}" for x in np.percentile(latencies_ms, (50, 90, 99))),
+                        f"{shares.mean():.2%} it={iterations.mean():.3f} period={periods.mean():.1f}",
+                        f"queue={np.median(queueing_ms):.1f} idle={idle_count:.1f}",
+                    )
+                    traced = [frames[index] for index in selected]
+                    for means in summarize_stages(subscriber, traced, latencies_ms).values():
+                        print(" ", format_stages(means.stages_ms))
+
+
+if __name__ == "__main__":
+    with threadpool_limits(1):
+        count, scenario, links, rounds, *variants = sys.argv[1:]
+        compare_variants(int(count), scenario, links, int(rounds), variants)
