@@ -107,6 +107,9 @@ class Deployment:
         time.sleep(2.5)  # The status of a stopped node lasts for a second.
         wait_until(lambda: all(map(is_healthy, self.cluster.get_api_urls())))
 
+    def _has_caught_up(self) -> bool:
+        return len(self.maps) > 1000 and all(latency_s < 1 for _, latency_s in self.maps[-1000:])
+
     def reload_authority(self) -> None:
         """Give the subscriber the current `authority.crt`."""
         self._is_reloading = True
@@ -147,13 +150,23 @@ class Deployment:
             self.wait_for_health()
             recorder = threading.Thread(target=self.record_maps, daemon=True)
             recorder.start()
-            time.sleep(10)
+            wait_until(self._has_caught_up)
             yield
             self._is_stopping = True
             recorder.join()
         finally:
             for host in list(self._processes):
                 self.stop_machine(host)
+
+
+def change_nothing(deployment: Deployment) -> None:
+    time.sleep(15)
+
+
+def restart_servers(deployment: Deployment) -> None:
+    """The control for the procedures that include restarts."""
+    for host in SERVERS:
+        deployment.update_machine(host)
 
 
 def revoke_receiver(deployment: Deployment) -> None:
@@ -241,6 +254,8 @@ def main() -> None:
             old_bundle = deployment.directory / "old.evidence.jsonl"
             run_command("export", old_bundle, "--from", "-5s", *options)
             for procedure in (
+                change_nothing,
+                restart_servers,
                 change_tokens,
                 revoke_receiver,
                 revoke_leading_server,

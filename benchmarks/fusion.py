@@ -21,7 +21,6 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
 from spectrum_watch.recovery.iteration import Iteration
@@ -41,6 +40,7 @@ from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArray, Scenario
+from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 
 RESULT_LAG = {False: 3, True: 12}
 """The age in frames of the newest solved frame, without and with costly round trips."""

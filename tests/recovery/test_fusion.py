@@ -4,7 +4,6 @@ from scipy.optimize import brentq
 
 from benchmarks.fusion import Fleet, Schedule, encode_measurements
 from spectrum_watch.api.supporters import rests_on_one_receiver
-from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from spectrum_watch.protocol.records import LIMIT_BOUND
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -12,6 +11,7 @@ from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
 from spectrum_watch.recovery.statistics import compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import verify_frame
+from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from tests.recovery.support import Band, compute_scores
 
 

@@ -107,8 +107,11 @@ class SettingStore:
             if error and not self._has_failed:
                 logger.warning("cannot write %s, retrying: %s", self._path, error)
             self._has_failed = error is not None
-        if self.settings and self.settings != self._written:
+        if self.settings and not self.is_written():
             self._last_write = self._writer.submit(self._write_file, dict(self.settings))
+
+    def is_written(self) -> bool:
+        return self.settings == self._written
 
     def close(self) -> None:
         """Wait until the current settings are stored, unless the disk refuses them."""

@@ -1,5 +1,6 @@
 """Signed settings. The authority's signature authorizes one, and the token names its author."""
 
+import asyncio
 import hashlib
 
 import msgspec
@@ -7,11 +8,14 @@ from fastapi import APIRouter, Depends, HTTPException, Request, Response
 
 from spectrum_watch.api import SavedChange, SettingChange, SettingReport
 from spectrum_watch.gateway.access import CurrentGateway, TokenName
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.settings import MAX_VALUE_BYTES, SignedSetting
 
+WRITE_TIMEOUT_S = 5.0
 MAX_BODY_BYTES = 3 * MAX_VALUE_BYTES
 
 router = APIRouter(tags=["administration"], dependencies=[Depends(refuse_parameters)])
@@ -44,6 +48,17 @@ async def change_setting(gateway: CurrentGateway, request: Request, author: Toke
     change_id = hashlib.sha256(msgspec.msgpack.encode(setting)).digest()[:16]
     frame = await log.save_change(encode_attachment(change_id, setting=setting, author=author))
     log.apply_setting(setting)
+    await _wait_for_write(log)
     summary = SettingChange(setting.name, setting.version, setting.description)
     time = log.configuration.band.format_time(frame)
     return JsonResponse(SavedChange(frame, time, author=author, setting_change=summary))
+
+
+async def _wait_for_write(log: MapLog) -> None:
+    """Nodes start from their own files, so one must have a setting before it is confirmed."""
+    try:
+        async with asyncio.timeout(WRITE_TIMEOUT_S):
+            while not log.settings.is_written():
+                await log.changed.wait()
+    except TimeoutError:
+        raise UnavailableError("this gateway cannot store the setting on its disk") from None

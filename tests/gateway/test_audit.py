@@ -1,0 +1,71 @@
+"""What a gateway logs about exports and refusals, and when it confirms a setting."""
+
+import json
+import ssl
+
+import httpx
+import msgspec
+import pytest
+
+from spectrum_watch.cluster.settings import sign_settings
+from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.settings import FILE_NAME, TOKENS
+from tests.gateway import mock_cluster
+from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster
+
+ROSTER_CHANGE = {"action": "quarantine", "receiver_ids": [3]}
+ADMIN, READER = ({"authorization": f"Bearer {token}"} for token in (ADMIN_TOKEN, READ_TOKEN))
+
+
+@pytest.fixture
+def mock(tmp_path, monkeypatch, capfd):
+    prefix = "from spectrum_watch.logs import configure_logging; configure_logging('gateway')\n"
+    monkeypatch.setattr(mock_cluster, "GATEWAY_PROGRAM", prefix + mock_cluster.GATEWAY_PROGRAM)
+    with MockCluster(tmp_path, tls=True) as mock:
+        mock.log.append([3])
+        mock.start_gateways(0)
+        yield mock
+
+
+@pytest.fixture
+def client(mock):
+    context = ssl.create_default_context(cafile=mock.cluster.authority_path)
+    with httpx.Client(base_url=mock.urls[0], verify=context, trust_env=False, timeout=60) as client:
+        yield client
+
+
+def test_exports_and_refusals_are_logged_without_tokens(client, capfd):
+    client.get("/v1/maps", headers=READER)
+    client.post("/v1/roster", json=ROSTER_CHANGE, headers=ADMIN)
+    client.get("/v1/exports/csv?recovered=false", headers=READER)
+    client.get("/v1/exports/csv")
+    client.post("/v1/roster", json=ROSTER_CHANGE, headers=READER)
+    client.post("/v1/roster", json={"action": "x\n"}, headers=ADMIN)
+    text = capfd.readouterr().err
+    entries = [json.loads(line) for line in text.splitlines() if '"audit":' in line]
+    assert [(item["audit"], item["token_name"], item["status"]) for item in entries] == [
+        ("export", "note", 200),
+        ("refused export", None, 401),
+        ("refused change", "note", 403),
+        ("refused change", "note", 400),
+    ]
+    assert entries[0]["request"] == "GET /v1/exports/csv?recovered=false"
+    assert "needs an admin token" in entries[2]["response"]
+    assert READ_TOKEN not in text and ADMIN_TOKEN not in text
+
+
+def test_setting_is_confirmed_only_once_stored_and_never_replaced_by_an_older_one(mock, client):
+    older, newer = (sign_settings(mock.cluster, {TOKENS: {}}, text)[0] for text in "ab")
+    path = mock.cluster.get_data_directory(NodeId(Role.GATEWAY, 0)) / FILE_NAME
+
+    def post_setting(setting):
+        return client.post("/v1/settings", content=msgspec.json.encode(setting), headers=ADMIN)
+
+    path.mkdir()  # It makes every write fail.
+    assert post_setting(newer).status_code == 503
+    path.rmdir()
+    assert post_setting(newer).json()["setting_change"]["version"] == 2
+    assert json.loads(path.read_text())["settings"][0]["description"] == "b"
+    assert post_setting(older).status_code == 409
+    changes = client.get("/v1/changes?all_kinds=true", headers=ADMIN).json()["changes"]
+    assert [item["setting_change"]["description"] for item in changes] == ["b"]
