@@ -10,12 +10,13 @@ import tomlkit
 from cryptography import x509
 
 from spectrum_watch.cli.backup import back_up_log
+from spectrum_watch.cli.certificates import certify_nodes
 from spectrum_watch.cli.cluster import (
-    certify_nodes,
     init_cluster,
     package_machine,
     provision_receiver,
 )
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.locations import read_locations
 from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
 from spectrum_watch.configuration import Cluster
@@ -24,6 +25,16 @@ from tests.peers import BAND, create_tiny_cluster
 
 HOSTS = [f"server-{number}.example" for number in range(5)]
 COMMON_FILES = {"cluster.toml", "tls", "tls/authority.crt"}
+
+
+@pytest.fixture(autouse=True)
+def refuse_requests(monkeypatch):
+    """`HOSTS` do not exist, so no command may dial them."""
+
+    def refuse_request(*_, **__):
+        raise GatewayUnavailableError("no gateway is available")
+
+    monkeypatch.setattr(Subscriber, "open_response", refuse_request)
 
 
 @pytest.fixture
@@ -95,7 +106,9 @@ def test_certify_names_a_host_that_is_not_ascii(directory):
 
 def test_certify_names_every_node_to_restart(directory, capsys):
     certify_nodes(directory, ["holder-3", *(f"receiver-{number}" for number in range(12))])
-    assert capsys.readouterr().out == "Issued 13: receiver 0-11; holder 3\n"
+    output = capsys.readouterr()
+    assert output.out == "Issued 13: receiver 0-11; holder 3\n"
+    assert "may still accept the previous keys" in output.err and "publish" in output.err
 
 
 def test_package_without_tls_has_the_signing_keys(tmp_path):

@@ -18,8 +18,11 @@ ADMIN, READER = ({"authorization": f"Bearer {token}"} for token in (ADMIN_TOKEN,
 
 
 @pytest.fixture
-def mock(tmp_path, monkeypatch, capfd):
-    prefix = "from spectrum_watch.logs import configure_logging; configure_logging('gateway')\n"
+def mock(tmp_path, monkeypatch):
+    prefix = (
+        "import sys; sys.stderr = open(sys.argv[1] + '/gateway.log', 'a')\n"
+        "from spectrum_watch.logs import configure_logging; configure_logging('gateway')\n"
+    )
     monkeypatch.setattr(mock_cluster, "GATEWAY_PROGRAM", prefix + mock_cluster.GATEWAY_PROGRAM)
     with MockCluster(tmp_path, tls=True) as mock:
         mock.log.append([3])
@@ -34,14 +37,14 @@ def client(mock):
         yield client
 
 
-def test_exports_and_refusals_are_logged_without_tokens(client, capfd):
+def test_exports_and_refusals_are_logged_without_tokens(client, tmp_path):
     client.get("/v1/maps", headers=READER)
     client.post("/v1/roster", json=ROSTER_CHANGE, headers=ADMIN)
     client.get("/v1/exports/csv?recovered=false", headers=READER)
     client.get("/v1/exports/csv")
     client.post("/v1/roster", json=ROSTER_CHANGE, headers=READER)
     client.post("/v1/roster", json={"action": "x\n"}, headers=ADMIN)
-    text = capfd.readouterr().err
+    text = (tmp_path / "gateway.log").read_text()
     entries = [json.loads(line) for line in text.splitlines() if '"audit":' in line]
     assert [(item["audit"], item["token_name"], item["status"]) for item in entries] == [
         ("export", "note", 200),

@@ -70,7 +70,7 @@ def test_gateway_with_an_expired_certificate_exports_no_bundle(tmp_path, monkeyp
             return datetime.now(tz) - timedelta(days=1000)
 
     path = tmp_path / "case.evidence.jsonl"
-    monkeypatch.setattr("spectrum_watch.cluster.certificates.datetime", PastDatetime)
+    monkeypatch.setattr("spectrum_watch.cluster.authority.datetime", PastDatetime)
     with MockCluster(tmp_path) as mock:
         issue_certificates(mock.cluster)
         for _ in range(MAX_CHECKPOINT_DISTANCE + 20):

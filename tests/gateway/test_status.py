@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from spectrum_watch.cluster import certificates
+from spectrum_watch.cluster import authority, certificates
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.certificate_expiry import list_certificate_problems
 from spectrum_watch.gateway.gateway import Gateway
@@ -69,7 +69,7 @@ def test_status_reports_the_signing_certificate_without_tls(tmp_path, monkeypatc
 def test_served_certificate_is_reported_after_its_file_is_renewed(tmp_path, monkeypatch):
     cluster = create_tiny_cluster(tmp_path, tls=True)
     with Listener(cluster, GATEWAY):
-        monkeypatch.setattr(certificates, "GATEWAY_VALIDITY", certificates.VALIDITY)
+        monkeypatch.setattr(certificates, "GATEWAY_VALIDITY", authority.VALIDITY)
         certificates.issue_certificates(cluster, [GATEWAY])
         assert list_certificate_problems(cluster, GATEWAY, time.time() + 770 * 86_400)
 

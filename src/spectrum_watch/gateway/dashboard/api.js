@@ -45,7 +45,7 @@ export async function sendRequest(path, parameters, options = {}) {
       throw Object.assign(new Error(message, { cause: response }), { body });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
-      await (pendingToken ??= promptForToken(token, Boolean(options.method)));
+      await (pendingToken ??= promptForToken(token, describeRoles(path, options.method)));
     }
   }
 }
@@ -54,10 +54,15 @@ export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIM
   return (await sendRequest(path, parameters, options)).json().catch(throwRequestError);
 }
 
-function promptForToken(rejectedToken, needsAdmin) {
+function describeRoles(path, method) {
+  if (!method) return "a read or admin";
+  return path.endsWith("/actions") ? "an officer or an admin" : "an admin";
+}
+
+function promptForToken(rejectedToken, roles) {
   const dialog = document.getElementById("token-dialog");
   const form = dialog.querySelector("form");
-  dialog.querySelector("b").textContent = needsAdmin ? "an admin" : "a read or admin";
+  dialog.querySelector("b").textContent = roles;
   dialog.querySelector(".error").hidden = !rejectedToken;
   dialog.querySelector("[type=button]").onclick = () => dialog.close();
   form.reset();
