@@ -121,7 +121,7 @@ class _ReceiverServer(Server):
         for link, index, size in reversed(inputs):  # Measurements precede the tasks for them.
             if size < 0:
                 self.close_link(link, create_error(size), now)
-            else:
+            elif self.links.get(link.descriptor) is link:  # A setting can close another link.
                 self.deliver_data(link, self._buffers[index, :size].tobytes(), now)
 
     def advance(self, now: float) -> float:

@@ -15,6 +15,7 @@ from spectrum_watch.client.radio import Radio
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.supervisor import Supervisor
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.simulation.batched_radio import BatchedRadio
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.radios import UNBOUNDED_FRAME_COUNT, RadioFleet
 from spectrum_watch.simulation.sources import Source
@@ -50,7 +51,7 @@ class SimulatedCluster:
         source: Source,
         log_path: Path | None = None,
         prepare_node: Callable[[NodeId], None] = lambda _: None,
-        create_radio: Callable[..., Radio] = Radio,
+        create_radio: Callable[..., Radio] = BatchedRadio,
         network: Network | None = None,
     ) -> None:
         self.cluster = cluster

@@ -14,6 +14,8 @@ from itertools import islice
 from multiprocessing.connection import Connection
 from typing import Self
 
+import numpy as np
+
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.cluster.nodes import (
     SIMULATED_RADIO_NICENESS,
@@ -23,13 +25,16 @@ from spectrum_watch.cluster.nodes import (
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
+from spectrum_watch.simulation.batched_radio import BatchedRadio
 from spectrum_watch.simulation.links import LOOPBACK
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.sources import Signals, Source
 
 BATCH_FRAME_COUNT = 5
-POLL_FRAME_INTERVAL = 25
+POLL_BATCH_INTERVAL = 5
 """Measurements and polls are batched, since only the first of a batch runs with cold caches."""
+MAX_SLEEP_S = 0.1
+"""Radios are polled during a longer wait."""
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
 UNBOUNDED_FRAME_COUNT = 2**40
 MIN_CLOCK_STEP_S = 5.0
@@ -43,7 +48,7 @@ class RadioFleet:
         cluster: Cluster,
         source: Source,
         receiver_ids: Sequence[int],
-        create_radio: Callable[..., Radio] = Radio,
+        create_radio: Callable[..., Radio] = BatchedRadio,
         network: Network | None = None,
     ) -> None:
         self.network = network or Network([LOOPBACK] * len(cluster.configuration.receivers))
@@ -101,7 +106,7 @@ class RadioFleet:
         pipe.send(None)
         _poll_until(radios, pipe.poll)
         raise_priority(SIMULATED_RADIO_NICENESS)
-        self._send_frames(radios, signals, pipe.recv(), poll_phase=receiver_ids[0])
+        self._send_frames(radios, signals, pipe.recv(), phase=receiver_ids[0])
         deadline = time.monotonic() + ACKNOWLEDGEMENT_TIMEOUT_S
         _poll_until(
             radios,
@@ -114,21 +119,29 @@ class RadioFleet:
         _poll_until(radios, lambda: False)  # A restarted receiver may still need its matrix.
 
     def _send_frames(
-        self, radios: list[Radio], signals: Signals, frames: range, poll_phase: int
+        self, radios: list[Radio], signals: Signals, frames: range, phase: int
     ) -> None:
+        """`phase` makes the processes compute their batches, and poll, in different frames."""
         band = self._cluster.configuration.band
         for radio in radios:
             radio.skip_to(frames.start)
         remaining_frames = iterate_frames(band, frames)
-        while batch := list(islice(remaining_frames, BATCH_FRAME_COUNT)):
+        size, batch_index = 1 + phase % BATCH_FRAME_COUNT, phase // BATCH_FRAME_COUNT
+        while batch := list(islice(remaining_frames, size)):
+            size, batch_index = BATCH_FRAME_COUNT, batch_index + 1
             indices = [self._source.get_index(frame, frames.start) for frame in batch]
-            measurements = [list(signals.get_measurements(index)) for index in indices]
-            for frame, rows in zip(batch, measurements, strict=True):
-                if (frame + poll_phase) % POLL_FRAME_INTERVAL == 0:
-                    for radio in radios:
-                        radio.poll()
+            measurements = np.stack([signals.get_measurements(index) for index in indices], 1)
+            _wait_until(radios, band.get_start_time(batch[0]))
+            is_near = band.get_start_time(batch[-1] + 1) - time.time() < MAX_SLEEP_S
+            for radio, rows in zip(radios, measurements, strict=True):
+                if batch_index % POLL_BATCH_INTERVAL == 0:
+                    radio.poll()
+                if is_near and isinstance(radio, BatchedRadio):
+                    radio.prepare_measurements(batch, rows)
+            for index, frame in enumerate(batch):
+                pairs = list(zip(radios, measurements[:, index], strict=True))
                 _wait_until(radios, band.get_start_time(frame + 1))
-                for radio, values in zip(radios, rows, strict=True):
+                for radio, values in pairs:
                     radio.send(frame, values)
 
 
@@ -144,7 +157,7 @@ def iterate_frames(band: Band, frames: range) -> Iterator[int]:
 
 
 def _wait_until(radios: list[Radio], unix_time: float) -> None:
-    _poll_until(radios, lambda: unix_time - time.time() < 0.1)
+    _poll_until(radios, lambda: unix_time - time.time() < MAX_SLEEP_S)
     if (delay_s := unix_time - time.time()) > 0:
         time.sleep(delay_s)
 

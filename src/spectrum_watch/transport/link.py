@@ -58,6 +58,10 @@ class Link:
         """Continue after `compiled_link.read_link`, which last had data at `received_at`."""
         self.received_at = max(self.received_at, received_at)
 
+    def encrypt(self, data: bytes | memoryview) -> bytes | memoryview:
+        """Return what `write` would send. It must precede all later data, by `Link.write`."""
+        return data
+
     def write(self, data: bytes | memoryview) -> None:
         """Send `data`. What the socket does not take stays in `unsent` until `flush`."""
         if not self.unsent:
@@ -119,15 +123,18 @@ class TlsLink(Link):
         super().record_external_reads(received_at)
         self._is_partial = True
 
+    def encrypt(self, data: bytes | memoryview) -> bytes:
+        size = self.tls.write(data)
+        while size < len(data):  # A call may stop after one record.
+            size += self.tls.write(memoryview(data)[size:])
+        return self._outgoing.read()
+
     def write(self, data: bytes | memoryview) -> None:
         if self._is_handshaking:
             self._queued_plaintext += data
             self._advance_handshake()
         else:
-            size = self.tls.write(data)
-            while size < len(data):  # A call may stop after one record.
-                size += self.tls.write(memoryview(data)[size:])
-            Link.write(self, self._outgoing.read())
+            Link.write(self, self.encrypt(data))
 
     def _advance_handshake(self) -> None:
         try:

@@ -1,0 +1,64 @@
+"""A `Radio` that does the work of several `send` calls at once, except for the system calls.
+
+A process that drives 50 radios finds each one's objects and TLS state outside the caches in every
+frame. See journal/decisions/testing/benchmark-harness.md.
+"""
+
+import time
+from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from spectrum_watch.client.radio import Radio
+from spectrum_watch.configuration import Cluster
+from spectrum_watch.protocol.framing import encode_message
+from spectrum_watch.protocol.ingest import Measurement
+from spectrum_watch.transport.link import Link
+
+
+class BatchedRadio(Radio):
+    def __init__(self, cluster: Cluster, receiver_id: int, matrix: ArrayLike) -> None:
+        self._prepared: deque[bytes | memoryview] = deque()
+        self._link: Link | None = None
+        """The link that `_prepared` is for, until it fails."""
+        super().__init__(cluster, receiver_id, matrix)
+
+    def prepare_measurements(self, frames: Sequence[int], rows: NDArray[np.float32]) -> None:
+        """Encode the next calls of `send`, unless the link is down or has a backlog."""
+        machine, self._link = self._machine, self._server.peers.get(self._receiver)
+        if (link := self._link) is None or not machine.is_ready or machine.unsent:
+            return
+        if not machine.unacknowledged.keys().isdisjoint(frames):
+            return
+        data, link.sent_at = rows.astype("<f4", copy=False).tobytes(), time.monotonic()
+        size = len(data) // len(frames)
+        for index, frame in enumerate(frames):
+            machine.submit(Measurement(frame, data[index * size : (index + 1) * size]))
+        try:
+            self._prepared.extend([link.encrypt(encode_message(item)) for item in machine.unsent])
+        except OSError as error:
+            self._prepared.extend([b""] * len(frames))
+            self._close_link(link, error)
+        machine.unsent.clear()
+
+    def send(self, frame: int, values: ArrayLike) -> None:
+        if not self._prepared:
+            super().send(frame, values)
+            return
+        data = self._prepared.popleft()
+        if link := self._link:
+            try:
+                Link.write(link, data)
+            except OSError as error:
+                self._close_link(link, error)
+
+    def poll(self) -> None:
+        """A heartbeat must not precede prepared records, nor a resend its frame's end."""
+        if not self._prepared:
+            super().poll()
+
+    def _close_link(self, link: Link, error: OSError) -> None:
+        self._link = None
+        self._server.close_link(link, error, time.monotonic())
