@@ -8,8 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch import api
+from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.alerts import _find_violations
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.incidents import (
     IncidentQuery,
     blocks,
@@ -17,7 +20,9 @@ from spectrum_watch.gateway.history.incidents import (
     list_undelivered,
     parts,
     read_incidents,
+    resolve_action_id,
 )
+from spectrum_watch.gateway.history.incidents.queries import _locate_alert
 from tests.gateway.test_history import build_index
 from tests.gateway.test_incident_rules import add_action, add_frames
 from tests.gateway.test_recovery_order import (
@@ -201,6 +206,43 @@ def test_gateways_agree_and_keep_actions_during_recovery(tmp_path_factory, seed,
         twins.incidents,
     )
     assert list_undelivered(other, (0, 0), 10_000) == list_undelivered(twins.reader, (0, 0), 10_000)
+
+
+def find_alert_incident(reader, alert):
+    return find_incident(reader, f"alert-{alert['id']}", reader.get_end_frame())
+
+
+@pytest.mark.parametrize(("seed", "period_ms"), [(3, 100), (7, 100), (205, 100)])
+def test_each_alerts_incident_holds_its_listing(tmp_path_factory, seed, period_ms):
+    """These logs have a hop that recovery turns into a call, or a held slot that joins a call."""
+    twins = Twins(seed, period_ms, True, tmp_path_factory.mktemp)
+    add_frames(twins.log, 50)  # Decides the held transmissions.
+    reader = build_index(twins.log, twins.directory)
+    with open_snapshot(reader, 0) as database:
+        for key, item in _find_violations(reader, database, (0, 0), 2**48, range(0), 10**6)[0]:
+            totals = _locate_alert(database, reader.configuration.band, item).totals
+            assert item.unlicensed_channels[0] in totals.channels, key
+            assert totals.start_frame <= item.frame < totals.end_frame, key
+
+
+def test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere(tmp_path):
+    """The hopping incident's first hop turns out to be the end of a carrier."""
+    log = RecoveringLog()
+    for index in range(12):
+        add_frames(log, 1, [2 * index])
+    for offset in range(13, 80):
+        channels = [60] * (26 <= offset <= 41) + [40] * (offset == 60)
+        add_frames(log, 1, channels, is_outage=25 <= offset <= 40)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    reader = build_index(log, tmp_path)
+    (alert,) = [item for item in list_alerts(reader) if item["first_channel"] == 60]
+    assert find_incident(reader, alert["id"], log.end_frame).first_channel == 40
+    incident = find_alert_incident(reader, alert)
+    assert incident.first_channel == 60
+    assert resolve_action_id(reader, f"alert-{alert['id']}", log.end_frame) == incident.id
+    with pytest.raises(InputError, match=f"no alert has the id {incident.id}"):
+        find_alert_incident(reader, {"id": incident.id})
 
 
 def test_alert_id_names_its_incident(tmp_path):

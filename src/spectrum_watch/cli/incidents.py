@@ -16,7 +16,9 @@ from spectrum_watch.client.subscriber import Subscriber
 
 incidents = typer.Typer(help="List and handle groups of alerts.", no_args_is_help=True)
 
-IdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
+IdArgument = Annotated[
+    str, typer.Argument(metavar="ID", show_default=False, help="Or alert-ID, with an alert's id.")
+]
 
 _ACTION_HELP: dict[api.IncidentActionName, str] = {
     "acknowledge": "Mark an incident as being handled.",

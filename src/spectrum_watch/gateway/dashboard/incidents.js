@@ -150,7 +150,7 @@ function renderIncidents(incidents, emptyText) {
 function openAlertIncident({ root, live, query, signal }) {
   if (!ID_PATTERN.test(query.alert)) return root.append(createIdError(query.alert, "alert"));
   const openIncident = async () => {
-    const { id } = await getJson(`v1/incidents/${query.alert}`);
+    const { id } = await getJson(`v1/incidents/alert-${query.alert}`);
     if (!signal.aborted) location.replace(createLink("incidents", { id }).href);
     return [];
   };

@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.checksums import find_damage, install_trigge
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FrameRanges
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 FILE_NAME = "index.sqlite3"
 MAX_LAG_MS = 2000
 

@@ -11,9 +11,9 @@ from spectrum_watch import api
 from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
-from spectrum_watch.gateway.history.blocks import KEY_PATTERN
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents.cursor import CURSOR_PATTERN
+from spectrum_watch.gateway.history.incidents.queries import ID_PATTERN
 from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.history import OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
@@ -27,7 +27,7 @@ from spectrum_watch.gateway.worker import LogReader
 
 MAX_BODY_BYTES = 1 << 16
 
-IncidentId = Annotated[str, Path(pattern=KEY_PATTERN)]
+IncidentId = Annotated[str, Path(pattern=ID_PATTERN)]
 Result = TypeVar("Result")
 
 router = APIRouter(tags=["incidents"])
@@ -77,7 +77,7 @@ async def get_incidents(
     dependencies=[Depends(refuse_parameters)],
 )
 async def get_incident(gateway: CurrentGateway, incident_id: IncidentId) -> Response:
-    """Return one incident, by any id that it has had, or by the id of one of its alerts."""
+    """Return one incident, by any id that it has had, or by `alert-` and an alert's id."""
     return JsonResponse(await load_incident(gateway, incident_id))
 
 

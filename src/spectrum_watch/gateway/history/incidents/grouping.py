@@ -271,7 +271,8 @@ class GroupingPass:
         self._assign_channels(slot, assignments)
 
     def _assign_channels(self, slot: int, channel_frames: dict[int, int]) -> None:
+        """A held transmission can precede the frame from which its incident has had a channel."""
         for channel, frame in channel_frames.items():
-            if self.state.slots.get(channel) != slot:
+            if self.state.slots.get(channel) != slot or frame < self.state.end_frame:
                 self.state.slots[channel] = slot
                 self.parts[slot].assignments.append((channel, frame))

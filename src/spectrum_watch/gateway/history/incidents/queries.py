@@ -9,7 +9,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.alerts import find_violation
-from spectrum_watch.gateway.history.blocks import Key, format_key, parse_key
+from spectrum_watch.gateway.history.blocks import KEY_PATTERN, Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
 from spectrum_watch.gateway.history.detector import Violation
 from spectrum_watch.gateway.history.incidents import ids
@@ -35,6 +35,9 @@ from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 
 HOP_ORIGIN_FRAMES = 6000
+ALERT_PREFIX = "alert-"
+"""Marks an alert's id. It can equal the id of an incident that recovery has moved elsewhere."""
+ID_PATTERN = f"^({ALERT_PREFIX})?{KEY_PATTERN.removeprefix('^')}"
 
 _SORT_EXPRESSIONS: dict[api.IncidentSort, str] = {
     "start": "start_frame",
@@ -137,11 +140,13 @@ def _select_page(
 
 
 def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.Incident:
-    """`incident_id` can also be the id of one of the incident's alerts."""
-    band, key = reader.configuration.band, parse_key(incident_id)
+    """`incident_id` can be an alert's id, which needs `ALERT_PREFIX` if an incident has it."""
+    band, key = reader.configuration.band, parse_key(incident_id.removeprefix(ALERT_PREFIX))
     with open_snapshot(reader, end_frame) as database:
-        is_alert_id = key[0] < _get_end_frame(database) and not ids.read_anchor(database, key)
+        is_alert_id = key[0] < _get_end_frame(database) and not _is_issued(database, incident_id)
         violation = find_violation(reader, database, key) if is_alert_id else None
+        if not violation and incident_id.startswith(ALERT_PREFIX):
+            raise InputError(f"no alert has the id {format_key(key)}")
         row = (
             _locate_alert(database, band, violation)
             if violation
@@ -159,7 +164,13 @@ def resolve_action_id(reader: LogReader, incident_id: str, end_frame: int) -> st
     """
     current_id = find_incident(reader, incident_id, end_frame).id
     with open_snapshot(reader, end_frame) as database:
-        return incident_id if ids.read_anchor(database, parse_key(incident_id)) else current_id
+        return incident_id if _is_issued(database, incident_id) else current_id
+
+
+def _is_issued(database: sqlite3.Connection, incident_id: str) -> bool:
+    if incident_id.startswith(ALERT_PREFIX):
+        return False
+    return ids.read_anchor(database, parse_key(incident_id)) is not None
 
 
 def _locate_alert(database: sqlite3.Connection, band: Band, violation: Violation) -> Incident:
