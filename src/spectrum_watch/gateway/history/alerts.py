@@ -44,14 +44,20 @@ def read_alerts(
     limit: int,
     stale_s: float | None = None,
     origin: OriginQuery = ANY_ORIGIN,
+    is_open_ended: bool = False,
 ) -> bytes:
-    """List the alerts whose frame or log position is in `frames`."""
+    """List the alerts whose frame or log position is in `frames`.
+
+    If `is_open_ended`, the next page can have a later `frames.stop`. This page then ends at log
+    position `frames.stop`, since a cursor beyond that would skip the live alerts in between.
+    """
+    map_frames = range(0) if is_open_ended else frames
     cursor = max((frames.start, 0), cursor or (0, 0))
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
         origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
         origins.check_region(origin.region)
-        found, next_key = _find_violations(reader, database, cursor, frames.stop, frames, limit)
+        found, next_key = _find_violations(reader, database, cursor, frames.stop, map_frames, limit)
         found = [row for row in found if origins.matches_region(origin, _get_extent(row[1]))]
         alerts = _describe_alerts(band, found)
         for alert, (_, violation) in zip(alerts, found, strict=True):

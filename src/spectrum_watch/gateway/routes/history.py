@@ -34,6 +34,7 @@ from spectrum_watch.gateway.routes.parameters import (
     Time,
     clip_to_log,
     convert_to_channels,
+    refuse_future,
     refuse_parameters,
 )
 from spectrum_watch.gateway.routes.queries import (
@@ -154,8 +155,10 @@ async def get_emissions(
 ) -> Response:
     """List the emissions that overlap an interval and a channel range, each in full."""
     channels = query.get_channels(gateway.log.configuration.band)
-    frames, stale_s = await select_frames(gateway, query)
     cursor = emissions.parse_cursor(query.cursor) if query.cursor else None
+    if cursor:
+        await _wait_for_cursor(gateway, cursor.frame)
+    frames, stale_s = await select_frames(gateway, query)
     min_frame_count = count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
     return await run_query(
@@ -223,12 +226,19 @@ async def get_alerts(
     gateway: CurrentGateway, query: Annotated[AlertParameters, Query()]
 ) -> Response:
     """List the alerts whose `frame` or `log_frame` is in an interval."""
-    frames, stale_s = await select_frames(gateway, query)
     cursor = parse_key(query.cursor) if query.cursor else None
-    arguments = frames, cursor, query.limit, stale_s
-    return await run_query(
-        gateway, frames.stop, alerts.read_alerts, *arguments, query.get_origin_query()
-    )
+    if cursor:
+        await _wait_for_cursor(gateway, cursor[0])
+    frames, stale_s = await select_frames(gateway, query)
+    is_open_ended = frames.stop < query.get_frames(gateway.log.configuration.band).stop
+    arguments = frames, cursor, query.limit, stale_s, query.get_origin_query(), is_open_ended
+    return await run_query(gateway, frames.stop, alerts.read_alerts, *arguments)
+
+
+async def _wait_for_cursor(gateway: Gateway, frame: int) -> None:
+    """A gateway that is behind the one that issued a cursor would end the list early."""
+    refuse_future(gateway.log, frame)
+    await gateway.index.wait_for_end(frame + 1)
 
 
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))
