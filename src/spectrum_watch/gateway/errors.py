@@ -20,3 +20,15 @@ class LaggingIndexError(UnavailableError):
 
 class CorruptIndexError(UnavailableError):
     """The derived index is damaged, or belongs to another log, and must be rebuilt."""
+
+
+class MalformedRecordError(UnavailableError):
+    """The saved record of `frames` cannot be interpreted. The other records can."""
+
+    def __init__(self, frames: range, cause: str) -> None:
+        super().__init__(frames, cause)
+        self.frames, self._cause = frames, cause
+
+    def __str__(self) -> str:
+        frames = f"frames {self.frames.start} to {self.frames.stop - 1}"
+        return f"the saved record of {frames} is malformed: {self._cause}"

@@ -39,7 +39,7 @@ from spectrum_watch.protocol.reads import (
     Segment,
     Subscribe,
 )
-from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.records import decode_frames
 from spectrum_watch.protocol.traces import Traces
 from spectrum_watch.replication.quorum import compute_majority
 
@@ -264,13 +264,13 @@ class Follower(StateMachine):
             return
         if segment.request_id:
             self._transferred_at = now
-        end_frame = decode_record(segment.records[-1]).end_frame
+        end_frame = decode_frames(segment.records[-1]).stop
         if segment.request_id in (0, self._gap_request_id) and end_frame > self.tail.end_frame:
             self.tail.extend(segment)
             self.traces.note_arrival(self.tail.end_frame, max(end_frame, self.saved_end_frame), now)
         self._note_holder_end(holder_number, end_frame, now)
         if request is not None and isinstance(request.message, Read):
-            if not decode_record(segment.records[0]).frame <= request.message.frame < end_frame:
+            if not decode_frames(segment.records[0]).start <= request.message.frame < end_frame:
                 raise ProtocolError(f"segment does not hold frame {request.message.frame}")
             self._preferred_holder = holder_number
             self._finish(segment.request_id, segment)

@@ -14,7 +14,7 @@ from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module, serve_jobs
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.records import decode_frames
 
 QUEUE_TIMEOUT_S = 10.0
 
@@ -69,7 +69,7 @@ class _Worker(ChildProcess):
         self._cancel_read_ahead()
         segment = await (ahead or self._log.read_segment(frame))
         self.send_message(segment)
-        if (end_frame := decode_record(segment.records[-1]).end_frame) < to_frame:
+        if (end_frame := decode_frames(segment.records[-1]).stop) < to_frame:
             self._read_ahead[end_frame] = start_detached(self._log.read_segment(end_frame))
 
     def _cancel_read_ahead(self) -> None:

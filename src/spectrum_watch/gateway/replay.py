@@ -7,6 +7,7 @@ import asyncio
 
 from cachetools import LRUCache
 
+from spectrum_watch.gateway.errors import MalformedRecordError
 from spectrum_watch.gateway.maps import read_events
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.tasks import start_detached
@@ -29,8 +30,15 @@ class ReplayCache:
         """Return the events from `frame` to the end of its chunk, and that end."""
         start = frame - (frame - self._first_frame) % CHUNK_FRAME_COUNT
         frames = range(start, min(start + CHUNK_FRAME_COUNT, saved_end_frame))
-        events = await self._get_events(frames)
-        return events[events.index(b"id: %d\n" % frame) :], frames.stop
+        while True:
+            try:
+                events = await self._get_events(frames)
+                return events[events.index(b"id: %d\n" % frame) :], frames.stop
+            except MalformedRecordError as error:
+                if frame in error.frames:
+                    raise
+                is_earlier = error.frames.stop <= frame
+                frames = range(frame, frames.stop if is_earlier else error.frames.start)
 
     async def _get_events(self, frames: range) -> bytes:
         """A cancelled caller starts no job. A started job finishes, which keeps its worker."""

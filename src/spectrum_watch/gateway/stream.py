@@ -13,10 +13,11 @@ from typing import Any
 
 from spectrum_watch.api import expand_record
 from spectrum_watch.gateway.connection import Stream, write_streams
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import MalformedRecordError, UnavailableError
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.maps import encode_events
 from spectrum_watch.gateway.pool import WorkerPool
+from spectrum_watch.gateway.record_checks import check_record
 from spectrum_watch.gateway.replay import ReplayCache
 
 HEARTBEAT = b": heartbeat\n\n"
@@ -40,11 +41,11 @@ class MapFeed:
     async def generate_events(self, frame: int, stream: Stream) -> AsyncGenerator[bytes]:
         """Yield or write the event of every map from `frame`, until no holder has the next."""
         log, tail, sent_at = self._log, self._log.tail, time.monotonic()
-        with suppress(UnavailableError):
+        try:
             while True:
                 if frame in tail:
-                    end_frame = min(frame + TAIL_CHUNK_FRAMES, tail.end_frame)
-                    yield _encode_tail(log, frame, end_frame)
+                    events, end_frame = _encode_tail(log, frame)
+                    yield events
                     if end_frame < tail.end_frame:  # Otherwise waiting would put it behind again.
                         await self._yield_to_live_stream()
                 elif frame < tail.end_frame:
@@ -66,6 +67,10 @@ class MapFeed:
                     if time.monotonic() - sent_at >= HEARTBEAT_INTERVAL_S:
                         sent_at = time.monotonic()
                         yield HEARTBEAT
+        except MalformedRecordError as error:
+            yield f": {error}\n\n".encode()
+        except UnavailableError:
+            return
 
     async def _yield_to_live_stream(self) -> None:
         """Let one subscriber that is catching up continue per iteration of the event loop."""
@@ -86,10 +91,12 @@ class MapFeed:
     def _broadcast(self) -> None:
         tail, frame = self._log.tail, self._end_frame
         self._end_frame = tail.end_frame
+        events, end_frame = b"", None
         if self._live and frame in tail and tail.end_frame - frame <= TAIL_CHUNK_FRAMES:
-            skipped = write_streams(self._live, _encode_tail(self._log, frame, tail.end_frame))
-        else:
-            skipped = list(self._live)
+            with suppress(MalformedRecordError):  # Each subscriber's own task reports it.
+                events, end_frame = _encode_tail(self._log, frame)
+        is_complete = end_frame == tail.end_frame
+        skipped = write_streams(self._live, events) if is_complete else list(self._live)
         for cursor in map(self._live.pop, skipped):
             if not cursor.cancelled():
                 cursor.set_result(frame)
@@ -101,16 +108,24 @@ async def generate_heartbeats(task: asyncio.Future[Any]) -> AsyncGenerator[bytes
         yield HEARTBEAT
 
 
-def _encode_tail(log: MapLog, from_frame: int, to_frame: int) -> bytes:
-    chunks = []
+def _encode_tail(log: MapLog, from_frame: int) -> tuple[bytes, int]:
+    """Return the next chunk of events and its end frame. It ends before a malformed record."""
+    chunks: list[bytes] = []
+    to_frame = min(from_frame + TAIL_CHUNK_FRAMES, log.tail.end_frame)
     for entry in log.tail.get_entries(from_frame, to_frame - from_frame):
         if entry.frame >= to_frame:
             break
         chunk = entry.event
         if chunk is None:
             band, record = log.configuration.band, entry.record
+            try:
+                check_record(log.configuration, record)
+            except MalformedRecordError:
+                if not chunks:
+                    raise
+                return b"".join(chunks), entry.frame
             chunk = encode_events(expand_record(band, record, entry.hash, from_frame, to_frame))
             if record.frame_count == 1:
                 entry.event = chunk
         chunks.append(chunk)
-    return b"".join(chunks)
+    return b"".join(chunks), to_frame

@@ -8,7 +8,6 @@ socket pair, which makes pickle safe here.
 import gc
 import importlib
 import os
-from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -18,11 +17,12 @@ from pathlib import Path
 from typing import Any
 
 from spectrum_watch.configuration import Configuration, ReceiverSite
-from spectrum_watch.errors import InputError
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.errors import InputError, ProtocolError
+from spectrum_watch.gateway.errors import MalformedRecordError, UnavailableError
+from spectrum_watch.gateway.record_checks import decode_records, find_record
 from spectrum_watch.logs import configure_logging
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import MapRecord, decode_record, extend_hash
+from spectrum_watch.protocol.records import MapRecord, extend_hash
 
 NICENESS = 10
 
@@ -53,22 +53,44 @@ class LogReader:
 
     def iterate_segments(self, from_frame: int, to_frame: int) -> Iterator[Segment]:
         """Yield exactly the records that overlap `[from_frame, to_frame)`."""
-        while from_frame < to_frame:
-            segment = _trim_segment(self.read_segment(from_frame, to_frame), from_frame, to_frame)
-            from_frame = decode_record(segment.records[-1]).end_frame
-            yield segment
+        return (segment for segment, _ in self.iterate_decoded(from_frame, to_frame))
 
     def iterate_records(self, from_frame: int, to_frame: int) -> Iterator[MapRecord]:
-        for segment in self.iterate_segments(from_frame, to_frame):
-            yield from map(decode_record, segment.records)
+        while from_frame < to_frame:
+            encoded = self.read_segment(from_frame, to_frame).records
+            index = find_record(encoded, from_frame)
+            for record in decode_records(self.configuration, encoded, index, to_frame):
+                from_frame = record.end_frame
+                yield record
 
+    def search_records(self, from_frame: int, to_frame: int) -> Iterator[MapRecord]:
+        """For a long search: repeat a failed read, and skip a malformed record."""
+        while from_frame < to_frame:
+            try:
+                for record in self.iterate_records(from_frame, to_frame):
+                    from_frame = record.end_frame
+                    yield record
+            except MalformedRecordError as error:
+                from_frame = error.frames.stop
+            except UnavailableError:
+                continue
 
-def _trim_segment(segment: Segment, from_frame: int, to_frame: int) -> Segment:
-    records = segment.records
-    first = bisect_right(records, from_frame, key=lambda data: decode_record(data).end_frame)
-    end = bisect_left(records, to_frame, key=lambda data: decode_record(data).frame)
-    previous_hash = reduce(extend_hash, records[:first], segment.previous_hash)
-    return Segment(0, previous_hash, records[first:end])
+    def iterate_decoded(
+        self, from_frame: int, to_frame: int
+    ) -> Iterator[tuple[Segment, list[MapRecord]]]:
+        """Like `iterate_segments`. Raises `MalformedRecordError` after the preceding records."""
+        while from_frame < to_frame:
+            segment, records = self.read_segment(from_frame, to_frame), []
+            encoded, index = segment.records, find_record(segment.records, from_frame)
+            try:
+                for record in decode_records(self.configuration, encoded, index, to_frame):
+                    records.append(record)
+            except MalformedRecordError:
+                if not records:  # Otherwise the next iteration starts at the malformed record.
+                    raise
+            previous_hash = reduce(extend_hash, encoded[:index], segment.previous_hash)
+            yield Segment(0, previous_hash, encoded[index : index + len(records)]), records
+            from_frame = records[-1].end_frame
 
 
 def import_job_module(reader: LogReader, name: str) -> None:
@@ -105,3 +127,5 @@ def serve_jobs(connection: Connection) -> None:
             connection.send((Reply.RETURN, result))
         except (InputError, UnavailableError) as error:
             connection.send((Reply.RAISE, error))
+        except ProtocolError as error:
+            connection.send((Reply.RAISE, UnavailableError(f"the saved log is invalid: {error}")))

@@ -139,10 +139,16 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return roster
 
 
+class _Header(msgspec.Struct, array_like=True, gc=False):
+    frame: Frame
+    frame_count: Annotated[int, Meta(ge=1, lt=FRAME_LIMIT)]
+
+
 _Excluded = tuple[tuple[Exclusion, Ranges], ...]
 _RUN_REASONS = tuple(Exclusion)[:_CONTRIBUTOR]
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(MapRecord)
+_header_decoder = msgspec.msgpack.Decoder(_Header)
 
 
 def encode_record(record: MapRecord) -> bytes:
@@ -159,6 +165,15 @@ def decode_record(data: bytes) -> MapRecord:
     if record.unrecovered_count and not record.unrecovered:
         raise ProtocolError("malformed record: `unrecovered_count` without `unrecovered`")
     return _unpack_receivers(record)
+
+
+def decode_frames(data: bytes) -> range:
+    """Return the frames of a record without checking its other fields."""
+    try:
+        header = _header_decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ProtocolError(f"malformed record: {error}") from None
+    return range(header.frame, header.frame + header.frame_count)
 
 
 def is_version_1_record(data: bytes) -> bool:

@@ -7,7 +7,7 @@ from itertools import groupby
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.errors import CorruptIndexError, MalformedRecordError, UnavailableError
 from spectrum_watch.gateway.history import counts, timeline
 from spectrum_watch.gateway.history.alert_indexer import AlertIndexer, create_initial_checkpoint
 from spectrum_watch.gateway.history.blocks import get_record_block
@@ -34,7 +34,6 @@ from spectrum_watch.protocol.records import (
     MapRecord,
     Status,
     compute_genesis_hash,
-    decode_record,
     extend_hash,
 )
 
@@ -115,13 +114,16 @@ def index_batch(
     end_frame = min(end_frame, position.end_frame + batch_frames)
     records: list[MapRecord] = []
     hashes, record_hash = {}, position.hash
-    for segment in reader.iterate_segments(position.end_frame, end_frame):
-        if segment.previous_hash != record_hash:
-            frame = decode_record(segment.records[0]).frame
-            raise UnavailableError(f"the log's hash chain breaks at frame {frame}")
-        for data in segment.records:
-            records.append(decode_record(data))
-            hashes[records[-1].frame] = record_hash = extend_hash(record_hash, data)
+    try:
+        for segment, decoded in reader.iterate_decoded(position.end_frame, end_frame):
+            if segment.previous_hash != record_hash:
+                raise UnavailableError(f"the log's hash chain breaks at frame {decoded[0].frame}")
+            records += decoded
+            for record, data in zip(decoded, segment.records, strict=True):
+                hashes[record.frame] = record_hash = extend_hash(record_hash, data)
+    except MalformedRecordError:
+        if not records:  # Otherwise commit those, and fail in the next batch.
+            raise
     end_frame = records[-1].end_frame
     live = [record for record in records if record.status is not Status.INSUFFICIENT]
     recovered = [item for record in records for item in record.recovered]

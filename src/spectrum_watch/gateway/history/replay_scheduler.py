@@ -14,6 +14,7 @@ from operator import itemgetter
 import msgspec
 from msgspec.structs import replace
 
+from spectrum_watch.gateway.errors import MalformedRecordError
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.outage_replay import OutageReplay, ReplayContext, ReplayState
 from spectrum_watch.gateway.history.recovered import read_maps
@@ -100,8 +101,11 @@ class ReplayScheduler:
         """Schedule a replay through the recovered map of `frame`, which the index must have."""
         database = self._database
         database.execute("INSERT INTO queued_maps VALUES (?, ?)", (frame, log_frame))
-        query = "SELECT frame, task FROM outages WHERE frame <= ? ORDER BY frame DESC LIMIT 1"
-        outage_frame, data = database.execute(query, (frame,)).fetchone()
+        query = "SELECT * FROM outages WHERE frame <= ? ORDER BY frame DESC LIMIT 1"
+        outage_frame, end_frame, data = database.execute(query, (frame,)).fetchone() or (0, 0, b"")
+        if frame >= end_frame:
+            cause = f"`recovered` has frame {frame}, which is not `insufficient`"
+            raise MalformedRecordError(range(log_frame, log_frame + 1), cause)
         query = "SELECT max(frame) FROM replays WHERE frame BETWEEN ? AND ?"
         task_frame = database.execute(query, (outage_frame, frame)).fetchone()[0] or outage_frame
         task = self._remove_task(task_frame) or decode_blob(data, _Task)

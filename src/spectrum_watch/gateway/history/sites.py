@@ -6,13 +6,12 @@ outdated `cluster.toml` reverts nothing. Changes apply in log order, each from i
 
 import sqlite3
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import lru_cache
 
 from spectrum_watch import api
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.sites import Site, apply_entries, describe_entries, describe_sites
-from spectrum_watch.gateway.errors import CorruptIndexError, UnavailableError
+from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.history.changes import Attachment, iterate_attachments
 from spectrum_watch.gateway.history.database import (
     decode_blob,
@@ -80,15 +79,10 @@ def initialize_sites(reader: LogReader, database: sqlite3.Connection, end_frame:
 
 
 def _find_first_sites(reader: LogReader, end_frame: int) -> list[Site] | None:
-    """The search is long after an upgrade, so a failed read resumes it."""
-    frame = reader.configuration.first_frame
-    while frame < end_frame:
-        with suppress(UnavailableError):
-            for record in reader.iterate_records(frame, end_frame):
-                for _, attachment in iterate_attachments(record):
-                    if sites := _get_seed(attachment):
-                        return sites
-                frame = record.end_frame
+    for record in reader.search_records(reader.configuration.first_frame, end_frame):
+        for _, attachment in iterate_attachments(record):
+            if sites := _get_seed(attachment):
+                return sites
     return None
 
 

@@ -9,7 +9,6 @@ from collections.abc import Iterable
 from contextlib import closing, suppress
 from itertools import takewhile
 
-from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import iterate_attachments
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
@@ -139,22 +138,15 @@ def _open_file(reader: LogReader, start_frame: int) -> sqlite3.Connection:
 
 
 def _index_named_ids(reader: LogReader, database: sqlite3.Connection) -> None:
-    """The ids that precede the first site list prove their area alerts, whatever those sites are.
-
-    The search is long, so a failed read resumes it.
-    """
-    frame, end_frame = reader.configuration.first_frame, reader.get_end_frame()
-    while frame < end_frame:
-        with suppress(UnavailableError):
-            for record in reader.iterate_records(frame, end_frame):
-                for _, attachment in iterate_attachments(record):
-                    if attachment.site_list or attachment.site_seed:
-                        return
-                    action = attachment.incident_action
-                    if incident_id := action[0] if action else attachment.delivered_incident_id:
-                        statement = "INSERT OR IGNORE INTO issued_ids VALUES (?, ?)"
-                        database.execute(statement, parse_key(incident_id))
-                frame = record.end_frame
+    """The ids that precede the first site list prove their area alerts, whatever its sites are."""
+    for record in reader.search_records(reader.configuration.first_frame, reader.get_end_frame()):
+        for _, attachment in iterate_attachments(record):
+            if attachment.site_list or attachment.site_seed:
+                return
+            action = attachment.incident_action
+            if incident_id := action[0] if action else attachment.delivered_incident_id:
+                statement = "INSERT OR IGNORE INTO issued_ids VALUES (?, ?)"
+                database.execute(statement, parse_key(incident_id))
 
 
 def _read_end_frame(database: sqlite3.Connection) -> int:
