@@ -10,8 +10,8 @@ from contextlib import contextmanager, suppress
 import msgspec
 import numpy as np
 
-from spectrum_watch.cluster.provisioning import Layout, create_cluster
-from spectrum_watch.configuration import Band, NodeId, Role, Timing
+from spectrum_watch.cluster.provisioning import Layout, add_receivers, create_cluster
+from spectrum_watch.configuration import Band, Cluster, NodeId, Role, Timing
 from spectrum_watch.protocol.framing import encode_message
 from spectrum_watch.protocol.session import Goodbye, Hello, create_hello
 from spectrum_watch.transport import tls
@@ -33,6 +33,11 @@ def create_tiny_cluster(directory, *, tls=False, link_timeout_ms=60_000, base_po
         tls=tls,
     )
     return create_cluster(directory, layout)
+
+
+def add_receiver(cluster, host, location):
+    add_receivers(cluster, [host], lambda _: [location])
+    return Cluster.load(cluster.directory)
 
 
 def generate_matrix(seed=0):

@@ -1,11 +1,13 @@
 """The cluster directory: its layout, and `cluster.toml`, which every node reads at start."""
 
+import hashlib
 import ipaddress
 import math
 import os
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple, Self, TypeVar
 
@@ -33,6 +35,10 @@ class Role(StrEnum):
     COORDINATOR = "coordinator"
     HOLDER = "holder"
     GATEWAY = "gateway"
+
+
+ELASTIC_ROLES = Role.AGGREGATOR, Role.SOLVER, Role.GATEWAY
+"""The servers that can be added and removed while the cluster runs."""
 
 
 class NodeId(NamedTuple):
@@ -153,6 +159,8 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     tls: bool = False
     measurement_log_frames: Annotated[int, Meta(ge=1)] = 400_000
     solvers_per_coordinator: Annotated[int, Meta(ge=0, le=64)] | UnsetType = UNSET
+    initial_aggregator_count: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
+    removed_servers: tuple[str, ...] | UnsetType = UNSET
     band: Band = Band()
     timing: Timing = Timing()
     coordinators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]
@@ -170,8 +178,9 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
                 f"tick_period_ms is {self.timing.tick_period_ms:g}, but must be at most "
                 f"{MAX_FRAMES_PER_TICK} times frame_period_ms: maps could not keep pace"
             )
-        if not self.list_nodes(Role.SOLVER):
+        if not self.count_ids(Role.SOLVER):
             raise InputError("solvers_per_coordinator is 0, so solvers must list at least one host")
+        self._check_removed_servers()
         owners: dict[tuple[str, int], NodeId] = {}
         for node in self.list_nodes():
             machine = self.get_machine(node)
@@ -182,6 +191,18 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
                 if (owner := owners.setdefault((endpoint.host, endpoint.port), node)) != node:
                     raise InputError(f"{owner} and {node} both use {endpoint.host}:{endpoint.port}")
 
+    def _check_removed_servers(self) -> None:
+        nodes = [NodeId(role, n) for role in ELASTIC_ROLES for n in range(self.count_ids(role))]
+        removable = {str(node) for node in nodes if self.get_owner(node) == node}
+        if unknown := set(self.removed_servers or ()) - removable:
+            raise InputError(
+                f"removed_servers has {min(unknown)!r}, which is not an entry of aggregators, "
+                "solvers or gateways"
+            )
+        for role in ELASTIC_ROLES:
+            if not self.list_nodes(role):
+                raise InputError(f"the cluster's last {role} cannot be removed")
+
     def get_fixed_keys(self) -> dict[str, int | float]:
         """Return the settings besides `cluster_id` on which all nodes must agree."""
         return {"first_frame": self.first_frame} | msgspec.structs.asdict(self.band)
@@ -191,10 +212,10 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         return () if role in (Role.RADIO, Role.SOLVER) else getattr(self, f"{role}s")
 
     def get_endpoint(self, node: NodeId) -> Endpoint:
-        return _get_entry(self.get_endpoints(node.role), node)
+        return self._get_entry(self.get_endpoints(node.role), node)
 
     def get_machine(self, node: NodeId) -> Machine:
-        return _get_entry(self._list_machines(node.role), node)
+        return self._get_entry(self._list_machines(node.role), node)
 
     def _list_machines(self, role: Role) -> tuple[Machine, ...]:
         if role is not Role.SOLVER:
@@ -216,33 +237,64 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
             return NodeId(Role.COORDINATOR, number)
         return node
 
+    def is_removed(self, node: NodeId) -> bool:
+        return self.removed_servers is not UNSET and str(node) in self.removed_servers
+
+    def count_ids(self, role: Role) -> int:
+        """Return how many nodes `role` has, including those that were removed."""
+        return len(self._list_machines(role))
+
     def list_nodes(self, *roles: Role) -> list[NodeId]:
-        """Return the nodes of `roles`, or of every role."""
+        """Return the nodes of `roles`, or of every role, except those that were removed."""
         return [
-            NodeId(role, number)
+            node
             for role in roles or list(Role)[::-1]
-            for number in range(len(self._list_machines(role)))
+            for number in range(self.count_ids(role))
+            if not self.is_removed(node := NodeId(role, number))
         ]
 
-    def get_aggregators(self, receiver_id: int) -> list[NodeId]:
-        """Return a receiver's primary aggregator, then its backup if there is another.
+    def count_initial_aggregators(self) -> int:
+        return min(self.initial_aggregator_count or len(self.aggregators), len(self.aggregators))
 
-        Primaries interleave, so losing one thins every region evenly. Backups rotate, so its
-        receivers spread over all the others, on other hosts if there are any.
+    def get_aggregators(self, receiver_id: int) -> list[NodeId]:
+        """Return a receiver's primary aggregator, then its backup if there is another."""
+        return self.rank_aggregators(receiver_id)[:2]
+
+    def rank_aggregators(self, receiver_id: int) -> list[NodeId]:
+        """Return every aggregator in a receiver's order of preference.
+
+        The initial primaries interleave, so losing one thins every region evenly. Their backups
+        rotate, so its receivers spread over all the others, on other hosts if there are any. Later
+        aggregators are inserted by rendezvous hashing: each takes its share of the receivers, and
+        no other receiver changes its primary.
         """
-        count = len(self.aggregators)
+        count = self.count_initial_aggregators()
         rank, primary = divmod(receiver_id, count)
-        others = [(primary + step) % count for step in range(1, count)]
-        host = self.aggregators[primary].host
-        backups = [number for number in others if self.aggregators[number].host != host] or others
-        numbers = [primary, backups[rank % len(backups)]] if backups else [primary]
+        backups = self._prefer_other_hosts([(primary + step) % count for step in range(count)])
+        preferred = [primary, backups[rank % len(backups)]] if backups else [primary]
+        order = sorted(range(len(self.aggregators)), key=partial(_hash_pair, receiver_id))
+        initial = iter(preferred + [n for n in order if n < count and n not in preferred])
+        order = [next(initial) if number < count else number for number in order]
+        order = [n for n in order if not self.is_removed(NodeId(Role.AGGREGATOR, n))]
+        numbers = dict.fromkeys(order[:1] + self._prefer_other_hosts(order)[:1] + order)
         return [NodeId(Role.AGGREGATOR, number) for number in numbers]
 
+    def _prefer_other_hosts(self, numbers: list[int]) -> list[int]:
+        """Return the aggregators after the first that are on other hosts, or else all of them."""
+        host = self.aggregators[numbers[0]].host
+        return [n for n in numbers[1:] if self.aggregators[n].host != host] or numbers[1:]
 
-def _get_entry(entries: tuple[_Entry, ...], node: NodeId) -> _Entry:
-    if not 0 <= node.number < len(entries):
-        raise InputError(f"no {node}: the configuration has {len(entries)} of that role")
-    return entries[node.number]
+    def _get_entry(self, entries: tuple[_Entry, ...], node: NodeId) -> _Entry:
+        if not 0 <= node.number < len(entries):
+            raise InputError(f"no {node}: the configuration has {len(entries)} of that role")
+        if self.is_removed(node):
+            raise InputError(f"{node} was removed from the cluster")
+        return entries[node.number]
+
+
+def _hash_pair(receiver_id: int, aggregator_id: int) -> bytes:
+    """Nodes of different releases must agree on this function."""
+    return hashlib.sha256(b"%d %d" % (receiver_id, aggregator_id)).digest()
 
 
 def _migrate_timing(timing: dict[str, object]) -> None:
@@ -311,4 +363,7 @@ class Cluster:
 
     def get_api_urls(self) -> list[str]:
         scheme = "https" if self.configuration.tls else "http"
-        return [f"{scheme}://{item.url_authority}" for item in self.configuration.gateways]
+        endpoints = map(
+            self.configuration.get_endpoint, self.configuration.list_nodes(Role.GATEWAY)
+        )
+        return [f"{scheme}://{endpoint.url_authority}" for endpoint in endpoints]

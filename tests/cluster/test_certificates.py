@@ -8,11 +8,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from spectrum_watch.cluster import authority, certificates
 from spectrum_watch.cluster.packaging import write_package
-from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, Endpoint, Role
 from spectrum_watch.errors import InputError
 from tests.live_cluster import run_command
-from tests.peers import create_tiny_cluster
+from tests.peers import add_receiver, create_tiny_cluster
 
 
 def test_expiring_gateway_certificates_are_renewed_within_apples_limits(tmp_path, monkeypatch):

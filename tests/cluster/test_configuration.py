@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import provisioning
-from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role, Timing
 from spectrum_watch.errors import InputError
-from tests.peers import BAND, RECEIVER, create_tiny_cluster
+from tests.peers import BAND, RECEIVER, add_receiver, create_tiny_cluster
 
 LOCATIONS = [(51.5, -0.1, "Zürich 'north'")] * 12
 

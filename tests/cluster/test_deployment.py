@@ -14,14 +14,14 @@ from spectrum_watch.cli.certificates import certify_nodes
 from spectrum_watch.cli.cluster import (
     init_cluster,
     package_machine,
-    provision_receiver,
+    provision_receivers,
 )
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.locations import read_locations
-from spectrum_watch.cluster.provisioning import Layout, add_receiver, create_cluster
+from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
-from tests.peers import BAND, create_tiny_cluster
+from tests.peers import BAND, add_receiver, create_tiny_cluster
 
 HOSTS = [f"server-{number}.example" for number in range(5)]
 COMMON_FILES = {"cluster.toml", "tls", "tls/authority.crt"}
@@ -93,7 +93,7 @@ def test_malformed_host_is_refused_before_anything_is_written(directory, tmp_pat
             tmp_path / "new", receiver_count=32, host=["::1"], receiver_host=["a.example", host]
         )
     with pytest.raises(InputError, match="one machine's IP address or ASCII name"):
-        provision_receiver(directory, host)
+        provision_receivers(directory, [host])
     assert not (tmp_path / "new").exists()
     assert (directory / "cluster.toml").read_bytes() == configuration
 

@@ -17,7 +17,7 @@ _PANELS = {
         "init": "cluster.init_cluster",
         "up": "cluster.start_cluster",
         "node": "cluster.start_node",
-        "provision": "cluster.provision_receiver",
+        "provision": "cluster.provision_receivers",
         "status": "monitor.show_status",
         "explain": "explain.explain_frame",
     },

@@ -20,7 +20,15 @@ from spectrum_watch.cli.options import (
 from spectrum_watch.cli.tables import format_ids
 from spectrum_watch.cluster.nodes import parse_node
 from spectrum_watch.cluster.supervisor import Supervisor, run_named_node
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Machine, NodeId, Role
+from spectrum_watch.configuration import (
+    MAX_RECEIVER_COUNT,
+    Band,
+    Cluster,
+    Machine,
+    NodeId,
+    ReceiverSite,
+    Role,
+)
 from spectrum_watch.errors import InputError
 
 _HOST_NAME = re.compile(r"(?![\d.]+$)([\w-]{1,63}\.)*[\w-]{1,63}\.?", re.ASCII)
@@ -117,20 +125,40 @@ def init_cluster(
         console.print(f"Start them with: spectrum-watch up {directory}", soft_wrap=True)
 
 
-def provision_receiver(
+def provision_receivers(
     directory: ClusterArgument,
-    host: Annotated[str, typer.Option(help="The new receiver's machine.")] = "127.0.0.1",
-    latitude: Annotated[float, typer.Option(help="Degrees north.")] = 0,
-    longitude: Annotated[float, typer.Option(help="Degrees east.")] = 0,
-    region: Annotated[str, typer.Option(help="Coverage is reported per region.")] = "default",
+    host: Annotated[
+        Hosts, typer.Option(help="A machine for the receivers. Repeatable. Default: loopback.")
+    ] = None,
+    latitude: Annotated[float | None, typer.Option(help="Degrees north. Default: 0.")] = None,
+    longitude: Annotated[float | None, typer.Option(help="Degrees east. Default: 0.")] = None,
+    region: Annotated[str | None, typer.Option(help="Coverage is reported per region.")] = None,
+    locations_path: Annotated[
+        Path | None,
+        typer.Option("--locations", help="A CSV as for `init`, with only the new receivers."),
+    ] = None,
 ) -> None:
-    """Add a receiver to the configuration and issue its certificates."""
-    from spectrum_watch.cluster.provisioning import add_receiver
+    """Add one receiver, or a file of them, to the configuration and issue their certificates."""
+    from spectrum_watch.cluster.locations import read_new_locations
+    from spectrum_watch.cluster.provisioning import LOOPBACK, Location, add_receivers
 
-    check_hosts([host])
-    cluster = add_receiver(Cluster.load(directory), host, (latitude, longitude, region))
-    number = len(cluster.configuration.receivers) - 1
-    console.print(f"Provisioned receiver {number}. It contributes after `roster add {number}`.")
+    def list_locations(existing: Sequence[ReceiverSite]) -> list[Location]:
+        if locations_path is None:
+            return [(latitude or 0.0, longitude or 0.0, "default" if region is None else region)]
+        return read_new_locations(locations_path, existing)
+
+    check_hosts(host or ())
+    if locations_path is not None and (latitude, longitude, region) != (None, None, None):
+        raise InputError("--locations replaces --latitude, --longitude and --region")
+    with error_console.status("Provisioning"):
+        ids = add_receivers(Cluster.load(directory), host or LOOPBACK, list_locations)
+    text = format_ids(list(ids))
+    subject = (
+        f"receiver {text}. It contributes"
+        if len(ids) == 1
+        else f"receivers {text}. They contribute"
+    )
+    console.print(f"Provisioned {subject} after `roster add {text}`.", soft_wrap=True)
 
 
 def package_machine(
@@ -161,7 +189,10 @@ def start_cluster(
     directory: ClusterArgument,
     host: Annotated[str | None, typer.Option(help="Start only this machine's nodes.")] = None,
 ) -> None:
-    """Start every node, and restart any that dies or cannot start, until interrupted."""
+    """Start every node, and restart any that dies or cannot start, until interrupted.
+
+    Aggregators, solvers and gateways also start and stop when `servers` adds or removes them.
+    """
     cluster = Cluster.load(directory)
     nodes = _select_nodes(cluster, host)
     console.print(f"Starting {len(nodes)} nodes. The first run also compiles their kernels.")
@@ -170,6 +201,7 @@ def start_cluster(
         console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")
         while True:
             supervisor.check_health()
+            supervisor.follow_membership(host)
             time.sleep(0.2)
 
 

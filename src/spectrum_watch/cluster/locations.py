@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from spectrum_watch.api.sites import SiteEntry, check_region_name
 from spectrum_watch.cluster.provisioning import Location
+from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.sites import normalize_region
 
@@ -32,6 +33,27 @@ logger = logging.getLogger(__name__)
 
 def read_locations(path: Path) -> list[Location]:
     return _read_rows(path, _parse_location_row)
+
+
+def read_new_locations(path: Path, existing: Sequence[ReceiverSite]) -> list[Location]:
+    """Refuse a file that may repeat `existing` receivers, since an id can never be deleted.
+
+    Receivers may share a location, which an id column then confirms.
+    """
+    ids = {(site.latitude, site.longitude): number for number, site in enumerate(existing)}
+
+    def parse_row(row: Mapping[str, str], index: int) -> Location:
+        location = _parse_location_row(row, len(existing) + index, len(existing))
+        if "id" not in row and location[:2] in ids:
+            raise InputError(
+                f"receiver {ids[location[:2]]} already has this location; list only new "
+                f"receivers, or confirm them with an id column that starts at {len(existing)}"
+            )
+        return location
+
+    if not (locations := _read_rows(path, parse_row)):
+        raise InputError(f"{path} lists no receiver")
+    return locations
 
 
 def read_site_entries(path: Path, receiver_count: int) -> list[SiteEntry]:
@@ -95,9 +117,11 @@ def _parse_id(row: Mapping[str, str], index: int) -> int | None:
     return int(match[1]) if match else None
 
 
-def _parse_location_row(row: Mapping[str, str], index: int) -> Location:
-    if _parse_id(row, index) != index:
-        raise InputError(f"id is {row['id']!r}, expected {index}: ids count up from 0")
+def _parse_location_row(row: Mapping[str, str], receiver_id: int, first_id: int = 0) -> Location:
+    if _parse_id(row, receiver_id) != receiver_id:
+        raise InputError(
+            f"id is {row['id']!r}, expected {receiver_id}: ids count up from {first_id}"
+        )
     return _parse_location(row)
 
 

@@ -6,7 +6,7 @@ import random
 import secrets
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -85,36 +85,51 @@ def create_cluster(directory: Path, layout: Layout) -> Cluster:
     return _save(cluster, msgspec.toml.encode(cluster.configuration))
 
 
-def add_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
-    """Append a receiver to `cluster.toml`, keeping its comments. The roster changes separately."""
-    with lock_configuration(cluster.directory):
-        return _append_receiver(Cluster.load(cluster.directory), host, location)
+def add_receivers(
+    cluster: Cluster,
+    hosts: Sequence[str],
+    list_locations: Callable[[Sequence[ReceiverSite]], Sequence[Location]],
+) -> range:
+    """Append receivers to `cluster.toml`, all or none, and return their ids.
+
+    `list_locations` gets the existing receivers. The roster changes separately.
+    """
+    with lock_configuration(directory := cluster.directory):
+        cluster = Cluster.load(directory)
+        existing, first_port = cluster.configuration.receivers, choose_port(cluster.configuration)
+        locations = list_locations(existing)
+        sites = tuple(
+            ReceiverSite(hosts[index % len(hosts)], first_port + index, *location)
+            for index, location in enumerate(locations)
+        )
+        regions = {site.region for site in existing}
+        check_new_regions(regions | {site.region for site in sites}, regions)
+        configuration = validate_limits(replace(cluster.configuration, receivers=existing + sites))
+        extended, ids = (
+            Cluster(directory, configuration),
+            range(len(existing), len(existing + sites)),
+        )
+        document = read_document(cluster)
+        document["receivers"].extend(msgspec.to_builtins(sites))
+        if configuration.tls:
+            if not cluster.authority_path.exists():  # A new authority would split the cluster.
+                raise InputError(f"{cluster.authority_path} does not exist")
+            nodes = {NodeId(role, number) for role in (Role.RECEIVER, Role.RADIO) for number in ids}
+            certificates.issue_certificates(extended, nodes, renews_others=False)
+        _save(extended, document.as_string().encode())
+    return ids
 
 
-def _append_receiver(cluster: Cluster, host: str, location: Location) -> Cluster:
-    configuration = cluster.configuration
-    endpoints = [item for role in Role for item in configuration.get_endpoints(role)]
-    site = ReceiverSite(host, 1 + max(endpoint.port for endpoint in endpoints), *location)
-    regions = {item.region for item in configuration.receivers}
-    check_new_regions(regions | {site.region}, regions)
-    configuration = _validate(replace(configuration, receivers=(*configuration.receivers, site)))
-    extended = Cluster(cluster.directory, configuration)
-    document = _read_document(cluster)
-    document["receivers"].append(msgspec.to_builtins(site))
-    if configuration.tls:
-        if not cluster.authority_path.exists():  # A new authority would split the cluster.
-            raise InputError(f"{cluster.authority_path} does not exist")
-        number = len(configuration.receivers) - 1
-        nodes = [NodeId(Role.RECEIVER, number), NodeId(Role.RADIO, number)]
-        certificates.issue_certificates(extended, nodes, renews_others=False)
-    return _save(extended, document.as_string().encode())
+def choose_port(configuration: Configuration) -> int:
+    """Return the port after the highest that any node has."""
+    return 1 + max(item.port for role in Role for item in configuration.get_endpoints(role))
 
 
 def write_sites(directory: Path, entries: Sequence[SiteEntry]) -> list[int]:
     """Set the locations and regions in `cluster.toml`. Return the ids of the changed receivers."""
     with lock_configuration(directory):
         cluster = Cluster.load(directory)
-        document, changed_ids = _read_document(cluster), set()
+        document, changed_ids = read_document(cluster), set()
         for site, entry in zip(cluster.configuration.receivers, entries, strict=False):
             for name in ("latitude", "longitude", "region"):
                 if getattr(site, name) != getattr(entry, name):
@@ -125,7 +140,8 @@ def write_sites(directory: Path, entries: Sequence[SiteEntry]) -> list[int]:
     return sorted(changed_ids)
 
 
-def _read_document(cluster: Cluster) -> Any:
+def read_document(cluster: Cluster) -> Any:
+    """Return `cluster.toml` with its comments and layout, for an edit."""
     text = (cluster.directory / "cluster.toml").read_text("utf-8-sig")
     return tomlkit.parse(text.removesuffix("\n") + "\n")  # tomlkit adds no line break.
 
@@ -180,10 +196,10 @@ def _create_configuration(layout: Layout) -> Configuration:
             for endpoint, location in zip(receivers, layout.locations, strict=True)
         ),
     )
-    return _validate(configuration)
+    return validate_limits(configuration)
 
 
-def _validate(configuration: Configuration) -> Configuration:
+def validate_limits(configuration: Configuration) -> Configuration:
     """Apply the field limits, which msgspec checks only when it decodes."""
     try:
         return msgspec.convert(msgspec.to_builtins(configuration), Configuration)

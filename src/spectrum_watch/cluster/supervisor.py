@@ -26,7 +26,7 @@ from spectrum_watch.cluster.processes import (
     has_exited,
     stop_children,
 )
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import ELASTIC_ROLES, Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 
 RESTART_DELAY_S = 1.0
@@ -81,7 +81,9 @@ class Supervisor:
                 nodes = [node for node in self._nodes if node.role is role]
                 if nodes and role not in (Role.HOLDER, Role.GATEWAY):
                     load_role(role)  # Once, here, so that the monitors do not each compile.
-                monitor_count = math.ceil(len(nodes) / NODES_PER_MONITOR)
+                # A removed node is stopped with its monitor, so such a node has its own.
+                share_size = 1 if role in ELASTIC_ROLES else NODES_PER_MONITOR
+                monitor_count = math.ceil(len(nodes) / share_size)
                 for index in range(monitor_count):
                     share = nodes[index::monitor_count]
                     self.start_monitor(share)
@@ -119,6 +121,27 @@ class Supervisor:
             else:
                 del self._monitors[pid]
                 os.waitpid(pid, 0)
+
+    def follow_membership(self, host: str | None) -> None:
+        """Start the servers that cluster.toml has gained on `host`, and stop the removed ones."""
+        self._reload_configuration()
+        configuration = self._cluster.configuration
+        for pid, (node, *_) in list(self._monitors.items()):
+            if configuration.is_removed(node):
+                logger.info("stopping %s, which was removed", node)
+                stop_children([pid], 2 * STOP_TIMEOUT_S)
+                del self._monitors[pid]
+                with suppress(OSError):
+                    self._cluster.get_pid_path(node).unlink()
+        for node in configuration.list_nodes(*ELASTIC_ROLES):
+            if node not in self._nodes and host in (None, configuration.get_machine(node).host):
+                logger.info("starting %s, which was added", node)
+                try:
+                    self.start_monitor([node])
+                except OSError as error:  # The machine is out of memory or processes.
+                    logger.error("cannot start a monitor: %s", error)
+                else:
+                    self._nodes = [*self._nodes, node]
 
     def _close_lock(self) -> None:
         if self._lock is not None:
@@ -177,11 +200,15 @@ class Supervisor:
         """A restart takes up an edit of cluster.toml. Hundreds at once must not each parse it."""
         directory = self._cluster.directory
         try:
-            if (data := (directory / "cluster.toml").read_bytes()) != self._loaded_data:
-                self._loaded_data = data
+            data = (directory / "cluster.toml").read_bytes()
+        except OSError:
+            data = b""  # Reported once, by `Cluster.load`.
+        if data != self._loaded_data:
+            self._loaded_data = data
+            try:
                 self._cluster = Cluster.load(directory)
-        except (OSError, InputError) as error:
-            logger.error("restarting with the previous configuration: %s", error)
+            except InputError as error:
+                logger.error("keeping the previous configuration: %s", error)
 
     def _start_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> int | None:
         try:

@@ -77,6 +77,7 @@ class SimulatedCluster:
         """Wait for every node and a current log. `on_progress` gets the receivers' count."""
         configuration = self.cluster.configuration
         timing, solver_count = configuration.timing, len(configuration.list_nodes(Role.SOLVER))
+        aggregator_count = len(configuration.list_nodes(Role.AGGREGATOR))
         idle_latency_s = (timing.latency_budget_ms + timing.insufficient_timeout_ms) / 1000
         deadline = time.monotonic() + READY_TIMEOUT_S
         state = "no gateway answered"
@@ -96,7 +97,7 @@ class SimulatedCluster:
                 if (
                     are_radios_ready
                     and status.connected_receiver_count == status.roster_size
-                    and status.connected_aggregator_count == len(configuration.aggregators)
+                    and status.connected_aggregator_count == aggregator_count
                     and len({*status.usable_solvers, *status.slow_solvers}) == solver_count
                     and all(holder.state == "serving" for holder in status.holders)
                     and backlog_s < START_DELAY_S + idle_latency_s

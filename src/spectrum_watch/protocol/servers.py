@@ -1,0 +1,66 @@
+"""The signed setting that lists the servers, and so updates every node's `cluster.toml`. No I/O.
+
+See journal/decisions/operations/membership.md.
+"""
+
+from typing import Any, Self
+
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
+
+from spectrum_watch.configuration import Configuration, Endpoint, Machine, NodeId, Role
+
+SERVERS = "servers"
+LISTENING_ROLES = Role.COORDINATOR, Role.HOLDER, Role.GATEWAY, Role.AGGREGATOR
+
+
+class ServerLists(Struct, frozen=True, kw_only=True):
+    endpoints: dict[Role, tuple[Endpoint, ...]]
+    former_endpoints: dict[str, tuple[Endpoint, ...]] = {}
+    """By node name, where it was before each of its moves."""
+    solvers: tuple[Machine, ...]
+    solvers_per_coordinator: int
+    initial_aggregator_count: int
+    removed_servers: tuple[str, ...]
+
+    @classmethod
+    def from_configuration(cls, configuration: Configuration, previous: Self | None) -> Self:
+        former = dict(previous.former_endpoints) if previous else {}
+        for role, endpoints in previous.endpoints.items() if previous else ():
+            pairs = zip(endpoints, configuration.get_endpoints(role), strict=False)
+            for number, (old, new) in enumerate(pairs):
+                name = str(NodeId(role, number))
+                if old != new and old not in former.get(name, ()):
+                    former[name] = *former.get(name, ()), old
+        return cls(
+            endpoints={role: configuration.get_endpoints(role) for role in LISTENING_ROLES},
+            former_endpoints=former,
+            solvers=configuration.solvers or (),
+            solvers_per_coordinator=configuration.count_solvers_per_coordinator(),
+            initial_aggregator_count=configuration.count_initial_aggregators(),
+            removed_servers=configuration.removed_servers or (),
+        )
+
+    def update_configuration(self, configuration: Configuration) -> Configuration:
+        """Return `configuration` with the servers that it lacks, and without former endpoints.
+
+        Any other endpoint stays, because it may lead to the same server through NAT or a proxy.
+        """
+        lists: dict[str, Any] = {}
+        for role, signed in self.endpoints.items():
+            local = configuration.get_endpoints(role)
+            endpoints = [*local, *signed[len(local) :]]
+            for number, endpoint in enumerate(signed):
+                if endpoints[number] in self.former_endpoints.get(str(NodeId(role, number)), ()):
+                    endpoints[number] = endpoint
+            lists[f"{role}s"] = tuple(endpoints)
+        removed = dict.fromkeys((*self.removed_servers, *(configuration.removed_servers or ())))
+        solvers = configuration.solvers or ()
+        return replace(
+            configuration,
+            **lists,
+            solvers=self.solvers + solvers[len(self.solvers) :] or UNSET,
+            solvers_per_coordinator=self.solvers_per_coordinator,
+            initial_aggregator_count=self.initial_aggregator_count,
+            removed_servers=tuple(removed) or UNSET,
+        )
