@@ -4,10 +4,10 @@ import hashlib
 import ipaddress
 import math
 import os
+import struct
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
-from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple, Self, TypeVar
 
@@ -260,6 +260,18 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         """Return a receiver's primary aggregator, then its backup if there is another."""
         return self.rank_aggregators(receiver_id)[:2]
 
+    def get_primary_aggregator(self, receiver_id: int) -> int:
+        """Return its id. This is quicker than `get_aggregators` for most receivers."""
+        count = self.count_initial_aggregators()
+        primary = receiver_id % count
+        if count < len(self.aggregators):
+            scores = _compute_scores(receiver_id, len(self.aggregators))
+            if (best := scores.index(min(scores))) >= count:
+                primary = best
+        if self.is_removed(NodeId(Role.AGGREGATOR, primary)):
+            return self.rank_aggregators(receiver_id)[0].number
+        return primary
+
     def rank_aggregators(self, receiver_id: int) -> list[NodeId]:
         """Return every aggregator in a receiver's order of preference.
 
@@ -272,7 +284,8 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         rank, primary = divmod(receiver_id, count)
         backups = self._prefer_other_hosts([(primary + step) % count for step in range(count)])
         preferred = [primary, backups[rank % len(backups)]] if backups else [primary]
-        order = sorted(range(len(self.aggregators)), key=partial(_hash_pair, receiver_id))
+        scores = _compute_scores(receiver_id, len(self.aggregators))
+        order = sorted(range(len(scores)), key=scores.__getitem__)
         initial = iter(preferred + [n for n in order if n < count and n not in preferred])
         order = [next(initial) if number < count else number for number in order]
         order = [n for n in order if not self.is_removed(NodeId(Role.AGGREGATOR, n))]
@@ -292,9 +305,10 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
         return entries[node.number]
 
 
-def _hash_pair(receiver_id: int, aggregator_id: int) -> bytes:
-    """Nodes of different releases must agree on this function."""
-    return hashlib.sha256(b"%d %d" % (receiver_id, aggregator_id)).digest()
+def _compute_scores(receiver_id: int, aggregator_count: int) -> tuple[int, ...]:
+    """Return a hash for each aggregator, whatever their count. All releases must agree on it."""
+    data = hashlib.shake_128(b"%d" % receiver_id).digest(4 * aggregator_count)
+    return struct.unpack(f"<{aggregator_count}I", data)
 
 
 def _migrate_timing(timing: dict[str, object]) -> None:

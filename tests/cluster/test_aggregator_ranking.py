@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Endpoint, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.peer_selection import AggregatorSelection
+from spectrum_watch.receiver.peer_selection import AggregatorSelection
 from tests.peers import BAND
 
 RECEIVER_IDS = range(800)
@@ -51,6 +51,8 @@ def test_a_change_moves_only_the_receivers_of_that_aggregator(configuration, see
             assert old[0] == new[0] or changed in (old[0], new[0])
             assert len({configuration.get_endpoint(node).host for node in new}) == 2
         counts = Counter(route[0] for route in routes)
+        primaries = list(map(configuration.get_primary_aggregator, RECEIVER_IDS))
+        assert primaries == [route[0].number for route in routes]
         assert sorted(counts) == configuration.list_nodes(Role.AGGREGATOR)
         assert max(counts.values()) < 1.35 * len(routes) / len(counts)
 

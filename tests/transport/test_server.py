@@ -8,7 +8,6 @@ import ssl
 import sys
 import termios
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from random import Random
@@ -21,8 +20,8 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.fusion import Health, Poll, Progress, Request, Task
 from spectrum_watch.protocol.session import (
-    NODE_PROTOCOL_VERSION,
     PACKAGE_VERSION,
+    RECEIVER_PROTOCOL_VERSIONS,
     Hello,
     IngestHello,
     create_hello,
@@ -136,7 +135,7 @@ def test_messages_sent_together_with_hello_arrive_in_order(tmp_path, start_serve
 )
 def test_bad_hello_is_refused_with_its_cause(cluster, start_server, fields, cause):
     machine = start_server(cluster).machine
-    hello = Hello(NODE_PROTOCOL_VERSION, cluster.configuration.cluster_id, *RECEIVER, 1)
+    hello = Hello(RECEIVER_PROTOCOL_VERSIONS[0], cluster.configuration.cluster_id, *RECEIVER, 1)
     with connect_peer(cluster) as peer:
         peer.send(replace(hello, **fields))
         assert cause in peer.read_refusal()
@@ -161,43 +160,19 @@ def test_nodes_that_disagree_on_a_fixed_key_refuse_each_other(cluster, start_ser
     assert listener.events == dialer.events == []
 
 
-@pytest.mark.parametrize("name", ["coordinators", "gateways", "aggregators", "receivers"])
-@pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
-def test_longer_node_list_is_reported_while_the_link_is_open(cluster, start_server, node, name):
-    endpoints = getattr(cluster.configuration, name)
-    edit = {name: (*endpoints, replace(endpoints[-1], host="127.0.0.9"))}
-    edited = Cluster(cluster.directory, replace(cluster.configuration, **edit))
-    server = start_server(cluster)
-    listener = server.machine
-    dialer = Server(edited, node, Recorder(), dial=[AGGREGATOR])
-    is_compared = name == "aggregators" if node == RECEIVER else name != "receivers"
-    with run_in_thread(dialer):
-        wait_until(lambda: listener.events and dialer.machine.events)
-        wait_until(lambda: min(dialer.maintenance_time, server.maintenance_time) > time.monotonic())
-        problems = listener.node_list_problems + dialer.machine.node_list_problems
-    assert len(problems) == is_compared
-    for text in problems:
-        assert f"list of {name}" in text and str(node) in text and str(AGGREGATOR) in text
-    wait_until(lambda: not listener.node_list_problems)
-
-
 @pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])
 def test_other_address_is_reported_only_while_it_leads_to_no_server(cluster, start_server, node):
     first, second, *others = cluster.configuration.aggregators
     aggregators = first, replace(second, host="127.0.0.9"), *others
     edited = Cluster(cluster.directory, replace(cluster.configuration, aggregators=aggregators))
     other_aggregator = NodeId(Role.AGGREGATOR, 1)
-    listener = start_server(cluster).machine
+    start_server(cluster)
     dialer = start_server(edited, node, dial=[AGGREGATOR, other_aggregator])
-
-    def list_problems():
-        return listener.node_list_problems + dialer.machine.node_list_problems
-
-    (text,) = wait_until(list_problems)
-    assert "list of aggregators" in text and str(node) in text and str(AGGREGATOR) in text
+    (text,) = wait_until(dialer.machine.list_link_problems)
+    assert f"aggregator-1 at 127.0.0.9:{second.port}" in text
     with run_in_thread(Server(edited, other_aggregator, Recorder(), listen=True)):
-        wait_until(lambda: len(dialer.peers) == 2 and not list_problems())
-    wait_until(list_problems)
+        wait_until(lambda: len(dialer.peers) == 2 and not dialer.machine.list_link_problems())
+    wait_until(dialer.machine.list_link_problems)
 
 
 @pytest.mark.parametrize("node", [RECEIVER, NodeId(Role.COORDINATOR, 0)])

@@ -265,7 +265,7 @@ class Aggregator(StateMachine):
             sent_at,
             delays,
             self._pacing.period == MAX_PERIOD,
-            min(self.peer_refusals.values() or self.node_list_problems, default=None),
+            min(self.peer_refusals.values(), default=None),
             path_delay_s,
             self._clocks.compute_reading(now),
         )

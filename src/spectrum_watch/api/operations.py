@@ -77,6 +77,7 @@ class ClusterStatus(Struct, kw_only=True):
     uncovered_regions: list[str]
     active_coordinator: int | None
     connected_aggregator_count: int
+    connected_aggregators: list[int] = field(default_factory=list)
     slow_aggregators: list[int]
     usable_solvers: list[int] = field(default_factory=list)
     slow_solvers: list[int] = field(default_factory=list)

@@ -29,6 +29,7 @@ _PANELS = {
         "revoke": "certificates.revoke_keys",
         "authority": "certificates.authority_commands",
         "token": "tokens.token_commands",
+        "servers": "servers.servers",
         "publish": "settings.publish_settings",
     },
     "Read maps": {

@@ -53,7 +53,7 @@ def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, forc
     certificates.check_holder_count(cluster)
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
         if publisher.report and not force:
-            _check_availability(cluster, nodes)
+            check_availability(cluster, nodes)
         nodes = nodes + certificates.list_revoked_nodes(cluster, _list_radios(nodes))
         certificates.revoke_certificates(cluster, nodes, f"reissue {format_nodes(nodes)}")
         _issue_certificates(cluster, nodes)
@@ -107,7 +107,7 @@ def revoke_nodes(
     """Return the frame that carries the revocation. It takes the directory's lock."""
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
         if not force:
-            _check_availability(cluster, nodes)
+            check_availability(cluster, nodes)
         description = f"revoke {format_nodes(nodes)}" + (f": {reason}" if reason else "")
         certificates.revoke_certificates(cluster, [*nodes, *_list_radios(nodes)], description)
         change = publisher.publish_settings()
@@ -175,7 +175,7 @@ def retire_authority(
                     f"not connected under the new authority: {format_nodes(unlisted)}; `certify`, "
                     "`package` and restart each, or name it with --without"
                 )
-            _check_availability(cluster, pending, "update more of them first")
+            check_availability(cluster, pending, "update more of them first")
             settings.sign_all_settings(cluster, (successor.encode_der(),), "retire an authority")
         publisher.publish_settings()
         authority.promote_next_authority(cluster, successor)
@@ -202,7 +202,7 @@ def _require_tls(cluster: Cluster) -> None:
         raise InputError("cluster.toml has tls = false, so no link presents a certificate")
 
 
-def _check_availability(
+def check_availability(
     cluster: Cluster, nodes: Iterable[NodeId], remedy: str = "name fewer at a time, or pass --force"
 ) -> None:
     """Raise if maps could not flow without `nodes` and those that are revoked already."""

@@ -75,6 +75,9 @@ class Coordinator(StateMachine):
         self._gateways: list[NodeId] = []
         self._aggregator_refusals: dict[NodeId, str | None] = {}
 
+    def handle_configuration(self, configuration: Configuration) -> None:
+        self._routing.configuration = configuration
+
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.HOLDER:
             self._proposer.handle_connect(peer, now)
@@ -302,8 +305,7 @@ class Coordinator(StateMachine):
             solvers=sorted(self._pool.usable),
             slow_solvers=sorted(set(self._pool.connected) - self._pool.usable),
             refusals=[
-                *(f"no link to {peer}: {cause}" for peer, cause in self.peer_refusals.items()),
-                *self.node_list_problems,
+                *self.list_link_problems(),
                 *filter(None, map(self._aggregator_refusals.get, routing.assignments)),
             ],
         )

@@ -4,7 +4,7 @@ Every receiver has links to two aggregators, and is assigned to exactly one. It 
 link when that is closed, silent or slow, and returns once probes have shown it sound for a backoff.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from statistics import median_low
 
@@ -59,7 +59,7 @@ class Routing:
     """Every set of receivers is a bitmap. Aggregators are named by their ids."""
 
     def __init__(self, configuration: Configuration) -> None:
-        self._configuration = configuration
+        self.configuration = configuration
         self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._views: dict[int, _AggregatorView] = {}
         self._disconnect_times: dict[int, deque[float]] = {}
@@ -125,13 +125,14 @@ class Routing:
         self.silence.record_answer(aggregator, now)
         view = self._views[aggregator]
         view.membership_count += 1
+        changed = 0
         for receiver_id, health in membership.changes.items():
             bit = 1 << receiver_id
             if (health is None) == bool(view.members & bit):
-                primary = self._configuration.get_aggregators(receiver_id)[0]
                 view.members ^= bit
-                view.primaries ^= bit * (primary.number == aggregator)
-                self._is_stale = True
+                changed |= bit
+        if changed:
+            self._update_primaries(changed)
         if membership.poll_sent_at is not None:
             view.path_delay_s, view.is_congested = membership.path_delay_s, membership.is_congested
             self._record_delays(
@@ -186,6 +187,15 @@ class Routing:
             self._owners[ids] = node.number
             self._receivers["delay_s"][ids] = self._receivers["sample_s"][ids] = 0
         return True
+
+    def _update_primaries(self, receivers: int) -> None:
+        """A receiver whose primary changes with the list of aggregators also changes a link."""
+        primaries: defaultdict[int, int] = defaultdict(int)
+        for receiver_id in unpack_ids(receivers).tolist():
+            primaries[self.configuration.get_primary_aggregator(receiver_id)] |= 1 << receiver_id
+        for key, view in self._views.items():
+            view.primaries = view.primaries & ~receivers | view.members & primaries[key]
+        self._is_stale = True
 
     def _record_delays(self, aggregator: int, data: bytes, poll_delay_s: float) -> None:
         """A task crosses the aggregator as a poll does, so that delay adds to each link's."""

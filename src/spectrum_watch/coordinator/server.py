@@ -12,7 +12,6 @@ from spectrum_watch.transport.server import Server
 
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     configuration = cluster.configuration
-    peers = configuration.list_nodes(Role.HOLDER, Role.AGGREGATOR)
     with closing(RunnableClock()) as clock:
         machine = Coordinator(
             configuration,
@@ -23,4 +22,4 @@ def run_coordinator(cluster: Cluster, node: NodeId) -> None:
             time.time,
             time.monotonic,
         )
-        Server(cluster, node, machine, dial=peers, listen=True).run()
+        Server(cluster, node, machine, dial=(Role.HOLDER, Role.AGGREGATOR), listen=True).run()

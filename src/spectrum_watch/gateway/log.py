@@ -54,8 +54,7 @@ class MapLog:
         """Called at the same moments, before any task runs."""
         frame_count = LATENCY_WINDOW_MS // configuration.band.frame_period_ms
         self.latencies_ms: deque[float] = deque(maxlen=min(frame_count, LATENCY_SAMPLE_COUNT))
-        peers = configuration.list_nodes(Role.HOLDER, Role.COORDINATOR)
-        self._server = Server(cluster, node, self.follower, dial=peers)
+        self._server = Server(cluster, node, self.follower, dial=(Role.HOLDER, Role.COORDINATOR))
         self.settings, self.rotation = self._server.settings, self._server.rotation
         self._futures: dict[int, asyncio.Future[Result]] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -66,6 +65,10 @@ class MapLog:
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
         self._step()
+
+    def list_servers(self, *roles: Role) -> list[NodeId]:
+        """Unlike `configuration`, this follows the changes since the gateway started."""
+        return self._server.configuration.list_nodes(*roles)
 
     def apply_setting(self, setting: SignedSetting) -> None:
         self._server.apply_setting(setting, time.monotonic())

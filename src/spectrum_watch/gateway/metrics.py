@@ -21,7 +21,7 @@ from spectrum_watch.api import (
     ReceiverReport,
     RegionCoverage,
 )
-from spectrum_watch.configuration import Configuration, Role
+from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_status
@@ -51,10 +51,10 @@ class ClusterCollector(Collector):
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
         yield from _collect_delays("region", {item.region: item for item in fleet.regions})
         yield from _collect_delays("receiver", {item.id: item for item in fleet.receivers})
-        aggregators = range(len(self._gateway.log.configuration.aggregators))
+        aggregators = [node.number for node in self._gateway.log.list_servers(Role.AGGREGATOR)]
         slow = {number: number in status.slow_aggregators for number in aggregators}
         yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
-        yield from _collect_solvers(self._gateway.log.configuration, status)
+        yield from _collect_solvers(self._gateway.log.list_servers(Role.SOLVER), status)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
@@ -83,8 +83,8 @@ class ClusterCollector(Collector):
         return family
 
 
-def _collect_solvers(configuration: Configuration, status: ClusterStatus) -> Iterator[Metric]:
-    numbers = {node.number for node in configuration.list_nodes(Role.SOLVER)}
+def _collect_solvers(solvers: list[NodeId], status: ClusterStatus) -> Iterator[Metric]:
+    numbers = {node.number for node in solvers}
     numbers.update(status.usable_solvers, status.slow_solvers)
     for name, description, members in (
         ("solver_usable", "1 if the active coordinator assigns it frames.", status.usable_solvers),

@@ -1,7 +1,7 @@
 """The problems that the status report lists in words."""
 
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 from spectrum_watch import api
@@ -23,11 +23,9 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     configuration, follower, node = gateway.log.configuration, gateway.log.follower, gateway.node
     record, unix_time = follower.tail.get_last_record(), time.time()
     problems: list[str | None] = [
-        *_list_node_problems(configuration, status, record, follower.get_fleet_status(now)),
+        *_list_node_problems(gateway, status, record, follower.get_fleet_status(now)),
         *list_log_problems(follower.holders, now, unix_time, gateway.log.list_blocked_holders(now)),
-        *(f"no link to {peer}: {cause}" for peer, cause in sorted(follower.peer_refusals.items())),
-        *follower.get_fleet_status(now).refusals,
-        *follower.node_list_problems,
+        *_list_link_problems(gateway, now),
         *(f"{node}: {problem}" for problem in gateway.cluster.list_token_problems()),
         describe_latency(configuration, status, unix_time),
     ]
@@ -106,8 +104,19 @@ def get_stale_age(configuration: Configuration, frame: int, unix_time: float) ->
     return round(age_s, 1) if age_s > expected_age_s + MAP_AGE_MARGIN_S else None
 
 
+def _list_link_problems(gateway: Gateway, now: float) -> list[str]:
+    """Include the standby coordinators' links, which a takeover would need."""
+    follower, reporters = gateway.log.follower, defaultdict(list)
+    for problem in follower.list_link_problems():
+        reporters[problem].append(str(gateway.node))
+    for number, status in sorted(follower.get_coordinators(now).items()):
+        for problem in dict.fromkeys(status.refusals):
+            reporters[problem].append(f"coordinator-{number}")
+    return [f"{problem}; reported by {', '.join(names)}" for problem, names in reporters.items()]
+
+
 def _list_node_problems(
-    configuration: Configuration,
+    gateway: Gateway,
     status: api.ClusterStatus,
     record: MapRecord | None,
     active: CoordinatorStatus,
@@ -127,7 +136,7 @@ def _list_node_problems(
         }
         problems += [
             f"{node} is unreachable"
-            for node in configuration.list_nodes(*linked)
+            for node in gateway.log.list_servers(*linked)
             if node.number not in linked[node.role]
         ]
     if record is not None and record.status is Status.INSUFFICIENT:

@@ -52,6 +52,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         uncovered_regions=sorted(regions.names[index] for index in uncovered),
         active_coordinator=active_number,
         connected_aggregator_count=len(active.aggregators),
+        connected_aggregators=sorted(active.aggregators),
         slow_aggregators=sorted(active.slow_aggregators),
         usable_solvers=sorted(active.solvers),
         slow_solvers=sorted(active.slow_solvers),

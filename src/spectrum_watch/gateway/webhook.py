@@ -12,7 +12,7 @@ import httpx
 import msgspec
 
 from spectrum_watch.api import Incident
-from spectrum_watch.configuration import Cluster, Endpoint
+from spectrum_watch.configuration import Cluster, Endpoint, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.blocks import Key, format_key
@@ -56,7 +56,7 @@ class Webhook:
     ) -> None:
         self.problem: str | None = None
         self._cluster, self._log, self._index, self._pool = cluster, log, index, pool
-        self._standby_delay_s = gateway_number * FAILOVER_DELAY_S
+        self._gateway_number = gateway_number
         self._saved_key: Key = (0, 0)
 
     async def deliver_forever(self) -> None:
@@ -75,8 +75,9 @@ class Webhook:
     async def _deliver_backlog(self) -> None:
         if not read_webhook_url(self._cluster) or not (batch := await self._list_undelivered()):
             return
-        if self._standby_delay_s:
-            await asyncio.sleep(self._standby_delay_s)
+        gateways = self._log.list_servers(Role.GATEWAY)
+        if rank := sum(node.number < self._gateway_number for node in gateways):
+            await asyncio.sleep(rank * FAILOVER_DELAY_S)
             oldest_key, batch = batch[0][0], await self._list_undelivered()
             if batch and batch[0][0] != oldest_key:
                 return

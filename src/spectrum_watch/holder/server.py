@@ -26,8 +26,7 @@ class _HolderServer(Server):
     """Keeps its links open while the machine blocks in a slow write."""
 
     def __init__(self, cluster: Cluster, node: NodeId, machine: StateMachine) -> None:
-        peers = [peer for peer in cluster.configuration.list_nodes(Role.HOLDER) if peer != node]
-        super().__init__(cluster, node, machine, dial=peers, listen=True)
+        super().__init__(cluster, node, machine, dial=[Role.HOLDER], listen=True)
         self._heartbeat_interval_s = cluster.configuration.timing.link_timeout_ms / 4000
         self._lock = threading.Lock()
         self._blocked_at = math.inf

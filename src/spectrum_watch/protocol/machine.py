@@ -3,8 +3,10 @@
 from abc import ABC, abstractmethod
 from collections import Counter
 
-from spectrum_watch.configuration import NodeId
+from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.protocol.framing import Message
+
+LINK_PROBLEM_PREFIX = "no link to "
 
 
 class StateMachine(ABC):
@@ -23,10 +25,13 @@ class StateMachine(ABC):
         """Each connected node's package version. A driver sets it before `handle_connect`."""
         self.peer_instances: dict[NodeId, int] = {}
         """Likewise, the random number that identifies each connected node's process."""
-        self.node_list_problems: list[str] = []
-        """Which connected nodes started with other lists of servers. A driver maintains it."""
         self.peer_refusals: dict[NodeId, str] = {}
-        """Why the handshakes with each of these nodes currently fail. A driver maintains it."""
+        """Why the handshakes with each of these nodes fail, or why dialing it has failed for longer
+        than a restart takes. A driver maintains it."""
+
+    def list_link_problems(self) -> list[str]:
+        refusals = sorted(self.peer_refusals.items())
+        return [f"{LINK_PROBLEM_PREFIX}{peer}: {cause}" for peer, cause in refusals]
 
     def send(self, peer: NodeId, message: Message) -> None:
         self.outbox.append((peer, message))
@@ -36,6 +41,9 @@ class StateMachine(ABC):
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:  # noqa: B027
         """Note that the link to `peer` is closed."""
+
+    def handle_configuration(self, configuration: Configuration) -> None:  # noqa: B027
+        """Note that servers were added, removed or moved. Nothing else in it has changed."""
 
     @abstractmethod
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None: ...

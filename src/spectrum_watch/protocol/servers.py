@@ -5,12 +5,11 @@ See journal/decisions/operations/membership.md.
 
 from typing import Any, Self
 
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, Endpoint, Machine, NodeId, Role
 
-SERVERS = "servers"
 LISTENING_ROLES = Role.COORDINATOR, Role.HOLDER, Role.GATEWAY, Role.AGGREGATOR
 
 
@@ -19,7 +18,8 @@ class ServerLists(Struct, frozen=True, kw_only=True):
     former_endpoints: dict[str, tuple[Endpoint, ...]] = {}
     """By node name, where it was before each of its moves."""
     solvers: tuple[Machine, ...]
-    solvers_per_coordinator: int
+    solvers_per_coordinator: int | UnsetType = UNSET
+    """Set with `solvers`, whose ids depend on it."""
     initial_aggregator_count: int
     removed_servers: tuple[str, ...]
 
@@ -32,11 +32,12 @@ class ServerLists(Struct, frozen=True, kw_only=True):
                 name = str(NodeId(role, number))
                 if old != new and old not in former.get(name, ()):
                     former[name] = *former.get(name, ()), old
+        solver_count = configuration.count_solvers_per_coordinator()
         return cls(
             endpoints={role: configuration.get_endpoints(role) for role in LISTENING_ROLES},
             former_endpoints=former,
             solvers=configuration.solvers or (),
-            solvers_per_coordinator=configuration.count_solvers_per_coordinator(),
+            solvers_per_coordinator=solver_count if configuration.solvers else UNSET,
             initial_aggregator_count=configuration.count_initial_aggregators(),
             removed_servers=configuration.removed_servers or (),
         )
@@ -55,12 +56,12 @@ class ServerLists(Struct, frozen=True, kw_only=True):
                     endpoints[number] = endpoint
             lists[f"{role}s"] = tuple(endpoints)
         removed = dict.fromkeys((*self.removed_servers, *(configuration.removed_servers or ())))
-        solvers = configuration.solvers or ()
+        if self.solvers:
+            lists["solvers"] = self.solvers + (configuration.solvers or ())[len(self.solvers) :]
+            lists["solvers_per_coordinator"] = self.solvers_per_coordinator
         return replace(
             configuration,
             **lists,
-            solvers=self.solvers + solvers[len(self.solvers) :] or UNSET,
-            solvers_per_coordinator=self.solvers_per_coordinator,
             initial_aggregator_count=self.initial_aggregator_count,
             removed_servers=tuple(removed) or UNSET,
         )

@@ -12,12 +12,14 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication, solving
 from spectrum_watch.protocol.framing import Message, MessageReader
-from spectrum_watch.protocol.node_lists import ListSummary, MissingLinks, summarize_lists
 from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate, SignedSetting
 
 INGEST_PROTOCOL_VERSION = 1
-NODE_PROTOCOL_VERSION = 7
-"""Raised by every release that changes the messages between nodes incompatibly."""
+RECEIVER_PROTOCOL_VERSIONS = range(8, 9)
+"""What this release speaks between receivers and aggregators. See docs/upgrade.md."""
+SERVER_PROTOCOL_VERSIONS = range(8, 9)
+"""The same for the links between servers."""
+FIRST_NEGOTIATED_VERSION = 8
 PACKAGE_VERSION = metadata.version("spectrum-watch")
 KIB, MIB = 1 << 10, 1 << 20
 
@@ -41,7 +43,7 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.GATEWAY, Role.COORDINATOR): (control.GatewayToCoordinator, 2 * MIB),
     (Role.COORDINATOR, Role.GATEWAY): (control.CoordinatorToGateway, 8 * MIB),
 }
-_LinkMessage = MissingLinks | SettingUpdate | AuthorityReport
+_LinkMessage = SettingUpdate | AuthorityReport
 """What every link between nodes also carries. The server handles these itself."""
 
 
@@ -56,17 +58,28 @@ class IngestHello(Message, frozen=True, tag=0):
     """Random for each process, which tells a reconnection from a second process with one id."""
 
 
-class Hello(IngestHello, frozen=True, tag=0):
-    """What nodes send to one another. An `IngestHello` also decodes as this type."""
+class _ReleaseHello(IngestHello, frozen=True, tag=0):
+    """The start of every release's `Hello`, which is enough to explain a refusal."""
 
     package_version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{0,64}\Z")] = ""
     """Absent on a radio's link, and from nodes of version 0.1.0."""
+
+
+class Hello(_ReleaseHello, frozen=True, tag=0):
+    """What nodes send to one another. Later releases may only append fields.
+
+    The sender speaks every protocol from `version` to `newest_version`, and the link uses the
+    newest that both sides speak.
+    """
+
     fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
     """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
-    list_summaries: dict[Role, ListSummary] = msgspec.field(default_factory=dict)
-    """Of the lists of servers with which the sender started."""
     setting_versions: dict[str, int] = msgspec.field(default_factory=dict)
     """Of the sender's signed settings."""
+    newest_version: int = 0
+
+    def list_versions(self) -> range:
+        return range(self.version, max(self.version, self.newest_version) + 1)
 
 
 class Goodbye(Message, frozen=True, tag=1):
@@ -95,9 +108,10 @@ def _get_decoder(message_types: Any) -> Callable[[bytes | bytearray], Message]:
 def _decode_hello(data: bytes | bytearray) -> Message:
     """Decode a link's first message. Further elements of a radio's `IngestHello` are ignored."""
     message = _get_decoder(IngestHello)(data)
-    if type(message) is IngestHello and message.role is Role.RADIO:
-        return Hello(*msgspec.structs.astuple(message))
-    return _get_decoder(Hello)(data)
+    if type(message) is IngestHello and message.role is not Role.RADIO:
+        has_layout = message.version >= FIRST_NEGOTIATED_VERSION
+        message = _get_decoder(Hello if has_layout else _ReleaseHello)(data)
+    return Hello(*msgspec.structs.astuple(message)) if isinstance(message, IngestHello) else message
 
 
 def create_hello(
@@ -115,9 +129,12 @@ def create_hello(
     if Role.AGGREGATOR in (node.role, peer_role):
         # Other holders can elect a second leader, whose records would close the receivers' frames.
         fixed_keys["the number of holders"] = len(configuration.holders)
-    summaries = summarize_lists(configuration, node.role)
-    versions = {name: setting.version for name, setting in (settings or {}).items()}
-    return Hello(NODE_PROTOCOL_VERSION, *identity, PACKAGE_VERSION, fixed_keys, summaries, versions)
+    setting_versions = {name: setting.version for name, setting in (settings or {}).items()}
+    has_receiver = Role.RECEIVER in (node.role, peer_role)
+    versions = RECEIVER_PROTOCOL_VERSIONS if has_receiver else SERVER_PROTOCOL_VERSIONS
+    return Hello(
+        versions[0], *identity, PACKAGE_VERSION, fixed_keys, setting_versions, versions[-1]
+    )
 
 
 def create_reader() -> MessageReader:
@@ -134,15 +151,7 @@ def accept_hello(
     coordinator's certificate also authenticates solvers.
     """
     peer = NodeId(hello.role, hello.number)
-    if hello.version != own.version:
-        reason = f"protocol version is {hello.version}, expected {own.version}"
-        if isinstance(own, Hello):
-            reason += (
-                f": {peer} runs spectrum-watch {hello.package_version or '0.1.0'} and "
-                f"{NodeId(own.role, own.number)} runs {own.package_version}; "
-                "upgrade the older node"
-            )
-        raise ProtocolError(reason)
+    negotiate_version(hello, own)
     if hello.cluster_id != own.cluster_id:
         raise ProtocolError(f"{peer} belongs to another cluster, {hello.cluster_id[:64]!r}")
     is_owner = peer.role is Role.SOLVER and str(required_name).startswith(f"{Role.COORDINATOR}-")
@@ -157,6 +166,27 @@ def accept_hello(
     reader.decode, reader.limit_bytes = _get_decoder(message_types), channel[1]
     reader.is_opening = False
     return peer
+
+
+def negotiate_version(hello: Hello, own: IngestHello) -> int:
+    """Return the newest protocol that the peer and this node both speak."""
+    if not isinstance(own, Hello):
+        if hello.version != own.version:
+            raise ProtocolError(f"protocol version is {hello.version}, expected {own.version}")
+        return own.version
+    versions, own_versions = hello.list_versions(), own.list_versions()
+    if (version := min(versions[-1], own_versions[-1])) < max(hello.version, own.version):
+        raise ProtocolError(
+            f"protocol version is {_format_versions(versions)}, expected "
+            f"{_format_versions(own_versions)}: {NodeId(hello.role, hello.number)} runs "
+            f"spectrum-watch {hello.package_version or '0.1.0'} and "
+            f"{NodeId(own.role, own.number)} runs {own.package_version}; upgrade the older node"
+        )
+    return version
+
+
+def _format_versions(versions: range) -> str:
+    return f"{versions[0]} to {versions[-1]}" if versions[0] < versions[-1] else str(versions[0])
 
 
 def _compare_fixed_keys(peer: NodeId, hello: Hello, own: Hello) -> None:

@@ -17,11 +17,11 @@ from spectrum_watch.protocol.framing import Message
 
 MAX_VALUE_BYTES = 128 << 10
 FILE_NAME = "settings.json"
-TRUST, TOKENS = "trust", "tokens"
+SERVERS, TRUST, TOKENS = "servers", "trust", "tokens"
 
 _NODE_ROLES = frozenset(Role) - {Role.RADIO}
 RECIPIENTS: dict[str, frozenset[Role]] = {
-    "servers": _NODE_ROLES,
+    SERVERS: _NODE_ROLES,
     TOKENS: frozenset({Role.GATEWAY, Role.HOLDER, Role.COORDINATOR}),
     TRUST: _NODE_ROLES,
 }

@@ -369,7 +369,10 @@ class Receiver(StateMachine):
         return Outcome.IMMINENT if is_near else Outcome.DELAYED
 
     def _report_health(self, now: float) -> None:
-        ingest, problem = self.ingest, self.ingest.problem
+        ingest, problem = (
+            self.ingest,
+            self.ingest.problem or min(self.list_link_problems(), default=None),
+        )
         if self._is_write_stalled:
             problem = f"a write to the measurement log has taken over {STALLED_WRITE_S:.0f} s"
         health = Health(

@@ -27,6 +27,7 @@ from spectrum_watch.receiver.measurement_ring import (
     allocate_pages,
     encode_for_kernel,
 )
+from spectrum_watch.receiver.peer_selection import AggregatorSelection
 from spectrum_watch.receiver.task_queue import TaskQueue
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.compiled_link import Bytes, Handle, create_error, get_handle
@@ -59,8 +60,12 @@ class _ReceiverServer(Server):
         self._buffers = _create_buffers()
         self._deadline = self._wake_time = 0.0
         self._trimmed_fingerprint: bytes | None = None
-        aggregators = configuration.get_aggregators(node.number)
-        super().__init__(cluster, node, self._receiver, dial=aggregators, listen=True)
+        self._selection = AggregatorSelection(node.number)
+        super().__init__(cluster, node, self._receiver, listen=True)
+
+    def select_peers(self) -> list[NodeId]:
+        failing = [peer for peer, dialer in self.dialers.items() if dialer.is_failing]
+        return self._selection.select_peers(self.configuration, self.peers, failing)
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         # After a pause within a step, `now` precedes the arrival of `data`.

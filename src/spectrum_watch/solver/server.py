@@ -13,5 +13,9 @@ def run_solver(cluster: Cluster, node: NodeId) -> None:
     compile_fusion_kernels()  # After a fork, this takes the page faults of the first frame.
     configuration = cluster.configuration
     list_widths(configuration.band.projection_count)  # Cached, so that no frame waits for it.
-    peers = configuration.list_nodes(Role.COORDINATOR, Role.AGGREGATOR)
-    Server(cluster, node, Solver(configuration, time.monotonic), dial=peers).run()
+    Server(
+        cluster,
+        node,
+        Solver(configuration, time.monotonic),
+        dial=(Role.COORDINATOR, Role.AGGREGATOR),
+    ).run()

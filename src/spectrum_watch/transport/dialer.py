@@ -20,16 +20,17 @@ class Dialer:
     """`record_failure` follows every attempt that has an address, even after `record_success`."""
 
     def __init__(self, peer: NodeId, endpoint: Endpoint) -> None:
-        self.peer = peer
+        self.peer, self.endpoint = peer, endpoint
         self.dial_time = 0.0
         """When the next attempt is due. Infinite while a connection exists."""
+        self.is_failing = False
+        """Whether every attempt has failed for `FIRST_WARNING_DELAY_S`."""
         self._resolver = Resolver(endpoint)
         self._delay_s = MIN_REDIAL_DELAY_S
         self._address: Address | None = None
         self._errors: dict[Address, str] = {}
         """The last failure of each address since the last success, oldest first."""
         self._warning_time: float | None = None
-        self._has_warned = False
 
     def start_attempt(self, now: float) -> Address | None:
         """Return the address that failed least recently, or None while the name is unresolved."""
@@ -47,10 +48,10 @@ class Dialer:
         return self._address
 
     def record_success(self) -> None:
-        if self._has_warned:
+        if self.is_failing:
             logger.info("connected to %s", self.peer)
         self._errors.clear()
-        self._delay_s, self._warning_time, self._has_warned = MIN_REDIAL_DELAY_S, None, False
+        self._delay_s, self._warning_time, self.is_failing = MIN_REDIAL_DELAY_S, None, False
 
     def record_failure(
         self, error: Exception, now: float, *, was_open: bool = False, is_refusal: bool = False
@@ -66,7 +67,7 @@ class Dialer:
     def describe_failure(self) -> str | None:
         """Return why the attempts since the last success have failed, if any has."""
         causes = self._errors.values() if self._resolver.addresses else [self._resolver.error]
-        target = f"{self.peer} at {self._resolver.endpoint.url_authority}"
+        target = f"{self.peer} at {self.endpoint.url_authority}"
         return f"cannot connect to {target} ({'; '.join(causes)})" if causes else None
 
     def _schedule_attempt(self, now: float) -> None:
@@ -75,5 +76,5 @@ class Dialer:
         if self._warning_time is None:
             self._warning_time = now + FIRST_WARNING_DELAY_S
         elif now >= self._warning_time:
-            self._warning_time, self._has_warned = now + WARNING_INTERVAL_S, True
+            self._warning_time, self.is_failing = now + WARNING_INTERVAL_S, True
             logger.warning("%s", self.describe_failure())

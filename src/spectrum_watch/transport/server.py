@@ -5,6 +5,7 @@ behind handles larger batches. A peer's error closes only that peer's link.
 """
 
 import logging
+import math
 import secrets
 import select
 import socket
@@ -15,15 +16,16 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
-from spectrum_watch.configuration import Cluster, NodeId
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.node_lists import MissingLinks, NodeListComparison
 from spectrum_watch.protocol.rotation import RotationProgress
+from spectrum_watch.protocol.servers import ServerLists
 from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
 from spectrum_watch.protocol.settings import (
+    SERVERS,
     TRUST,
     AuthorityReport,
     SettingExchange,
@@ -48,13 +50,15 @@ logger = logging.getLogger(__name__)
 
 
 class Server:
+    """`dial` has nodes, and roles whose every other node is dialed as their list changes."""
+
     def __init__(
         self,
         cluster: Cluster,
         node: NodeId,
         machine: StateMachine,
         *,
-        dial: Iterable[NodeId] = (),
+        dial: Iterable[NodeId | Role] = (),
         listen: bool = False,
     ) -> None:
         self.machine = machine
@@ -62,12 +66,12 @@ class Server:
         self.settings = SettingStore(cluster, node)
         self.rotation = RotationProgress(node)
         self._setting_exchange = SettingExchange()
-        configuration = cluster.configuration
-        self.dialers = {peer: Dialer(peer, configuration.get_endpoint(peer)) for peer in dial}
+        self.configuration = configuration = cluster.configuration
+        """It has the signed lists of servers, whereas `cluster` has those of the file."""
+        self._cluster, self._node, self._dial_targets = cluster, node, tuple(dial)
+        self.dialers: dict[NodeId, Dialer] = {}
         self.last_refusal: str | None = None
         self._refusal_times: dict[NodeId, float] = {}
-        self._node_lists = NodeListComparison(configuration, node)
-        machine.node_list_problems = self._node_lists.problems
         self._create_hello = partial(
             session.create_hello,
             configuration,
@@ -87,6 +91,8 @@ class Server:
             self._client_context = tls.create_context(*paths, server=False)
             self._server_context = tls.create_context(*paths, server=True) if listen else None
             self._load_authorities()
+        self._load_server_lists()
+        self._update_dialers(self.maintenance_time)
         self._listeners: dict[int, socket.socket] = {}
         if listen:
             endpoint = configuration.get_endpoint(node)
@@ -154,7 +160,10 @@ class Server:
 
     def handle_setting(self, name: str, now: float) -> None:
         """Act on a newer version of the signed setting `name`."""
-        if name == TRUST:
+        if name == SERVERS:
+            self._load_server_lists()
+            self.maintenance_time = now  # Its links close after the setting has been forwarded.
+        elif name == TRUST:
             self._load_authorities()
             for peer, link in list(self.peers.items()):
                 try:
@@ -184,6 +193,32 @@ class Server:
             updates = self._setting_exchange.take_updates(peer, self.settings.settings)
             if updates:
                 self.send_data(link, b"".join(map(encode_message, updates)), now, len(updates))
+
+    def _load_server_lists(self) -> None:
+        try:
+            if lists := self.settings.get_value(SERVERS, ServerLists):
+                self.configuration = lists.update_configuration(self._cluster.configuration)
+                self.machine.handle_configuration(self.configuration)
+        except InputError as error:
+            logger.error("the signed lists of servers conflict with cluster.toml: %s", error)
+
+    def select_peers(self) -> Iterable[NodeId]:
+        """Return the nodes to dial now."""
+        for target in self._dial_targets:
+            nodes = self.configuration.list_nodes(target) if isinstance(target, Role) else [target]
+            yield from (node for node in nodes if node != self._node)
+
+    def _update_dialers(self, now: float) -> None:
+        endpoints = {peer: self.configuration.get_endpoint(peer) for peer in self.select_peers()}
+        for peer, dialer in list(self.dialers.items()):
+            if endpoints.get(peer) != dialer.endpoint:
+                for link in [link for link in self.links.values() if link.dialed == peer]:
+                    self.close_link(link, ConnectionAbortedError("no longer a peer"), now)
+                del self.dialers[peer]
+                self._refusal_times[peer] = -math.inf
+        for peer, endpoint in endpoints.items():
+            if peer not in self.dialers:
+                self.dialers[peer] = Dialer(peer, endpoint)
 
     def _load_authorities(self) -> None:
         for context in filter(None, (self._client_context, self._server_context)):
@@ -224,9 +259,6 @@ class Server:
                             return False
                     elif type(message) is AuthorityReport:
                         self.rotation.handle_report(link.peer, message)
-                    elif type(message) is MissingLinks:
-                        self._node_lists.handle_missing_links(link.peer, message)
-                        self.maintenance_time = now
                     else:
                         self.machine.handle_message(link.peer, message, now)
                 if not link.reader.buffer:
@@ -335,6 +367,8 @@ class Server:
         own_hello = self._create_hello(hello.role)
         peer = session.accept_hello(link.reader, hello, own_hello, link.get_required_name())
         is_rotated = self._check_certificate(link)
+        if self.configuration.is_removed(peer):
+            raise ProtocolError(f"{peer} was removed from the cluster")
         if link.dialed is None and peer in self.dialers and peer.role is not own_hello.role:
             raise ProtocolError(f"{peer} must accept this link, not open it")
         if (existing := self.peers.get(peer)) and existing.peer_instance != hello.instance:
@@ -361,9 +395,6 @@ class Server:
         self.peers[peer] = link
         self.machine.peer_versions[peer] = hello.package_version
         self.machine.peer_instances[peer] = hello.instance
-        self._node_lists.add_peer(peer, hello.list_summaries)
-        if self._node_lists.has_differences:
-            self.maintenance_time = now
         self.handle_open(peer, now)
 
     def close_link(self, link: Link, error: Exception, now: float) -> None:
@@ -383,7 +414,6 @@ class Server:
             logger.debug("lost %s: %s", link.peer, error)
             del self.peers[link.peer], self.machine.peer_versions[link.peer]
             del self.machine.peer_instances[link.peer]
-            self._node_lists.remove_peer(link.peer)
             self._setting_exchange.remove_peer(link.peer)
             self.rotation.remove_peer(link.peer)
             self.machine.handle_disconnect(link.peer, now)
@@ -418,23 +448,27 @@ class Server:
             if now - link.received_at > timeout and not was_paused:
                 self.machine.counters["link_timeouts"] += 1
                 self.close_link(link, TimeoutError(f"silent for {timeout} s"), now)
+            elif link.peer is not None and self.configuration.is_removed(link.peer):
+                self.close_link(link, ConnectionAbortedError("removed from the cluster"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
                 self.send_data(link, HEARTBEAT, now)
+        self._update_dialers(now)
         for peer, refused_at in list(self._refusal_times.items()):
             if now - refused_at > REFUSAL_LIFETIME_S or peer in self.peers:
-                del self._refusal_times[peer], self.machine.peer_refusals[peer]
+                del self._refusal_times[peer]
+                self.machine.peer_refusals.pop(peer, None)
         for dialer in self.dialers.values():
             if dialer.peer in self.peers:
                 continue
+            if dialer.is_failing and dialer.peer not in self._refusal_times:
+                self.machine.peer_refusals[dialer.peer] = str(dialer.describe_failure())
+                self._refusal_times[dialer.peer] = now
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
         self.settings.start_write()
         for peer, report in self.rotation.take_reports():
             self.send_data(self.peers[peer], encode_message(report), now)
-        missing_roles = frozenset(peer.role for peer in self.dialers if peer not in self.peers)
-        for peer, message in self._node_lists.update_problems(missing_roles):
-            self.send_data(self.peers[peer], encode_message(message), now)
 
     def _record_traffic(self, link: Link) -> None:
         if link.peer is not None:

@@ -1,0 +1,35 @@
+"""Runs the membership and upgrade procedures on a loaded TLS cluster, and times its maps.
+
+python -m benchmarks.procedures DIRECTORY [INIT_OPTION...]
+"""
+
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+
+from tests.procedures import PROCEDURES, Deployment
+
+
+def main() -> None:
+    print("| Procedure | Seconds | Maps | Fewest contributors | p99, ms | Maximum, ms |")
+    print("|---|---|---|---|---|---|")
+    with Deployment(Path(sys.argv[1]), "--receivers", 48, *sys.argv[2:]) as deployment:
+        for run_procedure in PROCEDURES:
+            first_index, start_time = len(deployment.maps), time.monotonic()
+            run_procedure(deployment)
+            maps, latencies_s = zip(*deployment.maps[first_index:], strict=True)
+            count = min(sum(last + 1 - first for first, last in m.contributors) for m in maps)
+            p99_ms, max_ms = 1000 * np.percentile(latencies_s, (99, 100))
+            print(
+                f"| {run_procedure.__name__} | {time.monotonic() - start_time:.0f} | {len(maps):,} "
+                f"| {count} | {p99_ms:.0f} | {max_ms:.0f} |",
+                flush=True,
+            )
+        deployment.check_maps()
+    print("Every frame has one `ok` map, which is the same at every gateway.")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,164 @@
+"""The commands that add, remove and move servers while the cluster runs."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from spectrum_watch.cli.certificates import check_availability
+from spectrum_watch.cli.cluster import check_hosts, format_nodes
+from spectrum_watch.cli.options import ClusterOption, TokenOption, console
+from spectrum_watch.cli.settings import load_original, open_publisher
+from spectrum_watch.cli.tables import format_ids, print_table
+from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.cluster import membership
+from spectrum_watch.cluster.nodes import parse_node
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.machine import LINK_PROBLEM_PREFIX
+
+
+class AddedRole(StrEnum):
+    AGGREGATOR = Role.AGGREGATOR
+    SOLVER = Role.SOLVER
+    GATEWAY = Role.GATEWAY
+
+
+Names = Annotated[list[str], typer.Argument(help="ROLE-ID, such as aggregator-3.")]
+HostOption = Annotated[str, typer.Option(help="The server's machine.", show_default=False)]
+ForceOption = Annotated[
+    bool, typer.Option("--force", help="Even if that stops the maps, or no gateway answers.")
+]
+
+servers = typer.Typer(
+    help="Add, remove and move servers. No other node needs a restart or a new file.",
+    no_args_is_help=True,
+)
+
+
+@servers.command("list")
+def list_servers(cluster_directory: ClusterOption = None) -> None:
+    """List the cluster directory's servers and their addresses."""
+    configuration = membership.load_current_cluster(load_original(cluster_directory)).configuration
+    rows = []
+    for node in configuration.list_nodes(*(role for role in Role if role is not Role.RECEIVER)):
+        port = "-" if node.role is Role.SOLVER else configuration.get_endpoint(node).port
+        rows.append(
+            (node, configuration.get_machine(node).host, port, configuration.get_owner(node))
+        )
+    print_table(("Server", "Host", ">Port", "Service"), rows)
+
+
+@servers.command("add")
+def add_server(
+    role: Annotated[AddedRole, typer.Argument(show_default=False)],
+    host: HostOption,
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65_535, help="Default: after the highest in use.")
+    ] = None,
+    cluster_directory: ClusterOption = None,
+    force: ForceOption = False,
+    token: TokenOption = None,
+) -> None:
+    """Add a server, issue its certificate, and tell every node."""
+    check_hosts([host])
+    with _change_servers(cluster_directory, [], token, force) as (cluster, _, _):
+        node = membership.add_server(cluster, Role(role), host, port)
+    address = host
+    if node.role is not Role.SOLVER:
+        address = Cluster.load(cluster.directory).configuration.get_endpoint(node).url_authority
+    console.print(f"Added {node} at {address}. `package` it, and start it.", soft_wrap=True)
+
+
+@servers.command("remove")
+def remove_servers(
+    names: Names,
+    cluster_directory: ClusterOption = None,
+    force: ForceOption = False,
+    token: TokenOption = None,
+) -> None:
+    """Remove aggregators, solvers or gateways for good, and revoke their keys."""
+    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, subscriber):
+        for node in nodes:
+            membership.check_server(cluster.configuration, node, is_removal=True)
+        if not force:
+            _check_remaining_servers(subscriber, nodes)
+        membership.remove_servers(cluster, nodes)
+    console.print(f"Removed {format_nodes(nodes)}. Their services can be stopped.", soft_wrap=True)
+
+
+@servers.command("move")
+def move_servers(
+    names: Names,
+    host: HostOption,
+    port: Annotated[int | None, typer.Option(min=1, max=65_535, help="Default: unchanged.")] = None,
+    cluster_directory: ClusterOption = None,
+    force: ForceOption = False,
+    token: TokenOption = None,
+) -> None:
+    """Give servers of any role another machine and new keys, and revoke the old keys."""
+    check_hosts([host])
+    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, subscriber):
+        for node in nodes:
+            membership.check_server(cluster.configuration, node, is_removal=False)
+        if not force:
+            check_availability(cluster, nodes)
+            _check_remaining_servers(subscriber, nodes)
+        membership.move_servers(cluster, nodes, host, port)
+    console.print(
+        f"Moved {format_nodes(nodes)} to {host}. `package` them, and start them there.",
+        soft_wrap=True,
+    )
+
+
+@contextmanager
+def _change_servers(
+    directory: Path | None, names: Sequence[str], token: str | None, force: bool
+) -> Iterator[tuple[Cluster, list[NodeId], Subscriber]]:
+    """Yield the locked directory, the named nodes and a client. Then publish what was signed."""
+    cluster = membership.load_current_cluster(load_original(directory))
+    nodes = list(dict.fromkeys(parse_node(cluster, name) for name in names))
+    with open_publisher(cluster, token, nodes, requires_gateway=not force) as publisher:
+        cluster = membership.load_current_cluster(cluster)
+        for node in nodes:
+            cluster.configuration.get_machine(node)  # Another command may have removed it.
+        yield cluster, nodes, publisher.subscriber
+        if publisher.report is None:
+            console.print(
+                f"No gateway answered ({publisher.failure}). The change is signed, and spreads "
+                "from the first node that starts with a new package.",
+                soft_wrap=True,
+            )
+        else:
+            publisher.publish_settings()
+
+
+def _check_remaining_servers(subscriber: Subscriber, nodes: Sequence[NodeId]) -> None:
+    """Raise if maps need one of `nodes`, given the servers and links that work now."""
+    status = subscriber.get_status()
+    holders = [item.id for item in status.holders if item.state == "serving"]
+    coordinators = [item.id for item in status.coordinators if item.state != "unreachable"]
+    for role, numbers, required_count in (
+        (Role.AGGREGATOR, status.connected_aggregators, 1),
+        (Role.SOLVER, status.usable_solvers, 1),
+        (Role.COORDINATOR, coordinators, 1),
+        (Role.HOLDER, holders, len(status.holders) // 2 + 1),
+    ):
+        count = sum(NodeId(role, number) not in nodes for number in numbers)
+        if count < min(required_count, len(numbers)):
+            raise InputError(
+                f"that would leave {count} working {role}s, and maps need {required_count}; start "
+                "another first, or pass --force"
+            )
+    if any(NodeId(Role.AGGREGATOR, number) in nodes for number in status.connected_aggregators):
+        prefix = f"{LINK_PROBLEM_PREFIX}{Role.AGGREGATOR}-"
+        reports = subscriber.get_fleet().receivers
+        if cut_off := [item for item in reports if (item.problem or "").startswith(prefix)]:
+            raise InputError(
+                f"receiver {format_ids(item.id for item in cut_off)} may need it, given "
+                f"{cut_off[0].problem!r}; repair that link or remove its aggregator first, or "
+                "pass --force"
+            )
