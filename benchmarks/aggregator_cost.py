@@ -1,11 +1,11 @@
 """Measure the CPU time of one aggregator with the links of a full-size fleet, on two cores.
 
-    python -m benchmarks.aggregator_cost RECORDING [--period 1] [--duration 5]
+    python -m benchmarks.aggregator_cost RECORDING [--duration 5]
 
 The aggregator is a real node with TLS. One other process replaces its 100 receivers, the 100 that
-have it as their backup, and three coordinators. It replays the queries and answers of 800 receivers
-on `mixed`, each answer after the round trip of a `field` link. RECORDING is the file that caches
-them; delete it after a change to their encoding.
+have it as their backup, the coordinators and the solvers. It replays the queries and answers of 800
+receivers on `mixed`, each answer after the round trip of a `field` link. RECORDING is the file that
+caches them; delete it after a change to their encoding.
 """
 
 import argparse
@@ -40,6 +40,9 @@ from spectrum_watch.transport.server import Server
 FLEET_SIZE, LINK_COUNT, FRAME_COUNT, SEGMENT_COUNT = 800, 100, 40, 28
 FRAME_PERIOD_S, POLL_PERIOD_S, WARM_UP_S = 0.01, 0.025, 3.0
 AGGREGATOR = NodeId(Role.AGGREGATOR, 0)
+EPOCH, ASSIGNED, REPORT_DELAY_S = (1, 0), encode_bitmap((1 << LINK_COUNT) - 1), 0.047
+TASK_LAGS, SAVE_LAG = (0, 5), 9
+"""By how many frames each iteration, and the saved log, follow the newest frame."""
 
 Recording = dict[bytes, list[bytes]]
 """The answers of LINK_COUNT receivers to each query, in the order asked."""
@@ -84,16 +87,15 @@ class _Peer(StateMachine):
 
 
 class Load:
-    def __init__(self, cluster: Cluster, recording: Recording, request_period: int) -> None:
+    def __init__(self, cluster: Cluster, recording: Recording) -> None:
         self.request_count = self.payload_count = self.sums_count = 0
         self._recording, self._queries = recording, itertools.cycle(recording)
-        self._request_period, self._band = request_period, cluster.configuration.band
         self._links = assign_links("field", LINK_COUNT, 1)
         self._epoll, self._order = select.epoll(), itertools.count()
         self._pending: list[tuple[float, int, Server, Message | None]] = []
         self._answer_times = [0.0] * LINK_COUNT
         self._servers: dict[int, tuple[NodeId, Server, _Peer]] = {}
-        for node in cluster.configuration.list_nodes(Role.COORDINATOR, Role.RECEIVER):
+        for node in cluster.configuration.list_nodes(Role.COORDINATOR, Role.SOLVER, Role.RECEIVER):
             peer = _Peer()
             if node.role is Role.RECEIVER:
                 health = fusion.Health(bytes(64), None, {}, True, unix_time=time.time())
@@ -102,20 +104,23 @@ class Load:
             self._servers[server.fileno()] = node, server, peer
             self._epoll.register(server.fileno(), select.EPOLLIN)
             self._schedule(time.monotonic() + random.random() / 2, server, None)
-        self._coordinators = [server for _, server, _ in self._servers.values()][:3]
-        self._tick_time = self._poll_time = time.monotonic()
+        self._coordinators, self._solvers = (
+            [server for node, server, _ in self._servers.values() if node.role is role]
+            for role in (Role.COORDINATOR, Role.SOLVER)
+        )
+        self._membership_count = 0
+        self._order_time = self._poll_time = time.monotonic()
         self._frame = 1000
 
     def run_for(self, duration_s: float) -> None:
         end_time = time.monotonic() + duration_s
         while (now := time.monotonic()) < end_time:
-            if now >= self._tick_time:
-                self._tick_time += FRAME_PERIOD_S
-                self._send_tick(now)
+            if now >= self._order_time:
+                self._order_time += FRAME_PERIOD_S
+                self._send_orders(now)
             if now >= self._poll_time:
                 self._poll_time += POLL_PERIOD_S
-                for index, server in enumerate(self._coordinators):
-                    self._schedule(now + index * POLL_PERIOD_S / 3, server, fusion.Poll(now))
+                self._send_polls(now)
             while self._pending[0][0] <= now:
                 _, _, server, message = heapq.heappop(self._pending)
                 if message is None:
@@ -133,20 +138,23 @@ class Load:
     def _schedule(self, due_time: float, server: Server, message: Message | None) -> None:
         heapq.heappush(self._pending, (due_time, next(self._order), server, message))
 
-    def _send_tick(self, now: float) -> None:
+    def _send_polls(self, now: float) -> None:
+        end_frame = self._frame - SAVE_LAG
+        assignment = fusion.Assignment(EPOCH, time.time(), end_frame, end_frame, ASSIGNED, b"", b"")
+        for index, server in enumerate(self._coordinators):
+            poll = fusion.Poll(now, self._membership_count, None if index else assignment)
+            self._schedule(now + index * POLL_PERIOD_S / 3, server, poll)
+
+    def _send_orders(self, now: float) -> None:
         self._frame += 1
-        clock_time_ms = round(1000 * self._band.get_start_time(self._frame + 8))
-        tasks = [
-            (fusion.Task(2 * self._frame + index, offset, next(self._queries)), b"")
-            for index, offset in enumerate([9, 4])
-        ]
-        progress = fusion.Progress(clock_time_ms, self._frame, 0)
-        assigned = encode_bitmap((1 << LINK_COUNT) - 1)
-        tick = fusion.Tick((1, 0), progress, tasks, assigned, b"", 0.047, self._request_period)
-        self._schedule(now, self._coordinators[0], tick)
+        for index, lag in enumerate(TASK_LAGS):
+            frame, query = self._frame - lag, next(self._queries)
+            fields = 2 * frame + index, 2 * frame, frame, 1, query, ASSIGNED, REPORT_DELAY_S
+            orders = fusion.Orders(EPOCH, b"", [fusion.Order(*fields, is_hurried=True)], [])
+            self._schedule(now, self._solvers[frame % len(self._solvers)], orders)
         if self._frame % 100 == 0:
             runs = bytes(4 * SEGMENT_COUNT)
-            query = levels.LevelQuery(assigned, levels.LevelRequest(self._frame, [], runs, runs))
+            query = levels.LevelQuery(ASSIGNED, levels.LevelRequest(self._frame, [], runs, runs))
             self._schedule(now, self._coordinators[0], query)
 
     def _handle_message(self, number: int, server: Server, message: Message, now: float) -> None:
@@ -161,6 +169,8 @@ class Load:
             answer = levels.LevelAnswer(message.first_frame, list(codes))
         else:
             self.sums_count += type(message) is fusion.Sums
+            if type(message) is fusion.Membership and server is self._coordinators[0]:
+                self._membership_count += 1
             return
         link = self._links[number]
         assert link
@@ -176,7 +186,6 @@ def read_cpu_time_s(process_id: int | None) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("recording", type=Path)
-    parser.add_argument("--period", type=int, default=1, help="the fleet's request period")
     parser.add_argument("--duration", type=float, default=5)
     parser.add_argument("--base-port", type=int)
     options = parser.parse_args()
@@ -191,7 +200,7 @@ def main() -> None:
         process = multiprocessing.get_context("fork").Process(target=run_node, args=arguments)
         process.start()
         try:
-            load = Load(cluster, recording, options.period)
+            load = Load(cluster, recording)
             load.run_for(WARM_UP_S)
             print(f"Measuring process {process.pid}", flush=True)
             load.request_count = load.payload_count = load.sums_count = 0

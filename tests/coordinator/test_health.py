@@ -12,7 +12,7 @@ def test_status_follows_each_report_and_disconnection(tmp_path):
 
     def report_health(receiver_id, **fields):
         changes = {receiver_id: Health(bytes(64), fields.pop("problem", None), {}, **fields)}
-        fleet.apply_membership(AGGREGATOR, Membership(changes, {}, {}, b"", None))
+        fleet.apply_membership(AGGREGATOR, Membership(changes, {}, None))
         fleet.follow_assignments({AGGREGATOR: (2 << receiver_id) - 1})
 
     def get_status(connected):

@@ -40,10 +40,10 @@ def create_status(configuration, history, random, is_active):
             if node in RECEIVERS
         }
         instances[aggregator], count = processes[aggregator]
-        fleet.apply_membership(aggregator, Membership(changes, {"errors": count}, {}, b"", None))
+        fleet.apply_membership(aggregator, Membership(changes, {"errors": count}, None))
     first = random.getrandbits(len(RECEIVERS))
     fleet.follow_assignments(dict(zip(AGGREGATORS, (first, ALL_RECEIVERS & ~first), strict=True)))
-    counters = fleet.list_counters(ALL_RECEIVERS, instances)
+    counters = fleet.list_counters(ALL_RECEIVERS, {}, instances)
     return CoordinatorStatus(is_active, [0, 1], (), (), {}, {}, fleet_counters=counters)
 
 
@@ -103,10 +103,10 @@ def test_listed_counters_follow_each_report_and_connection(tmp_path):
         }
         reports |= changes
         with_counters |= {number for number, health in changes.items() if health.counters}
-        fleet.apply_membership(AGGREGATORS[0], Membership(changes, {}, {}, b"", None))
+        fleet.apply_membership(AGGREGATORS[0], Membership(changes, {}, None))
         fleet.follow_assignments({AGGREGATORS[0]: ALL_RECEIVERS})
         connected = random.getrandbits(len(RECEIVERS))
-        assert fleet.list_counters(connected, {}) == {"aggregator-0": ProcessCounters(0, {})} | {
+        assert fleet.list_counters(connected, {}, {}) == {"aggregator-0": ProcessCounters(0, {})} | {
             f"receiver-{number}": ProcessCounters(health.instance, health.counters)
             for number, health in reports.items()
             if number in with_counters and connected >> number & 1

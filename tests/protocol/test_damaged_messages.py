@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol import control, fusion, ingest, reads, replication
+from spectrum_watch.protocol import control, fusion, ingest, reads, replication, solving
 from spectrum_watch.protocol.framing import HEADER_BYTES, encode_message
 from tests.protocol.fuzzing import mutate_value
 from tests.simulator.cluster import READER, Settings, SimulatedCluster
@@ -21,8 +21,9 @@ from tests.simulator.world import get_decoder
 SEED_COUNT = 4
 MESSAGE_TYPES = [
     *(ingest.Matrix, ingest.Measurement, control.CoordinatorStatus),
-    *(fusion.Tick, fusion.Request, fusion.Answer, fusion.Sums, fusion.Health, fusion.Membership),
-    fusion.Poll,
+    *(fusion.Orders, fusion.Request, fusion.Answer, fusion.Sums, fusion.Health, fusion.Membership),
+    *(fusion.Poll, solving.SolverPoll, solving.SolverState, solving.Solve, solving.Planned),
+    *(solving.NoQuorum, solving.Solved),
     *(replication.Probe, replication.PreVote, replication.Prepare, replication.Promise),
     *(replication.Synchronize, replication.Append, replication.Accepted, replication.Commit),
     *(reads.Segment, reads.HolderStatus),

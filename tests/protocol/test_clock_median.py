@@ -5,8 +5,8 @@ from statistics import median_high
 from hypothesis import given
 from hypothesis import strategies as st
 
-from spectrum_watch.aggregation.clocks import ClockMedian
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.protocol.clock_median import ClockMedian
 from spectrum_watch.protocol.fusion import ClockReading
 
 TIMES = st.integers(0, 9)
