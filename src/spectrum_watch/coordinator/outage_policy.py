@@ -72,7 +72,7 @@ class OutageTimer:
         self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._wait_s = NORMAL.frame_budgets * self._budget_s
         self.tick_count = 0
-        """Ticks, not seconds, so that a pause of this process is not taken for an outage."""
+        """Of the ticks in which answers could arrive, so that a server's fault is no outage."""
         self._reset_tick = self._quorum_tick = 0
         self._timed_out = 0
         self._clock_offset_s: float | None = None

@@ -95,7 +95,8 @@ class Scheduler:
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
     ) -> None:
         """Judge the frames without a quorum, and open one tick's share up to `end_frame`."""
-        self._outage_timer.tick_count += 1
+        if self._pool.is_hearing_fleet(self._routing.silence, now):
+            self._outage_timer.tick_count += 1
         if not (self._routing.assignments and self._pool.usable):
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
         for job in sorted(self.dispatcher.without_quorum, key=lambda job: job.frame):

@@ -14,7 +14,7 @@ class SilenceDetector:
     """The timeout grows with the delays of the typical peer, so an overload singles out nobody."""
 
     def __init__(self, budget_s: float) -> None:
-        self._min_timeout_s = self.timeout_s = BUDGET_FRACTION * budget_s
+        self.min_timeout_s = self.timeout_s = BUDGET_FRACTION * budget_s
         self._unanswered_since: dict[int, float] = {}
         self._peaks_s: dict[int, float] = {}
         """Each peer's longest recent delay, which decays."""
@@ -36,6 +36,10 @@ class SilenceDetector:
         if peer not in self.responsive:
             self.responsive |= {peer}
 
+    def is_prompt(self, peer: int, now: float) -> bool:
+        """Return whether `peer` is within the timeout that applies without an overload."""
+        return now - self._unanswered_since.get(peer, -math.inf) <= self.min_timeout_s
+
     def judge_peers(self, now: float) -> None:
         """Call after the peers' messages have been read."""
         if now < self._judged_at + JUDGEMENT_PERIOD_S:
@@ -44,7 +48,7 @@ class SilenceDetector:
         for peer, since in self._unanswered_since.items():
             self._peaks_s[peer] = max(decay * self._peaks_s[peer], now - since)
         usual_s = median_low(self._peaks_s.values() or [0.0])
-        self.timeout_s = self._min_timeout_s + PEER_DELAY_FACTOR * usual_s
+        self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * usual_s
         for peer, since in self._unanswered_since.items():
             if now - since > self.timeout_s:
                 self.responsive -= {peer}

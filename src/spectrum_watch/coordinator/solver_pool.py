@@ -101,6 +101,17 @@ class SolverPool:
         self.usable, self._unreachable = usable, unreachable
         return unreachable
 
+    def is_hearing_fleet(self, silence: SilenceDetector, now: float) -> bool:
+        """Return whether answers would reach this coordinator. `silence` is of the aggregators."""
+        limit_s = 2 * silence.min_timeout_s
+        return any(
+            self.silence.is_prompt(solver, now)
+            and silence.is_prompt(aggregator, now)
+            and silence_s <= limit_s
+            for solver in self.usable
+            for aggregator, silence_s in self._solvers[solver].silences_s.items()
+        )
+
     def take_orphans(self) -> list[Job]:
         """Return the unfinished jobs that may have lost their last usable attempt."""
         orphans, self._orphans = self._orphans, []

@@ -194,7 +194,7 @@ class Assignment(Struct, array_like=True, frozen=True, gc=False):
 class Poll(Message, frozen=True, tag=25):
     """A coordinator's liveness check. The aggregator answers with `Membership`."""
 
-    sent_at: float
+    sent_at: Duration
     membership_count: Number = 0
     """How many `Membership` messages the coordinator has read from this link."""
     assignment: Assignment | None = None
@@ -207,7 +207,7 @@ class Membership(Message, frozen=True, tag=26):
     changes: dict[ReceiverId, Health | None]
     """None marks a disconnected receiver."""
     counters: Counters
-    poll_sent_at: float | None
+    poll_sent_at: Duration | None
     """That of the `Poll` which this message answers, if any."""
     delays: bytes = b""
     """An array of `DELAY_FIELDS` for the assigned and probed links. Only the leader gets it."""

@@ -139,6 +139,7 @@ class Attempt:
         if is_due or (is_overdue and missing_count <= MAX_MISSING_FRACTION * count):
             self._evaluate_answers(exchange, awaited, now, is_early=False)
             if self._result:
+                self._enter_stage(Stage.VERIFICATION, now)
                 self._finish_frame(exchange, self._result)
                 return math.inf if self.is_solved else now
         elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
