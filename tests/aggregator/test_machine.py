@@ -153,7 +153,9 @@ def test_receiver_without_credits_gets_its_open_tasks_after_it_answers():
     assert driver.take_reports() == [(7, 0b1), (8, 0b1)]
 
 
-EVENTS = st.tuples(st.integers(0, 3), st.sets(st.sampled_from(FRAMES)), st.booleans(), st.booleans())
+EVENTS = st.tuples(
+    st.integers(0, 3), st.sets(st.sampled_from(FRAMES)), st.booleans(), st.booleans()
+)
 
 
 @given(st.lists(EVENTS))
@@ -183,7 +185,9 @@ def test_any_sequence_of_answers_counts_each_receiver_once_per_task(events):
 def test_malformed_answer_is_counted_and_the_others_are_kept(payload):
     driver = Driver()
     driver.send_orders(0b0011)
-    driver.deliver(RECEIVERS[0], Answer(0, dict.fromkeys(driver.list_task_ids(0).values(), payload)))
+    driver.deliver(
+        RECEIVERS[0], Answer(0, dict.fromkeys(driver.list_task_ids(0).values(), payload))
+    )
     driver.send_answer(1)
     assert driver.take_reports() == [(7, 0b0010), (8, 0b0010)]
     assert driver.machine.counters["malformed_answers"] == 2

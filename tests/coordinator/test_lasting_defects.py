@@ -19,6 +19,7 @@ from spectrum_watch.protocol.control import RosterAction
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.replication import Prepare
+from spectrum_watch.protocol.solving import SolverPoll
 from spectrum_watch.solver import attempt
 from spectrum_watch.solver.exchange import Exchange
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
@@ -376,13 +377,6 @@ def test_aggregator_that_is_cut_off_from_its_receivers_loses_them_within_the_tim
     assert cluster.observer.status.slow_aggregators == [1]
 
 
-def set_aggregator_slowdowns(cluster, slowdowns):
-    for number, slowdown in enumerate(slowdowns):
-        aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, number)].machine
-        aggregator._read_runnable_time = lambda _: cluster.world.now
-        aggregator._read_cpu_time = lambda slowdown=slowdown: cluster.world.now / slowdown
-
-
 def test_cut_off_aggregator_with_spare_cpu_is_demoted_although_all_answers_queue(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     for index in range(35):
@@ -394,7 +388,6 @@ def test_cut_off_aggregator_with_spare_cpu_is_demoted_although_all_answers_queue
 
 
 def test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none(cluster):
-    set_aggregator_slowdowns(cluster, (16, 16))
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].machine
     for index in range(30):
         cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.06 if index % 4 else 0)
@@ -403,12 +396,12 @@ def test_overload_that_stalls_the_receivers_of_one_aggregator_demotes_none(clust
     assert cluster.observer.status.slow_aggregators == []
 
 
-@pytest.mark.parametrize(("slowdowns", "expected"), [((24, 24), []), ((1, 24), [1]), ((1, 1), [1])])
-def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(slowdowns, expected):
+@pytest.mark.parametrize(("peer_pause_s", "expected"), [(0.045, []), (0, [1])])
+def test_uneven_polls_demote_an_aggregator_only_if_its_peer_has_spare_cpu(peer_pause_s, expected):
     cluster = ScriptedCluster()
-    set_aggregator_slowdowns(cluster, slowdowns)
     cluster.run_for(0.5)
     for _ in range(20):
+        cluster.world.processes[NodeId(Role.AGGREGATOR, 0)].pause(peer_pause_s)
         cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
         cluster.run_for(0.1)
     assert cluster.observer.status.slow_aggregators == expected
@@ -424,14 +417,18 @@ def test_cut_off_aggregator_hands_over_to_one_that_has_just_healed(cluster):
     check_maps(cluster.run_for(3), ((0, 19),))
 
 
-def test_aggregator_that_is_still_cut_off_does_not_replace_a_second_one(cluster):
+@pytest.mark.parametrize("number", [0, 1])
+def test_either_of_two_cut_off_aggregators_takes_every_receiver_when_it_heals(cluster, number):
     first, second = (cluster.world.processes[NodeId(Role.AGGREGATOR, n)].machine for n in (0, 1))
     first.link_delay_s = math.inf
     cluster.run_for(1)
     second.link_delay_s = math.inf
-    for _ in range(20):
-        cluster.run_for(0.1)
-        assert cluster.observer.status.slow_aggregators == [0]
+    cluster.run_for(2)
+    (first, second)[number].link_delay_s = 0
+    cluster.run_for(0.5)
+    records = cluster.run_for(3)
+    check_maps(records, ((0, 19),))
+    assert max(map(cluster.get_latency_s, records)) < 0.2
 
 
 @pytest.mark.parametrize("fault", ["disconnect", "pause"])
@@ -664,14 +661,15 @@ def test_no_record_is_saved_before_its_frame_ends(cluster, outcome):
 def test_frames_behind_a_slowly_solved_one_join_the_backlog_until_it_has_drained(
     monkeypatch, cluster
 ):
-    scheduler = cluster.world.processes[COORDINATOR].machine._scheduler
+    polls = []
+    cluster.world.send_observers[SolverPoll].append(lambda *event: polls.append(event[-1]))
     require_iterations(monkeypatch, 4)
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.3)
     cluster.run_for(3)
-    assert sum(job.is_bulk for job in scheduler._jobs) > len(scheduler._jobs) / 2
+    assert polls[-1].view.is_overloaded
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.12)
     check_maps(cluster.run_for(5), ((0, 19),))
-    assert not any(job.is_bulk for job in scheduler._jobs)
+    assert not polls[-1].view.is_overloaded
 
 
 def test_uneven_polls_demote_no_aggregator_while_all_answers_queue(cluster):

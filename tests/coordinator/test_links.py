@@ -13,10 +13,12 @@ from spectrum_watch.holder.store import get_genesis
 from spectrum_watch.protocol.fusion import Answer, Health, Request
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.records import Exclusion
+from spectrum_watch.solver.machine import Solver
 from tests.coordinator.scripted_fleet import (
     ACTIVE_CHANNEL,
     BAND,
     HOLDER,
+    SOLVERS,
     TIMING,
     Observer,
     compute_payload,
@@ -85,6 +87,8 @@ class LinkedCluster:
         HolderProcess(world, HOLDER, create_holder, [], get_genesis(configuration))
         Process(world, COORDINATOR, create_coordinator, [HOLDER, *nodes])
         Process(world, NodeId(Role.GATEWAY, 0), lambda _: self.observer, [HOLDER, COORDINATOR])
+        for node in SOLVERS:
+            Process(world, node, lambda _: Solver(configuration), [COORDINATOR, *nodes])
         self.aggregators = [Process(world, n, lambda _: Aggregator(configuration)) for n in nodes]
         self.receivers = [
             Process(

@@ -9,7 +9,7 @@ def run_recovery(get_latency_s):
     window, latencies_s = RecoveryWindow(CONFIGURATION), []
     for frame in range(500):
         latencies_s.append(get_latency_s(window.get_size(0)))
-        window.note_live_frame(latencies_s[-1], window.get_size(0), frame / 100)
+        window.record_live_frame(latencies_s[-1], window.get_size(0), frame / 100)
     return window, latencies_s[100:]
 
 

@@ -4,7 +4,6 @@ import dataclasses
 
 import pytest
 
-
 from spectrum_watch.coordinator.status_decider import MAX_DELAY_S
 from spectrum_watch.protocol.records import Status
 from spectrum_watch.solver import attempt

@@ -6,7 +6,6 @@ import pytest
 
 from spectrum_watch.cli.explain import summarize_trace
 from spectrum_watch.configuration import NodeId, Role
-from spectrum_watch.coordinator import tracing
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway import traces
@@ -14,7 +13,7 @@ from spectrum_watch.gateway.follower import Follower
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import Status, decode_record
-from spectrum_watch.protocol.traces import Stage, Traces
+from spectrum_watch.protocol.traces import MAX_SPAN_COUNT, Stage, Timeline, Traces
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.peers import COORDINATOR
 from tests.simulator.cluster import Settings, SimulatedCluster
@@ -207,12 +206,12 @@ def test_oldest_traces_expire(cluster, monkeypatch):
 
 
 def test_timeline_of_a_long_search_is_bounded():
-    timeline = tracing.Timeline()
+    timeline = Timeline()
     for iteration in range(1, 1000):
         timeline.enter_stage(Stage.QUORUM, iteration, iteration)
     timeline.enter_stage(Stage.EARLIER_FRAME, 1000)
     timeline.enter_stage(Stage.SAVE, 1001)
-    assert [span.stage for span in timeline.spans[tracing.MAX_SPAN_COUNT :]] == [
+    assert [span.stage for span in timeline.spans[MAX_SPAN_COUNT:]] == [
         Stage.FURTHER_ITERATIONS,
         Stage.EARLIER_FRAME,
         Stage.SAVE,

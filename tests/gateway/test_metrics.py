@@ -106,7 +106,9 @@ def test_listed_counters_follow_each_report_and_connection(tmp_path):
         fleet.apply_membership(AGGREGATORS[0], Membership(changes, {}, None))
         fleet.follow_assignments({AGGREGATORS[0]: ALL_RECEIVERS})
         connected = random.getrandbits(len(RECEIVERS))
-        assert fleet.list_counters(connected, {}, {}) == {"aggregator-0": ProcessCounters(0, {})} | {
+        assert fleet.list_counters(connected, {}, {}) == {
+            "aggregator-0": ProcessCounters(0, {})
+        } | {
             f"receiver-{number}": ProcessCounters(health.instance, health.counters)
             for number, health in reports.items()
             if number in with_counters and connected >> number & 1

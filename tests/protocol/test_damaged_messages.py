@@ -10,6 +10,7 @@ from random import Random
 import msgspec
 import pytest
 
+from spectrum_watch.configuration import Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication, solving
 from spectrum_watch.protocol.framing import HEADER_BYTES, encode_message
@@ -82,6 +83,9 @@ def run_seed(message_type, seed):
     world.run_for(0.7)
     if seed % 2:
         FaultInjector(cluster).start()
+    if message_type is solving.NoQuorum:
+        for process in cluster.list_processes(Role.RECEIVER)[::2]:
+            process.pause(0.6)
     world.run_for(0.8)
     return len(damaged)
 
