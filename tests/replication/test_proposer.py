@@ -8,7 +8,7 @@ from spectrum_watch.configuration import Role
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.proposer import MAX_UNSAVED_COUNT
-from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
+from spectrum_watch.replication.responsiveness import ProcessTimes
 from tests.simulator.checkers.saved_maps import SavedMapChecker
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.world import UNIX_OFFSET_S
@@ -204,23 +204,6 @@ def test_election_prefers_the_healthy_standby(seed):
     assert slow_standby.machine.proposer.counters["elections"] == election_count
 
 
-@pytest.mark.parametrize(("cpu_share", "is_slow"), [(1, False), (0.4, True)])
-def test_lateness_from_own_work_is_no_stall(cpu_share, is_slow):
-    now = 0
-    monitor = StallMonitor(lambda time: cpu_share * time)
-    for _ in range(20):
-        now += 0.1
-        monitor.add_sample(now - 0.075, now, is_leader=True)
-    assert is_much_slower(monitor.fraction, 0) == is_slow
-
-
-def test_sleep_before_a_wait_in_the_run_queue_is_no_stall():
-    monitor = StallMonitor(lambda time: 0.6 * time)
-    for index in range(1, 20):
-        monitor.add_sample(index / 10 - 0.06, index / 10, is_leader=True)
-    assert monitor.fraction == 0
-
-
 def test_standby_that_is_slow_itself_outwaits_an_equal_gap_of_the_leader():
     cluster = LogCluster()
     epoch, leader, standbys = cluster.get_epoch(), cluster.get_leader(), cluster.list_standbys()
@@ -247,6 +230,9 @@ def test_leadership_settles_when_every_leader_often_loses_the_receivers():
 
 def test_recurring_long_steps_of_every_leader_cause_few_elections():
     cluster, epochs = LogCluster(), set()
+    for process in cluster.coordinators:  # Its lateness is work, not a suspension.
+        process.machine.proposer._monitor._read_times = lambda now: ProcessTimes(now, now, now)
+    cluster.world.run_for(1)
     for _ in range(8):
         cluster.get_leader().pause(0.25)
         cluster.world.run_for(2)

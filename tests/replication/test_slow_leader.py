@@ -2,43 +2,68 @@
 
 import pytest
 
-from spectrum_watch.configuration import NodeId, Role
-from spectrum_watch.replication import contention
-from spectrum_watch.replication.round_trips import RoundTripMonitor
-from spectrum_watch.replication.stalls import StallMonitor, is_much_slower
+from spectrum_watch.configuration import Role
+from spectrum_watch.protocol.replication import Responsiveness
+from spectrum_watch.replication import proposer as proposer_module
+from spectrum_watch.replication.responsiveness import (
+    ProcessTimes,
+    ResponsivenessMonitor,
+    is_much_slower,
+)
 from spectrum_watch.simulation.links import LinkClass
-from tests.coordinator.scripted_fleet import ScriptedCluster
-from tests.peers import COORDINATOR
 from tests.replication.test_proposer import LogCluster
 
 
-def set_round_trip(process, round_trip_s, role=Role.HOLDER):
+def set_round_trip(process, round_trip_s):
     process.world.access_links[process.node] = LinkClass("slow", round_trip_s, 0, 0)
     for peer, end in process.links.items():
-        if peer.role is role:
+        if peer.role is Role.HOLDER:
             end.site = end.other.site = process.node
 
 
-def set_slowdown(world, proposer, get_slowdown, inherited_s=0):
-    """Give `proposer` the clocks of a process that needs 25% of a CPU as leader, otherwise 4%.
+def set_slowdown(world, proposer, get_slowdown):
+    """Give `proposer` the clock of a process that needs 25% of a CPU as leader, otherwise 4%."""
+    times = ProcessTimes(world.now, 0, 0)
 
-    Each term begins with `inherited_s` of backlog, which changes with the CPU that is available.
-    """
-    runnable_s = cpu_s = backlog_s = 0
-    read_at = world.now
-
-    def read_runnable_time(now):
-        nonlocal runnable_s, cpu_s, backlog_s, read_at
+    def read_times(now):
+        nonlocal times
         demand = (0.25 if proposer.epoch else 0.04) * get_slowdown()
-        added_s = (now - read_at) * min(demand, 1)
-        backlog_s = max(backlog_s + (now - read_at) * (1 - 1 / demand), 0)
-        backlog_s = backlog_s if proposer.epoch else inherited_s
-        runnable_s, cpu_s, read_at = runnable_s + added_s, cpu_s + added_s / get_slowdown(), now
-        return runnable_s
+        added_s = (now - times.monotonic_s) * min(demand, 1)
+        running_s = times.running_s + added_s / get_slowdown()
+        times = ProcessTimes(now, running_s, times.runnable_s + added_s)
+        return times
 
-    proposer._stalls._read_runnable_time = read_runnable_time
-    proposer._read_cpu_time = lambda: cpu_s
-    proposer._get_unsaved_age_s = lambda _: backlog_s
+    proposer._monitor._read_times = read_times
+
+
+def count_terms(cluster, duration_s):
+    epochs = set()
+    for _ in range(10 * duration_s):
+        epochs.update(process.machine.proposer.epoch for process in cluster.list_leaders())
+        cluster.world.run_for(0.1)
+    return len(epochs)
+
+
+def run_long_steps(cluster, process, step_s, count):
+    for _ in range(count):
+        process.pause(step_s)
+        cluster.world.run_for(step_s + 0.001)
+
+
+@pytest.mark.parametrize(("leader_slowdown", "standby_slowdown"), [(1, 1), (4, 4.4), (8, 6)])
+def test_busy_leader_keeps_leading_beside_idle_standbys(leader_slowdown, standby_slowdown):
+    """The slowdowns are those of 48 receivers on one core, with and without a raised priority."""
+    cluster = LogCluster()
+    epoch, leader = cluster.get_epoch(), cluster.get_leader()
+    for process in cluster.list_standbys():
+        set_slowdown(cluster.world, process.machine.proposer, lambda: standby_slowdown)
+    monitor, start = leader.machine.proposer._monitor, cluster.world.now
+    monitor._read_times = lambda now: ProcessTimes(
+        now, (now - start) / leader_slowdown, now - start
+    )
+    for step_s in 0.06, 0.1, 0.15, 0.25, 0.4:
+        run_long_steps(cluster, leader, step_s, 20)
+    assert cluster.get_epoch() == epoch
 
 
 @pytest.mark.parametrize(("pause_s", "run_s"), [(0.5, 0.02), (0.5, 0.5), (0.8, 1.2)])
@@ -54,22 +79,43 @@ def test_leader_whose_pauses_grow_gradually_is_replaced(pause_s, run_s):
     assert cluster.get_leader() is not leader
 
 
-def test_suspension_during_a_step_is_a_stall():
-    """Every second step is suspended for 0.5 s before it reads the clock, which subtracts that."""
-    readings_s = iter(10 + 0.01 * index - 0.5 * (index % 2) for index in range(8))
-    monitor, now = StallMonitor(lambda _: next(readings_s)), 0
-    for index in range(8):
-        deadline, now = now + 0.01, now + (0.01 if index % 2 else 0.51)
-        monitor.add_sample(deadline, now, is_leader=True)
-    assert is_much_slower(monitor.fraction, 0)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("pause_s", "run_s"), [(0.06, 0.06), (0.1, 0.1), (0.1, 0.25), (0.25, 0.7)])
+@pytest.mark.parametrize("paused_count", [1, 3])
+def test_recurring_pauses_cause_an_election_only_if_a_standby_has_none(
+    paused_count, pause_s, run_s, seed
+):
+    cluster = LogCluster(seed)
+    epoch, processes = cluster.get_epoch(), [cluster.get_leader(), *cluster.list_standbys()]
+    for _ in range(15):
+        for process in processes[:paused_count]:
+            process.pause(pause_s)
+        cluster.world.run_for(pause_s + run_s)
+    cluster.world.run_for(2)
+    assert cluster.get_epoch()[0] - epoch[0] == (paused_count == 1)
+
+
+def test_suspension_during_a_step_counts_as_delay():
+    """Each step that sends a probe is suspended for 60 ms before it reads the clock."""
+    now = 0
+    monitor = ResponsivenessMonitor(lambda _: ProcessTimes(now, 0, 0))
+    for _ in range(12):
+        monitor.note_step(now, now)
+        step_started_at, now = now, now + 0.06
+        monitor.complete_probe(step_started_at)
+    assert is_much_slower(monitor.best, Responsiveness())
 
 
 @pytest.mark.parametrize("pause_s", [0.05, 0.5, 60])
-def test_single_pause_does_not_make_a_coordinator_slow(pause_s):
-    monitor = StallMonitor(lambda _: 0)
-    for now in 0, pause_s:
-        monitor.add_sample(0, now, is_leader=True)
-    assert not is_much_slower(monitor.peak_fraction, 0)
+def test_standby_takes_over_from_a_throttled_leader_after_a_single_pause(pause_s):
+    cluster = LogCluster()
+    standbys = cluster.list_standbys()
+    for process in standbys:
+        process.pause(pause_s)
+    cluster.world.run_for(pause_s + 0.1)
+    cluster.throttle(cluster.get_leader(), 2)
+    cluster.world.run_for(0.6)
+    assert cluster.get_leader() in standbys
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -111,16 +157,12 @@ def test_leadership_does_not_circulate_when_leading_causes_the_delay(cause):
 
 
 def test_stalled_and_distant_coordinators_do_not_alternate():
+    """The leader's pauses are no longer than the standbys' round trips."""
     cluster = LogCluster()
-    standbys = cluster.list_standbys()
-    for process in standbys:
+    for process in cluster.list_standbys():
         set_round_trip(process, 0.06)
     cluster.throttle(cluster.get_leader(), 8)
-    cluster.world.run_for(2)
-    epoch = cluster.get_epoch()
-    cluster.world.run_for(6)
-    assert cluster.get_leader() in standbys
-    assert cluster.get_epoch() == epoch
+    assert count_terms(cluster, 8) == 1
 
 
 def test_leader_without_enough_cpu_yields_to_an_uncontended_standby():
@@ -191,19 +233,11 @@ def test_distant_leader_yields_to_a_busier_standby_that_keeps_up():
     assert cluster.get_leader() in standbys
 
 
-def count_terms(cluster, duration_s):
-    epochs = set()
-    for _ in range(10 * duration_s):
-        epochs.update(process.machine.proposer.epoch for process in cluster.list_leaders())
-        cluster.world.run_for(0.1)
-    return len(epochs)
-
-
-def test_contended_leader_that_drains_an_inherited_backlog_keeps_leading():
+def test_contended_successor_of_a_distant_leader_keeps_leading():
     cluster = LogCluster()
     leader, standbys = cluster.get_leader(), cluster.list_standbys()
     for process in standbys:
-        set_slowdown(cluster.world, process.machine.proposer, lambda: 3.3, inherited_s=4)
+        set_slowdown(cluster.world, process.machine.proposer, lambda: 3.3)
     set_round_trip(leader, 0.06)
     assert count_terms(cluster, 20) == 2
     assert cluster.get_leader() in standbys
@@ -213,7 +247,7 @@ def test_contended_leader_that_drains_an_inherited_backlog_keeps_leading():
 def test_standby_that_fell_behind_leads_again_only_after_its_contention(
     monkeypatch, leader_slowdown
 ):
-    monkeypatch.setattr(contention, "LEADER_PEAK_DECAY_S", 3)
+    monkeypatch.setattr(proposer_module, "LAST_TERM_MEMORY_S", 3)
     cluster, slowdown = LogCluster(), 5.5
     leader, standbys = cluster.get_leader(), cluster.list_standbys()
     set_slowdown(cluster.world, leader.machine.proposer, lambda: leader_slowdown)
@@ -228,14 +262,13 @@ def test_standby_that_fell_behind_leads_again_only_after_its_contention(
     assert cluster.get_leader() in standbys
 
 
-def test_backlog_with_idle_time_does_not_keep_a_distant_leader():
+def test_near_coordinator_leads_again_once_it_is_eligible():
     cluster = LogCluster()
     proposer, standbys = cluster.get_leader().machine.proposer, cluster.list_standbys()
     for process in cluster.coordinators:  # A leader is runnable for 63% of the time.
         set_slowdown(cluster.world, process.machine.proposer, lambda: 2.5)
     for process in standbys:
         set_round_trip(process, 0.2)
-    proposer._get_unsaved_age_s = lambda _: 1.0
     cluster.world.run_for(7)
     proposer.eligible = False
     cluster.world.run_for(3)
@@ -243,27 +276,6 @@ def test_backlog_with_idle_time_does_not_keep_a_distant_leader():
     proposer.eligible = True
     cluster.world.run_for(3)
     assert cluster.get_leader().machine.proposer is proposer
-
-
-def test_backlog_is_the_age_of_the_first_unsaved_frame():
-    cluster = ScriptedCluster()
-    backlog = cluster.world.processes[COORDINATOR].machine._proposer._backlog
-    cluster.run_for(7)
-    assert backlog.sustained_s < 0.1
-    cluster.delays_s = dict.fromkeys(cluster.healths, 0.3)
-    latency_s = min(map(cluster.get_latency_s, cluster.run_for(10)[-50:]))
-    assert latency_s > 0.2
-    assert backlog.sustained_s == pytest.approx(latency_s - 0.05, abs=0.03)  # One frame period.
-
-
-def test_runnable_time_is_read_twice_per_heartbeat():
-    read_times = []
-    monitor, deadline = StallMonitor(lambda now: read_times.append(now) or now), 0
-    for index in range(1000):
-        monitor.add_sample(deadline, now := index / 1000, is_leader=True)
-        if now >= deadline:
-            deadline = now + 0.025
-    assert len(read_times) <= 80
 
 
 @pytest.mark.parametrize(
@@ -277,35 +289,3 @@ def test_election_timeout_grows_with_general_overload(slowdown, gap_s, is_replac
     cluster.get_leader().pause(gap_s)
     cluster.world.run_for(8)
     assert (cluster.get_epoch() != epoch) == is_replaced
-
-
-@pytest.mark.parametrize(("slowdown", "expected"), [(1, [1]), (6, [])])
-def test_uneven_delays_demote_no_aggregator_under_general_overload(slowdown, expected):
-    cluster = ScriptedCluster()
-    proposer = cluster.world.processes[COORDINATOR].machine._proposer
-    set_slowdown(cluster.world, proposer, lambda: slowdown)
-    for _ in range(20):
-        cluster.world.stall(NodeId(Role.AGGREGATOR, 1), COORDINATOR, 0.09)
-        cluster.run_for(0.1)
-    assert cluster.observer.status.slow_aggregators == expected
-
-
-def test_round_trip_includes_the_links_to_the_aggregators():
-    cluster = ScriptedCluster()
-    process = cluster.world.processes[COORDINATOR]
-    set_round_trip(process, 0.06, Role.AGGREGATOR)
-    cluster.run_for(1.5)
-    assert process.machine._proposer.round_trips.sustained_s == pytest.approx(0.06, abs=0.005)
-
-
-@pytest.mark.parametrize(
-    ("count", "slow_count", "expected_s"),
-    [(1, 1, 1), (2, 1, 0), (3, 2, 1), (4, 1, 0), (4, 2, 1), (8, 2, 0), (8, 3, 1)],
-)
-def test_round_trip_is_to_the_aggregators_that_cannot_be_demoted(count, slow_count, expected_s):
-    monitor = RoundTripMonitor(3)
-    for number in range(count):
-        monitor.add_sample(NodeId(Role.AGGREGATOR, number), 9 if number < slow_count else 10, 10)
-    for now in (10, 12):
-        monitor.update_estimates(0, now, is_leader=True)
-    assert monitor.sustained_s == expected_s

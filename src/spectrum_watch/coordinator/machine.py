@@ -30,6 +30,7 @@ from spectrum_watch.protocol.replication import Epoch, PreVote
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solved, SolverPoll, SolverState, View
 from spectrum_watch.protocol.traces import TraceQuery
 from spectrum_watch.replication.proposer import Proposer
+from spectrum_watch.replication.responsiveness import ProcessTimes, read_idle_times
 
 POLLS_PER_TIMEOUT = 6
 STATUS_PERIOD_S = 0.25
@@ -45,8 +46,7 @@ class Coordinator(StateMachine):
         configuration: Configuration,
         node: NodeId,
         random: Random,
-        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
-        read_cpu_time: Callable[[], float] = lambda: 0.0,
+        read_process_times: Callable[[float], ProcessTimes] = read_idle_times,
         read_wall_clock: Callable[[], float] | None = None,
         read_monotonic_clock: Callable[[], float] | None = None,
     ) -> None:
@@ -54,7 +54,7 @@ class Coordinator(StateMachine):
         self._configuration = configuration
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._poll_period_s = configuration.timing.election_timeout_ms / 1000 / POLLS_PER_TIMEOUT
-        self._proposer = Proposer(configuration, node, random, read_runnable_time, read_cpu_time)
+        self._proposer = Proposer(configuration, node, random, read_process_times)
         self._proposer.outbox, self._proposer.counters = self.outbox, self.counters
         self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._routing = Routing(configuration)
@@ -96,7 +96,6 @@ class Coordinator(StateMachine):
             self._routing.remove_aggregator(peer.number, now)
             self._health.remove_aggregator(peer)
             self._clocks.remove_peer(peer)
-            self._proposer.round_trips.remove_peer(peer)
         elif peer.role is Role.SOLVER:
             self._pool.remove_solver(peer.number)
         elif peer.role is Role.GATEWAY:
@@ -115,8 +114,6 @@ class Coordinator(StateMachine):
             self._health.apply_membership(peer, message)
             self._aggregator_refusals[peer] = message.refusal
             self._clocks.add_reading(peer, message.clock, now)
-            if message.poll_sent_at is not None:
-                self._proposer.round_trips.add_sample(peer, message.poll_sent_at, now)
         elif type(message) is ClockProbe:
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
                 self.send(peer, ClockReply(message, round(1000 * cluster_time)))

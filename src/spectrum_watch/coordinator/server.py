@@ -6,19 +6,18 @@ from contextlib import closing
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.replication.runnable_time import RunnableClock
+from spectrum_watch.replication.process_clock import ProcessClock
 from spectrum_watch.transport.server import Server
 
 
 def run_coordinator(cluster: Cluster, node: NodeId) -> None:
     configuration = cluster.configuration
-    with closing(RunnableClock()) as clock:
+    with closing(ProcessClock()) as clock:
         machine = Coordinator(
             configuration,
             node,
             random.SystemRandom(),
-            clock.read_time,
-            time.thread_time,
+            clock.read_times,
             time.time,
             time.monotonic,
         )

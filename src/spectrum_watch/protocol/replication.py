@@ -17,8 +17,7 @@ MAX_SECONDS = 1e11
 Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
 """The bounds also refuse NaN."""
 
-Fraction = Annotated[float, Meta(ge=0, le=1)]
-Slowdown = Annotated[float, Meta(ge=1, le=1e6)]
+MAX_SLOWDOWN = 32
 
 Epoch = tuple[Annotated[int, Meta(ge=0, lt=2**62)], Annotated[int, Meta(ge=0, le=2**63 - 1)]]
 """(counter, random), fresh for each candidacy."""
@@ -34,6 +33,15 @@ class Position(NamedTuple):
     hash: bytes
 
 
+class Responsiveness(NamedTuple):
+    """How quickly a coordinator could do any work. `ResponsivenessMonitor` measures it."""
+
+    delay_s: Seconds = 0.0
+    """The time of a probe in which the process was not runnable: pauses and the round trip."""
+    slowdown: Annotated[float, Meta(ge=1, le=MAX_SLOWDOWN)] = 1.0
+    """The time spent running or waiting for a CPU, per unit of CPU time."""
+
+
 class Probe(Message, frozen=True, tag=30):
     """Ask for a pre-vote and the holder's clock. It changes no durable state."""
 
@@ -41,16 +49,10 @@ class Probe(Message, frozen=True, tag=30):
     preempts: bool
     """The sender reaches enough receivers to replace a leader that yields."""
     holder_count: int
-    stall_fraction: Fraction = 0.0
-    """The sender's `StallMonitor.peak_fraction`."""
+    responsiveness: Responsiveness = field(default_factory=Responsiveness)
+    """The worst of the sender's recent intervals and its last term."""
     min_lease_s: Seconds = 0.0
     """The sender is this slow itself, so a leader that is silent for less time has not failed."""
-    round_trip_s: Seconds = 0.0
-    """The sender's `RoundTripMonitor.peak_s`."""
-    slowdown: Slowdown = 1.0
-    """The sender's `ContentionMonitor.peak_slowdown`."""
-    backlog_s: Seconds = 0.0
-    """The sender's `BacklogMonitor.peak_s`."""
     has_aggregator: bool = False
     """The sender can close frames, if only as `insufficient`, unlike an isolated leader."""
 
@@ -82,18 +84,10 @@ class Prepare(Message, frozen=True, tag=32):
     """The sender reaches too few receivers."""
     holder_count: int
     """A holder ignores any count but its own: majorities of different counts can be disjoint."""
-    stall_fraction: Fraction = 0.0
-    """The sender's `StallMonitor.fraction`."""
+    responsiveness: Responsiveness = field(default_factory=Responsiveness)
+    """The best of the sender's recent intervals."""
     saved_positions: dict[int, Position] = field(default_factory=dict)
     """Each holder's saved position, by id. A candidate sends them if any holder is recovering."""
-    round_trip_s: Seconds = 0.0
-    """The sender's `RoundTripMonitor.sustained_s`."""
-    slowdown: Slowdown = 1.0
-    """The sender's `ContentionMonitor.sustained_slowdown`."""
-    is_saturated: bool = False
-    """The sender's `ContentionMonitor.is_saturated`."""
-    backlog_s: Seconds = 0.0
-    """The sender's `BacklogMonitor.sustained_s`."""
     is_isolated: bool = False
     """No aggregator answers the sender."""
 

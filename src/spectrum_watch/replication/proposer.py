@@ -10,7 +10,6 @@ import math
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 from random import Random
-from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -32,17 +31,20 @@ from spectrum_watch.protocol.replication import (
     Probe,
     Promise,
     Refused,
+    Responsiveness,
     SignedPosition,
     Synchronize,
 )
 from spectrum_watch.replication.adoption import list_saved_positions, select_log
-from spectrum_watch.replication.backlog import BacklogMonitor
 from spectrum_watch.replication.checkpoints import CheckpointCollector
 from spectrum_watch.replication.cluster_clock import ClusterClock
-from spectrum_watch.replication.contention import ContentionMonitor
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
-from spectrum_watch.replication.round_trips import RoundTripMonitor
-from spectrum_watch.replication.stalls import MAX_LATENESS_S, StallMonitor
+from spectrum_watch.replication.responsiveness import (
+    TIMEOUT_PER_DELAY,
+    ProcessTimes,
+    ResponsivenessMonitor,
+    read_idle_times,
+)
 
 HEARTBEATS_PER_TIMEOUT = 6
 RESIGNATION_TIMEOUTS = 4
@@ -52,8 +54,8 @@ PREEMPTION_TIMEOUTS = 3
 STABLE_TIMEOUTS = 12
 """A term shorter than this doubles the election timeout; as long without one halves it."""
 MAX_BACKOFF = 16
-LEASE_PER_LATENESS = 3
-"""Under overload the lease grows before it expires: an election discards the frames in flight."""
+LAST_TERM_MEMORY_S = 120.0
+"""For this long a former leader reports its last term's figures: leading may have caused them."""
 RETAINED_COUNT = 512
 """Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
 MAX_UNSAVED_COUNT = 2048
@@ -105,8 +107,7 @@ class Proposer(StateMachine):
         configuration: Configuration,
         node: NodeId,
         random: Random,
-        read_runnable_time: Callable[[float], float] = lambda _: 0.0,
-        read_cpu_time: Callable[[], float] = lambda: 0.0,
+        read_process_times: Callable[[float], ProcessTimes] = read_idle_times,
     ) -> None:
         super().__init__()
         self.eligible = False
@@ -123,14 +124,8 @@ class Proposer(StateMachine):
         self._holders = configuration.list_nodes(Role.HOLDER)
         self._majority = compute_majority(len(self._holders))
         self._checkpoints = CheckpointCollector(self._majority)
-        self._stalls = StallMonitor(read_runnable_time)
-        self._read_cpu_time = read_cpu_time
-        self._contention = ContentionMonitor()
-        self._backlog = BacklogMonitor()
-        self._band = configuration.band
-        self.round_trips = RoundTripMonitor(self._majority)
-        """The coordinator adds the aggregators' samples."""
-        self._deadline = math.inf
+        self._monitor = ResponsivenessMonitor(read_process_times)
+        self._last_term = -math.inf, Responsiveness()
         self._clock = ClusterClock(len(self._holders))
         self._base_timeout_s = configuration.timing.election_timeout_ms / 1000
         self._backoff = 1
@@ -138,7 +133,6 @@ class Proposer(StateMachine):
         self._eligibility, self._aggregator_link = _ConditionTimer(), _ConditionTimer()
         self._round_trip_s = 0.0
         self._pre_votes: dict[NodeId, PreVote] = {}
-        self._probe_delays_s: dict[NodeId, float] = {}
         self._write_durations_s: dict[NodeId, float] = {}
         self._highest_epoch = NO_EPOCH
         self._term: Term | None = None
@@ -161,11 +155,6 @@ class Proposer(StateMachine):
         unsaved = self._log.records[self._log.saved_count :] + self._unsent
         return len(unsaved) < MAX_UNSAVED_COUNT and sum(map(len, unsaved)) < MAX_UNSAVED_BYTES
 
-    @property
-    def contention_delay_s(self) -> float:
-        """How much longer than usual a peer may take if it shares this host's overload."""
-        return (self._contention.timeout_factor - 1) * self._base_timeout_s
-
     def get_cluster_time(self, now: float) -> float | None:
         return self._clock.get_time(now)
 
@@ -183,12 +172,11 @@ class Proposer(StateMachine):
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         self._heartbeat_time = now
+        self._monitor.cancel_probe(now)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._pre_votes.pop(peer, None)
-        self._probe_delays_s.pop(peer, None)
         self._write_durations_s.pop(peer, None)
-        self.round_trips.remove_peer(peer)
         if self._term:
             self._term.followers.pop(peer, None)
 
@@ -202,9 +190,10 @@ class Proposer(StateMachine):
                 self._highest_epoch = message.promise
                 self._pre_votes.clear()
             self._pre_votes[peer] = message
-            self.round_trips.add_sample(peer, message.sent_at, now)
             self._write_durations_s[peer] = message.write_duration_s
-            self._probe_delays_s[peer] = min(now - message.sent_at, MAX_LATENESS_S)
+            sent_at = self._monitor.probe_sent_at
+            if sum(vote.sent_at >= sent_at for vote in self._pre_votes.values()) >= self._majority:
+                self._monitor.complete_probe(now)
         elif type(message) is SignedPosition:
             self._checkpoints.add_signature(peer, message)
         elif term is None:
@@ -220,7 +209,6 @@ class Proposer(StateMachine):
             self._resign(term, f"{peer} has promised epoch {message.promise}", now)
 
     def advance(self, now: float) -> float:
-        self._stalls.add_sample(self._deadline, now, is_leader=self._log is not None)
         self._update_timers(now)
         if (term := self._term) is None:
             self._check_pre_votes(now)
@@ -228,13 +216,13 @@ class Proposer(StateMachine):
             if self._log is not None:
                 self._commit(term, self._log)
                 self._replicate(term, self._log)
-            if now - term.confirmed_at > RESIGNATION_TIMEOUTS * self._get_lease_s():
+            if now - term.confirmed_at > RESIGNATION_TIMEOUTS * self._get_lease_s(now):
                 self._resign(term, "no quorum of holders answers", now)
+        self._monitor.note_step(self._heartbeat_time, now)
         if now >= self._heartbeat_time:
             self._heartbeat_time = now + self._base_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._send_heartbeat(now)
-        self._deadline = self._heartbeat_time
-        return self._deadline
+        return self._heartbeat_time
 
     def _broadcast(self, message: Message) -> None:
         for holder in self._holders:
@@ -242,16 +230,15 @@ class Proposer(StateMachine):
 
     # Deciding when to start an election.
 
-    def _get_lease_s(self) -> float:
+    def _get_lease_s(self, now: float) -> float:
         """Return the election timeout. A candidate adds the round trips of its election."""
-        timeout_s = max(self._backoff * self._base_timeout_s, self._get_min_lease_s())
+        timeout_s = max(self._backoff * self._base_timeout_s, self._get_min_lease_s(now))
         return timeout_s + (0 if self._log else 3 * self._round_trip_s)
 
-    def _get_min_lease_s(self) -> float:
-        probe_delay_s = median_low(self._probe_delays_s.values() or [0.0])
-        delays_s = self._stalls.peak_lateness_s, probe_delay_s, self._get_quorum_write_s()
-        contended_timeout_s = self._base_timeout_s + self.contention_delay_s
-        return max(LEASE_PER_LATENESS * max(delays_s), contended_timeout_s)
+    def _get_min_lease_s(self, now: float) -> float:
+        is_standby = self._term is None
+        timeout_s = self._monitor.compute_timeout(self._base_timeout_s, now, is_standby=is_standby)
+        return max(timeout_s, TIMEOUT_PER_DELAY * self._get_quorum_write_s())
 
     def _get_quorum_write_s(self) -> float:
         """Return the latest write's duration at the slowest holder that a quorum needs."""
@@ -269,13 +256,6 @@ class Proposer(StateMachine):
             self._backoff, self._backoff_changed_at = self._backoff // 2, now
 
     def _send_heartbeat(self, now: float) -> None:
-        stalls, is_leader = self._stalls, self._log is not None
-        lateness_s = stalls.peak_lateness_s + self.contention_delay_s
-        self.round_trips.update_estimates(lateness_s, now, is_leader=is_leader)
-        cpu_s = self._read_cpu_time()
-        self._contention.add_sample(stalls.runnable_s, cpu_s, now, is_leader=is_leader)
-        age_s = self._get_unsaved_age_s(now) if is_leader else None
-        self._backlog.add_sample(age_s, self._contention, now)
         if self._log is not None:
             self._broadcast(Commit(self._log.saved))
         if term := self._term:
@@ -285,15 +265,11 @@ class Proposer(StateMachine):
                 epoch=term.epoch,
                 round=term.round,
                 confirmed_round=term.confirmed_round,
-                lease_s=self._get_lease_s(),
+                lease_s=self._get_lease_s(now),
                 yields=self._eligibility.true_at < yield_time,
                 holder_count=len(self._holders),
-                stall_fraction=self._stalls.fraction,
+                responsiveness=self._monitor.best,
                 saved_positions=self._get_unchecked_positions(term),
-                round_trip_s=self.round_trips.sustained_s,
-                slowdown=self._contention.sustained_slowdown,
-                is_saturated=self._contention.is_saturated,
-                backlog_s=self._backlog.sustained_s,
                 is_isolated=self._aggregator_link.true_at < yield_time,
             )
             self._broadcast(prepare)
@@ -302,19 +278,18 @@ class Proposer(StateMachine):
             sent_at=now,
             preempts=self._eligibility.false_at < preemption_time,
             holder_count=len(self._holders),
-            stall_fraction=stalls.peak_fraction,
-            min_lease_s=self._get_min_lease_s(),
-            round_trip_s=self.round_trips.peak_s,
-            slowdown=self._contention.peak_slowdown,
-            backlog_s=self._backlog.peak_s,
+            responsiveness=self._predict_responsiveness(now),
+            min_lease_s=self._get_min_lease_s(now),
             has_aggregator=self._aggregator_link.false_at < preemption_time,
         )
         self._broadcast(probe)
 
-    def _get_unsaved_age_s(self, now: float) -> float:
-        """Return how long ago the first unsaved frame ended."""
-        cluster_time = self.get_cluster_time(now) or 0.0
-        return max(cluster_time - self._band.get_start_time(self.saved_end_frame + 1), 0.0)
+    def _predict_responsiveness(self, now: float) -> Responsiveness:
+        """Return the figures to expect if this coordinator took over."""
+        worst, (ended_at, as_leader) = self._monitor.worst, self._last_term
+        if now - ended_at > LAST_TERM_MEMORY_S:
+            return worst
+        return Responsiveness(*map(max, worst, as_leader))
 
     def _get_unchecked_positions(self, term: Term) -> dict[int, Position]:
         followers = term.followers
@@ -339,18 +314,14 @@ class Proposer(StateMachine):
 
     def _resign(self, term: Term, reason: str, now: float) -> None:
         if self._log is not None:
+            self._last_term = now, self._monitor.best
             logger.warning(
-                "%s resigns epoch %s: %s "
-                "(stall fraction %.2f, round trip %.2f s, slowdown %.1f, backlog %.2f s, "
-                "lease %.2f s, eligible %s)",
+                "%s resigns epoch %s: %s (delay %.3f s, slowdown %.1f, lease %.2f s, eligible %s)",
                 self._node,
                 term.epoch,
                 reason,
-                self._stalls.fraction,
-                self.round_trips.sustained_s,
-                self._contention.sustained_slowdown,
-                self._backlog.sustained_s,
-                self._get_lease_s(),
+                *self._monitor.best,
+                self._get_lease_s(now),
                 self.eligible,
             )
         if now - term.started_at < STABLE_TIMEOUTS * self._base_timeout_s:

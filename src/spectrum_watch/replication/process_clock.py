@@ -1,0 +1,34 @@
+"""The clock that tells a busy process from a suspended one."""
+
+import os
+import time
+from contextlib import suppress
+
+from spectrum_watch.replication.responsiveness import ProcessTimes
+
+_SCHEDULER_STATISTICS = "/proc/self/schedstat"
+_MAX_STATISTICS_BYTES = 64
+
+
+class ProcessClock:
+    """Keeps its file open, because opening it costs ten times as much as reading it.
+
+    Create it after the last fork: the descriptor refers to the process that opened it.
+    """
+
+    def __init__(self) -> None:
+        self._descriptor: int | None = None
+        with suppress(FileNotFoundError):  # The kernel was built without CONFIG_SCHED_INFO.
+            self._descriptor = os.open(_SCHEDULER_STATISTICS, os.O_RDONLY)
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+
+    def read_times(self, _now: float) -> ProcessTimes:
+        """Return the main thread's times at this call, which is later than the step's `_now`."""
+        waiting_ns = 0
+        if self._descriptor is not None:
+            waiting_ns = int(os.pread(self._descriptor, _MAX_STATISTICS_BYTES, 0).split()[1])
+        running_s = time.thread_time()
+        return ProcessTimes(time.monotonic(), running_s, running_s + waiting_ns / 1e9)
