@@ -10,7 +10,14 @@ import httpx
 import pytest
 
 from spectrum_watch.configuration import NodeId, Role
-from tests.live_cluster import RECEIVER_COUNT, LiveCluster, run_command, wait_until
+from tests.live_cluster import (
+    RECEIVER_COUNT,
+    LiveCluster,
+    run_command,
+    start_command,
+    stop_command,
+    wait_until,
+)
 from tests.peers import Peer
 
 
@@ -139,3 +146,36 @@ def test_imported_tokens_work_without_their_files_until_revoked(live, tmp_path):
         path.write_text(f"{original_text}{token}\n")
         run_command("token", "revoke", "Zoë", "-C", live.directory)
         wait_until(lambda: client.get("/v1/status").status_code == 401)
+
+
+def test_rotation_ends_only_once_every_node_has_moved_and_keeps_old_evidence(live, tmp_path):
+    directory, bundle, old_path = (
+        live.directory,
+        tmp_path / "a.evidence.jsonl",
+        tmp_path / "old.pem",
+    )
+    receiver = NodeId(Role.RECEIVER, 0)
+    old_path.write_bytes(live.cluster.get_certificate_path(receiver).read_bytes())
+    run_command("export", bundle, "--from", "-2s", "-C", directory)
+    run_command("authority", "add", directory)
+    run_command("certify", directory)
+    assert "receiver 0-39" in read_error("authority", "retire", directory)
+    for node in live.cluster.configuration.list_nodes():
+        restart_node(live, node)
+    stop_command(live.radios)
+    radios = start_command("simulate", directory, "--radios", f"0-{RECEIVER_COUNT - 2}")
+    try:
+        wait_until(
+            lambda: run_command("authority", "status", directory, check=False).stdout.endswith(
+                "authority: radio 39\n"
+            )
+        )
+        assert "radio 39" in read_error("authority", "retire", directory)
+        run_command("authority", "retire", directory, "--without", "radio-39")
+    finally:
+        stop_command(radios)
+    with Peer.connect(live.cluster, NodeId(Role.AGGREGATOR, 0), old_path) as peer:
+        peer.send_hello(receiver)
+        assert "retired authority" in peer.read_refusal()
+    run_command("verify", bundle, "--authority", directory / "tls/evidence-authorities.crt")
+    assert "not issued" in read_error("verify", bundle, "--authority", live.cluster.authority_path)

@@ -155,5 +155,5 @@ def _describe_state(item: api.Incident) -> str:
 
 
 for _name in get_args(api.IncidentActionName):
-    _help = f"{_ACTION_HELP[_name]} Needs an admin token."
+    _help = f"{_ACTION_HELP[_name]} Needs an officer or admin token."
     incidents.command(_name, help=_help)(_create_action_command(_name))

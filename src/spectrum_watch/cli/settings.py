@@ -7,9 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from spectrum_watch.api import SavedChange, SettingReport
+from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console
-from spectrum_watch.cli.queries import send_json
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster import settings
 from spectrum_watch.cluster.authority import load_current_authority
@@ -20,6 +19,7 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.settings import RECIPIENTS
 
 RETRY_TIMEOUT_S = 3.0
+CHANGE_TIMEOUT_S = 20.0
 
 
 class Publisher:
@@ -57,13 +57,21 @@ class Publisher:
             if setting in in_force:
                 continue
             try:
-                content = send_json(self.subscriber, "POST", "/v1/settings", setting)
+                response = self.subscriber.open_response(
+                    "POST",
+                    "/v1/settings",
+                    content=msgspec.json.encode(setting),
+                    # A version is saved once. Generating an id would need a current log.
+                    headers={CHANGE_ID_HEADER: f"0-{setting.name}-{setting.version}"},
+                    timeout_s=CHANGE_TIMEOUT_S,
+                    stream=False,
+                )
             except (GatewayUnavailableError, InputError) as error:
                 raise InputError(
-                    f"`{setting.description}` is signed, but may not be in force: {error}. "
-                    f"Run `spectrum-watch publish {self._cluster.directory}`"
+                    f"`{setting.description}` is signed, but may not be in force everywhere: "
+                    f"{error}. Run `spectrum-watch publish {self._cluster.directory}`"
                 ) from None
-            change = msgspec.json.decode(content, type=SavedChange)
+            change = msgspec.json.decode(response.content, type=SavedChange)
         return change
 
     def change_setting(self, name: str, value: object, description: str) -> SavedChange:

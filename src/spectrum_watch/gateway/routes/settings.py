@@ -25,7 +25,6 @@ router = APIRouter(tags=["administration"], dependencies=[Depends(refuse_paramet
 async def get_settings(gateway: CurrentGateway) -> Response:
     """Return the signed settings in force."""
     log = gateway.log
-    log.require_holder()
     nodes = [str(node) for node in log.rotation.list_rotated_nodes()]
     return JsonResponse(SettingReport(list(log.settings.settings.values()), nodes))
 
@@ -44,10 +43,14 @@ async def change_setting(gateway: CurrentGateway, request: Request, author: Toke
         raise HTTPException(
             409, f"version {current.version} of {setting.name} is in force; repeat the command"
         )
-    log.require_holder()
     change_id = hashlib.sha256(msgspec.msgpack.encode(setting)).digest()[:16]
-    frame = await log.save_change(encode_attachment(change_id, setting=setting, author=author))
-    log.apply_setting(setting)
+    try:
+        log.require_holder()
+        frame = await log.save_change(encode_attachment(change_id, setting=setting, author=author))
+    except UnavailableError as error:
+        raise UnavailableError(f"sent to this gateway's peers, but not logged: {error}") from None
+    finally:  # The key that it revokes may be the reason why the log has stopped.
+        log.apply_setting(setting)
     await _wait_for_write(log)
     summary = SettingChange(setting.name, setting.version, setting.description)
     time = log.configuration.band.format_time(frame)

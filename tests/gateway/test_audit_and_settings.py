@@ -12,6 +12,7 @@ from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.settings import FILE_NAME, TOKENS
 from tests.gateway import mock_cluster
 from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster
+from tests.live_cluster import run_command, wait_until
 
 ROSTER_CHANGE = {"action": "quarantine", "receiver_ids": [3]}
 ADMIN, READER = ({"authorization": f"Bearer {token}"} for token in (ADMIN_TOKEN, READ_TOKEN))
@@ -72,3 +73,18 @@ def test_setting_is_confirmed_only_once_stored_and_never_replaced_by_an_older_on
     assert post_setting(older).status_code == 409
     changes = client.get("/v1/changes?all_kinds=true", headers=ADMIN).json()["changes"]
     assert [item["setting_change"]["description"] for item in changes] == ["b"]
+
+
+def test_revocation_reaches_the_nodes_while_the_log_has_stopped(mock, client):
+    for holder in mock.holders:
+        holder.is_recovering = True
+    wait_until(lambda: client.get("/readyz").status_code == 503)
+    result = run_command("revoke", "holder-2", "-C", mock.cluster.directory, check=False)
+    assert result.returncode == 2 and "not logged" in result.stderr and "publish" in result.stderr
+    wait_until(lambda: not mock.holders[2].peers)
+    for holder in mock.holders:
+        holder.is_recovering = False
+    wait_until(lambda: client.get("/readyz").is_success)
+    run_command("publish", mock.cluster.directory)
+    changes = client.get("/v1/changes?all_kinds=true", headers=ADMIN).json()["changes"]
+    assert [item["setting_change"]["description"] for item in changes] == ["revoke holder 2"]
