@@ -2,6 +2,8 @@ import csv
 import hashlib
 import io
 import json
+import re
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -10,6 +12,7 @@ import sigmf
 from spectrum_watch.configuration import Band, Configuration, Endpoint, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.formats import evidence
+from spectrum_watch.formats import sigmf as sigmf_module
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.formats.maps_csv import HEADER, generate_rows
@@ -194,3 +197,10 @@ def test_oversized_record_is_refused_before_it_is_expanded(tmp_path, bundle):
     content = bundle.splitlines(keepends=True)[0] + msgspec.json.encode({"record": data})
     with pytest.raises(InputError, match="length <= 32768"):
         verify_bytes(tmp_path, content)
+
+
+def test_sigmf_extension_describes_each_of_its_fields():
+    source = Path(sigmf_module.__file__).read_text()
+    names = {*re.findall(r'"spectrum_watch:(\w+)"', source), *Band.__struct_fields__}
+    path = Path(__file__).parents[2] / "docs/spectrum_watch.sigmf-ext.md"
+    assert set(re.findall(r"^\| `(\w+)` \|", path.read_text(), re.MULTILINE)) == names

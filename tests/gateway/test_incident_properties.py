@@ -219,7 +219,8 @@ def test_each_alerts_incident_holds_its_listing(tmp_path_factory, seed, period_m
     add_frames(twins.log, 50)  # Decides the held transmissions.
     reader = build_index(twins.log, twins.directory)
     with open_snapshot(reader, 0) as database:
-        for key, item in _find_violations(reader, database, (0, 0), 2**48, range(0), 10**6)[0]:
+        found, _ = _find_violations(reader, database, (0, 0), twins.log.end_frame, range(0), 10**6)
+        for key, item in found:
             totals = _locate_alert(database, reader.configuration.band, item).totals
             assert item.unlicensed_channels[0] in totals.channels, key
             assert totals.start_frame <= item.frame < totals.end_frame, key

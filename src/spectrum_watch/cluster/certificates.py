@@ -25,6 +25,8 @@ GATEWAY_USAGE = x509.ExtendedKeyUsage(
     [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
 )
 """Apple's HTTPS clients require `serverAuth`, and a validity of at most 825 days."""
+SHARED_GATEWAY_NAME = "spectrum-watch-gateway"
+"""A proxy such as nginx verifies all servers of a group by one name."""
 
 RENEWAL_PERIOD = timedelta(days=90)
 
@@ -54,6 +56,7 @@ def issue_certificates(
         validity = authority.VALIDITY
         if node.role is Role.GATEWAY:  # HTTP clients check the host that they dialed.
             names.append(_describe_host(configuration.get_endpoint(node).host))
+            names.append(x509.DNSName(SHARED_GATEWAY_NAME))
             extensions.append(GATEWAY_USAGE)
             validity = GATEWAY_VALIDITY
         elif node.role is Role.HOLDER:

@@ -1,7 +1,7 @@
 """The event counts of the receivers and aggregators, which reach a gateway on several paths."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 
@@ -12,15 +12,6 @@ class FleetCounters:
     def __init__(self) -> None:
         self.processes: dict[str, ProcessCounters] = {}
         """By node name. A node that is no longer reported keeps its last counts."""
-        self._zeros: defaultdict[str, dict[str, int]] = defaultdict(dict)
-
-    def add_zeros(self, name: str, counts: Mapping[str, int]) -> dict[str, int]:
-        """Return the `counts` of node `name`, and 0 for the other events of its earlier processes.
-
-        The zeros show the reset, which a series that returns with a higher count would hide.
-        """
-        self._zeros[name] |= dict.fromkeys(counts, 0)
-        return {**self._zeros[name], **counts}
 
     def merge_statuses(self, statuses: Iterable[CoordinatorStatus]) -> None:
         """Keep each process's highest counts, and replace it once no coordinator reports it."""

@@ -269,6 +269,7 @@ class Follower(StateMachine):
             self.tail.extend(segment)
             self.traces.note_arrival(self.tail.end_frame, max(end_frame, self.saved_end_frame), now)
         self._note_holder_end(holder_number, end_frame, now)
+        self.tail.is_counting |= self.tail.end_frame == self.saved_end_frame
         if request is not None and isinstance(request.message, Read):
             if not decode_frames(segment.records[0]).start <= request.message.frame < end_frame:
                 raise ProtocolError(f"segment does not hold frame {request.message.frame}")

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from itertools import accumulate
 from typing import Any
 
+from prometheus_client import generate_latest
 from prometheus_client.core import (
     CounterMetricFamily,
     GaugeMetricFamily,
@@ -22,9 +23,12 @@ from spectrum_watch.api import (
     RegionCoverage,
 )
 from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.gateway.certificate_expiry import read_expiries
+from spectrum_watch.gateway.event_metrics import encode_event_counts
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.status import build_status
+from spectrum_watch.gateway.tail import Tail
 from spectrum_watch.protocol.traces import BUCKET_BOUNDS_S, Histograms
 
 PREFIX = "spectrum_watch_"
@@ -60,27 +64,33 @@ class ClusterCollector(Collector):
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
             values = {item.id: getattr(item, field) for item in status.holders}
             yield _create_gauge(f"holder_{field}", "As the holder reports it.", "holder", values)
-        yield self._collect_events(now)
+        reachable = {item.id: item.state != "unreachable" for item in status.coordinators}
+        description = "1 if it is active or a standby."
+        yield _create_gauge("coordinator_reachable", description, "coordinator", reachable)
+        yield from _collect_frames(self._gateway.log.tail)
+        expiries = read_expiries(self._gateway.cluster, self._gateway.node)
+        times = {name: expiry.timestamp() for name, expiry in expiries.items()}
+        description = "Of this gateway, and of the authority, which no other node's precedes."
+        yield _create_gauge(
+            "certificate_expiry_timestamp_seconds", description, "certificate", times
+        )
+        budget_s = self._gateway.log.configuration.timing.latency_budget_ms / 1000
+        yield GaugeMetricFamily(PREFIX + "latency_budget_seconds", "As configured.", budget_s)
 
-    def _collect_events(self, now: float) -> Metric:
-        follower = self._gateway.log.follower
-        counters: dict[str, dict[str, int]] = {str(self._gateway.node): follower.counters}
-        coordinators = follower.get_coordinators(now)
-        for number, coordinator in coordinators.items():
-            counters[f"coordinator-{number}"] = coordinator.counters
-        follower.fleet_counters.merge_statuses(coordinators.values())
-        for name, process in follower.fleet_counters.processes.items():
-            role = name.partition("-")[0]
-            counters[name] = {f"{role}_{event}": count for event, count in process.counts.items()}
-        for number, holder in enumerate(follower.holders):
-            if holder.status is not None and holder.is_reachable(now):
-                counters[f"holder-{number}"] = holder.status.counters
-        description = "Events since the node started."
-        family = CounterMetricFamily(PREFIX + "events", description, labels=["node", "event"])
-        for node, events in counters.items():
-            for event, count in follower.fleet_counters.add_zeros(node, events).items():
-                family.add_metric([node, event], count)
-        return family
+
+def encode_metrics(gateway: Gateway) -> bytes:
+    events = encode_event_counts(gateway, time.monotonic())
+    return generate_latest(ClusterCollector(gateway)) + events
+
+
+def _collect_frames(tail: Tail) -> Iterator[Metric]:
+    description = "Saved frames that this gateway has followed, by their live status."
+    frames = CounterMetricFamily(PREFIX + "frames", description, labels=["status"])
+    for status, count in tail.frame_counts.items():
+        frames.add_metric([STATUS_NAMES[status]], count)
+    yield frames
+    description = "Recovered maps in the records that this gateway has followed."
+    yield CounterMetricFamily(PREFIX + "recovered_maps", description, tail.recovered_count)
 
 
 def _collect_solvers(solvers: list[NodeId], status: ClusterStatus) -> Iterator[Metric]:
@@ -118,12 +128,15 @@ def _collect_delays(
 def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
     saved, indexed = status.last_saved_frame, status.last_indexed_frame or status.first_frame - 1
     age_s = None if saved is None else time.time() - status.band.get_start_time(saved + 1)
+    standby_count = sum(item.state == "standby" for item in status.coordinators)
     return [
         ("serving", "1 if this gateway reaches a serving holder.", status.serving),
         ("coordinator_active", "1 if one is active.", status.active_coordinator is not None),
         ("last_saved_frame", "The latest saved frame.", saved),
         ("last_map_age_seconds", "Time since the latest saved frame ended.", age_s),
         ("index_lag_frames", "Saved frames not yet indexed.", saved and saved - indexed),
+        ("awaiting_recovery_frames", "They may still get a map.", status.awaiting_recovery_count),
+        ("standby_coordinators", "Reachable coordinators that are not active.", standby_count),
         ("roster_size", "Receivers on the roster.", status.roster_size),
         ("connected_receivers", "Receivers that are connected.", status.connected_receiver_count),
         ("usable_solvers", "Solvers that can take frames.", len(status.usable_solvers)),

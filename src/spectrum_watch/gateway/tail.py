@@ -12,6 +12,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import (
     MapRecord,
+    Status,
     compute_genesis_hash,
     decode_record,
     extend_hash,
@@ -37,6 +38,10 @@ class Tail:
     def __init__(self, configuration: Configuration) -> None:
         self.entries: list[Entry] = []
         self.end_frame = configuration.first_frame
+        self.is_counting = False
+        """Set once it has caught up, so that a gateway's start counts no earlier record again."""
+        self.frame_counts = dict.fromkeys(Status, 0)
+        self.recovered_count = 0
         self._hash = compute_genesis_hash(configuration)
 
     def __contains__(self, frame: int) -> bool:
@@ -70,6 +75,9 @@ class Tail:
                     raise ProtocolError(f"the record at frame {record.frame} breaks the hash chain")
                 self.entries.append(Entry(record.frame, record, data, previous_hash, record_hash))
                 self.end_frame, self._hash = record.end_frame, record_hash
+                if self.is_counting:
+                    self.frame_counts[record.status] += record.frame_count
+                    self.recovered_count += len(record.recovered)
             previous_hash = record_hash
         if len(self.entries) >= TAIL_RECORD_COUNT + _TRIM_RECORD_COUNT:
             del self.entries[:-TAIL_RECORD_COUNT]

@@ -3,12 +3,12 @@
 import time
 
 from fastapi import APIRouter, Depends, Response
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST
 
 from spectrum_watch.api import FROM_FRAME_HEADER, ClusterStatus, Fleet
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.fleet import build_fleet
-from spectrum_watch.gateway.metrics import ClusterCollector
+from spectrum_watch.gateway.metrics import encode_metrics
 from spectrum_watch.gateway.routes.parameters import refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
 from spectrum_watch.gateway.status import build_status
@@ -42,7 +42,7 @@ async def get_fleet(gateway: CurrentGateway) -> Response:
 @router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
 async def get_metrics(gateway: CurrentGateway) -> Response:
     """Return the cluster's metrics in the Prometheus text format."""
-    return Response(generate_latest(ClusterCollector(gateway)), media_type=CONTENT_TYPE_LATEST)
+    return Response(encode_metrics(gateway), media_type=CONTENT_TYPE_LATEST)
 
 
 @health_router.head("/healthz", include_in_schema=False)
