@@ -5,11 +5,12 @@ from collections import Counter, deque
 from random import Random
 
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.metrics import ClusterCollector
+from spectrum_watch.gateway.metrics import encode_metrics
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.fusion import Health, Membership
 from tests.peers import create_tiny_cluster
@@ -23,9 +24,10 @@ MAX_DELAY_STEPS = 3
 def scrape_counters(gateway):
     return {
         (sample.labels["node"], sample.labels["event"]): sample.value
-        for family in ClusterCollector(gateway).collect()
-        if family.type == "counter"
+        for family in text_string_to_metric_families(encode_metrics(gateway).decode())
+        if family.name == "spectrum_watch_events"
         for sample in family.samples
+        if sample.labels["event"].endswith("_link_timeouts")
     }
 
 
@@ -35,12 +37,12 @@ def create_status(configuration, history, random, is_active):
     for aggregator in AGGREGATORS:
         processes = random.choice(history)
         changes = {
-            node.number: Health(None, None, {"errors": count}, instance=instance)
+            node.number: Health(None, None, {"link_timeouts": count}, instance=instance)
             for node, (instance, count) in processes.items()
             if node in RECEIVERS
         }
         instances[aggregator], count = processes[aggregator]
-        fleet.apply_membership(aggregator, Membership(changes, {"errors": count}, None))
+        fleet.apply_membership(aggregator, Membership(changes, {"link_timeouts": count}, None))
     first = random.getrandbits(len(RECEIVERS))
     fleet.follow_assignments(dict(zip(AGGREGATORS, (first, ALL_RECEIVERS & ~first), strict=True)))
     counters = fleet.list_counters(ALL_RECEIVERS, {}, instances)
@@ -71,24 +73,27 @@ def test_counter_falls_only_when_its_own_node_restarts(tmp_path, seed):
                 follower.handle_message(coordinator, status, time.monotonic() + 60)
         counters = scrape_counters(gateway)
         for node, (started_at, _) in processes.items():
-            key = str(node), f"{node.role}_errors"
+            key = str(node), f"{node.role}_link_timeouts"
             assert counters[key] >= previous[key] or step - started_at < MAX_DELAY_STEPS
         previous = counters
-    assert counters == {
-        (str(node), f"{node.role}_errors"): count for node, (_, count) in processes.items()
+    assert {key: count for key, count in counters.items() if "coordinator" not in key[0]} == {
+        (str(node), f"{node.role}_link_timeouts"): count for node, (_, count) in processes.items()
     }
 
 
 def test_restart_resets_a_series_before_its_next_event(tmp_path):
     gateway = Gateway(create_tiny_cluster(tmp_path), NodeId(Role.GATEWAY, 0))
-    for instance, counts in enumerate([{"errors": 5}, {}]):
+    for instance, counts in enumerate([{"link_timeouts": 5}, {}]):
         reports = {"receiver-0": ProcessCounters(instance, counts)}
         status = CoordinatorStatus(True, [], (), (), {}, counts, fleet_counters=reports)
         gateway.log.follower.handle_message(
             NodeId(Role.COORDINATOR, 0), status, time.monotonic() + 60
         )
         counters = scrape_counters(gateway)
-    assert counters == {("receiver-0", "receiver_errors"): 0, ("coordinator-0", "errors"): 0}
+    assert counters == {
+        ("receiver-0", "receiver_link_timeouts"): 0,
+        ("coordinator-0", "coordinator_link_timeouts"): 0,
+    }
 
 
 def test_listed_counters_follow_each_report_and_connection(tmp_path):
