@@ -339,6 +339,8 @@ class Cluster:
             return cls(directory, msgspec.convert(document, Configuration))
         except FileNotFoundError:
             raise InputError(f"{path} does not exist; `spectrum-watch init` writes it") from None
+        except UnicodeDecodeError:
+            raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
         except (OSError, ValueError, RecursionError) as error:
             raise InputError(f"{path}: {error}") from None
 
