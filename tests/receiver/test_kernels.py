@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.framing import HEARTBEAT, MessageReader, encode_message
@@ -26,6 +27,7 @@ from spectrum_watch.protocol.ingest import (
     Measurement,
     RadioToReceiver,
     Refusal,
+    RefusalReason,
     Skip,
 )
 from spectrum_watch.protocol.records import FRAME_LIMIT
@@ -310,3 +312,54 @@ def record_history(driver, events):
 def test_any_sequence_of_events_gives_the_same_answers_and_replies(events):
     expected = record_history(KernelDriver(is_enabled=False), events)
     assert record_history(KernelDriver(), events) == expected
+
+
+IDLE_EVENTS = st.tuples(
+    st.sampled_from(["ask", "ask", "ask", "skip", "measure", "wait", "commit"]),
+    st.integers(-30, 30),
+)
+
+
+def record_idle_history(events, has_gaps):
+    """Return every outcome and payload in order, and what the radio is told."""
+    driver, history, saved_end_frame = Driver(), [], CLOCK_FRAME - 30
+    if not has_gaps:
+        driver.machine.ingest.find_gap_start = lambda: None
+    driver.report_saved(saved_end_frame)
+    for task_id, (kind, offset) in enumerate(events):
+        frame, clock_frame = CLOCK_FRAME + offset, CLOCK_FRAME + round(100 * driver.now)
+        if kind == "ask":
+            request = create_request([frame], saved_end_frame, clock_frame=clock_frame)
+            request = replace(request, tasks=[replace(request.tasks[0], id=task_id)])
+            history += driver.deliver(AGGREGATOR, request)
+        elif kind == "commit":
+            history += driver.commit()
+        elif kind == "wait":
+            driver.now += abs(offset) ** 2 / 300
+        else:
+            history += driver.deliver(
+                RADIO, Skip(frame) if kind == "skip" else create_measurement(frame)
+            )
+        history += driver.take_answers()
+    return history
+
+
+@given(st.lists(IDLE_EVENTS, max_size=40))
+def test_gap_gives_the_outcomes_of_the_state_machine(events):
+    assert record_idle_history(events, True) == record_idle_history(events, False)
+
+
+def test_frames_of_an_idle_radio_are_classified_without_the_state_machine():
+    driver = KernelDriver()
+    driver.now += 5
+    driver.commit()
+    driver.statuses.clear()
+    assert driver.get_outcome(FIRST_FRAME + 5) is Outcome.WAITING
+    driver.deliver(RADIO, Skip(FIRST_FRAME + 3))
+    driver.take_answers()
+    assert driver.get_outcome(FIRST_FRAME + 1) is Outcome.SKIPPED
+    assert driver.get_outcome(FIRST_FRAME + 4) is Outcome.IMMINENT
+    assert len(driver.statuses) == 4
+    assert max(driver.statuses) < kernels.OUTPUT_FULL
+    (refusal,) = driver.send_frames(FIRST_FRAME + 1)
+    assert refusal == Refusal(FIRST_FRAME + 1, RefusalReason.FRAME_CLOSED)

@@ -74,8 +74,8 @@ def follow_requests(
 ) -> float:
     """Serve `links` until the first wake-up after `deadline`, or until there is other work.
 
-    The last of `links` and of `buffers` is the radio's, and the others go with `queues`. Data from
-    the radio must not be an event of `epoll_descriptor`. Return when the last wait began.
+    The last of `links` and of `buffers` is the radio's, and the others go with `queues`. Without a
+    radio its descriptor is -1. Return when the last wait began.
     """
     radio: Record = links[-1]
     status, now = IDLE, read_monotonic_time(CLOCK_MONOTONIC, output)
@@ -93,7 +93,8 @@ def follow_requests(
         now = read_monotonic_time(CLOCK_MONOTONIC, output)
         raw_time = read_monotonic_time(CLOCK_MONOTONIC_RAW, output)
 
-        has_other_work = descriptor >= 0 or min(request_size, radio_size) < 0 or now >= deadline
+        has_other_work = min(request_size, radio_size) < 0 or now >= deadline
+        has_other_work |= 0 <= descriptor != radio.descriptor
         if radio_size > 0:
             data = buffers[len(links) - 1, : radio.unread_size]
             size = accept_measurements(ring, data, raw_time)

@@ -284,6 +284,23 @@ class Ingest:
         max_offset_s = self._clock_check.get_max_offset(now)
         return Window(first_frame, end_frame, max_offset_s, preceding_values)
 
+    def find_gap_start(self) -> int | None:
+        """Return a frame from which `classify_span` depends only on `end_frame`, if it is known."""
+        if (
+            self._store.current is None
+            or self._store.has_unindexed_log
+            or self._arrivals.runs
+            or self._clock_check.is_undecided
+            or not self.clock.has_upper_bound
+        ):
+            return None
+        first_frame = max(self.newest_frame + 1, self.saved_end_frame)
+        return self._store.find_span(first_frame, FRAME_LIMIT).stop
+
+    def record_reported_skips(self, end_frame: int) -> None:
+        """`Outcome.SKIPPED` has been reported for the frame before `end_frame`."""
+        self._reported_skip_end_frame = max(self._reported_skip_end_frame, end_frame)
+
     def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
         """Store the first frames of the last `get_window`, which are all valid.
 
@@ -326,7 +343,7 @@ class Ingest:
             return Outcome.WAITING
         if self._clock_check.has_deferred_frame(end):
             return Outcome.WAITING
-        self._reported_skip_end_frame = max(self._reported_skip_end_frame, end)
+        self.record_reported_skips(end)
         return Outcome.SKIPPED
 
     def inspect_radio(self, now: float) -> None:

@@ -1,8 +1,9 @@
 """A receiver's answering path: from encoded measurements and requests to an encoded `Answer`.
 
 `measurement_ring.py` and `task_queue.py` allocate the state, and the state machine and
-`compiled_loop.py` both call these kernels on it. They refuse and acknowledge nothing, and report no
-final outcome. They stop before a message that they cannot accept, which the decoder then gets.
+`compiled_loop.py` both call these kernels on it. They refuse and acknowledge nothing, and classify
+only frames that the state machine has described. They stop before a message that they cannot
+accept, which the decoder then gets.
 """
 
 from typing import Any, cast
@@ -34,6 +35,10 @@ RING_TYPE = np.dtype(
         ("end_frame", np.int64),  # The first frame of which the radio has said nothing.
         ("window_end_frame", np.int64),  # No frame from `end_frame` up to this one is stored.
         ("limit_frame", np.int64),  # Frames from `end_frame` up to this one are admitted.
+        ("gap_first_frame", np.int64),  # While the radio is idle, no frame from this one is stored.
+        ("gap_imminent_end_frame", np.int64),
+        ("gap_outcome", np.int64),  # That of the frames from the previous field's on.
+        ("reported_skip_end_frame", np.int64),
         ("max_offset_s", np.float64),
         ("preceding_row", np.int64),  # Has the values that `end_frame` must not repeat.
         ("radio_offset_s", np.float64),  # The maximum in this window.
@@ -81,7 +86,7 @@ Record = Any
 IDLE, WAITING_FOR_RADIO, OUTPUT_FULL, NEEDS_LOOKUP = range(4)
 """The statuses of `answer_tasks`. After the last, the state machine must look at the tasks."""
 
-_DELAYED = int(Outcome.DELAYED)
+_DELAYED, _IMMINENT, _SKIPPED = map(int, (Outcome.DELAYED, Outcome.IMMINENT, Outcome.SKIPPED))
 _EXPONENT_MASK, _MAGNITUDE_MASK = 0x7F800000, 0x7FFFFFFF
 _MEASUREMENT_TAG, _REQUEST_TAG, _ANSWER_TAG = (
     cast(int, kind.__struct_config__.tag) for kind in (Measurement, Request, Answer)
@@ -285,6 +290,8 @@ def answer_tasks(
     framing.write_big_endian(output, map_offset + 1, 2, count)
     outcome_offset = size
     size, needs_lookup = _write_outcomes(states[0], link, tasks, output, size)
+    if size > outcome_offset + 1:
+        remove_tasks(ring, queue)
     framing.write_big_endian(output, 0, HEADER_BYTES, size - HEADER_BYTES)
     was_due, link.is_answer_due = link.is_answer_due, False
     # Each request of a link that skips no tick may cost one more wake-up.
@@ -297,23 +304,41 @@ def answer_tasks(
 def _write_outcomes(
     state: Record, link: Record, tasks: NDArray[np.void], output: Bytes, offset: int
 ) -> tuple[int, bool]:
-    """Let live tasks await the radio, and report once those that are too far ahead of it.
+    """Let live tasks await the radio. Report once those that are too far ahead of it, or in a gap.
 
     Return the next offset, and whether any other task lacks its measurement.
     """
     size, count, needs_lookup, link.is_overdue = offset + 3, 0, False, False
+    clock_frame = state.clock_time_ms // state.frame_period_ms
     for index in range(link.task_count):
         task: Record = tasks[index]
-        is_live = task.is_unsaved and task.frame_count == 1
-        is_absent = task.frame < state.window_end_frame and task.query_end > task.query_start
-        is_new = task.outcome == NO_OUTCOME
-        if task.needs_lookup and is_live and task.frame >= state.end_frame:
+        is_live = task.needs_lookup and task.is_unsaved and task.frame_count == 1
+        has_query, is_new = task.query_end > task.query_start, task.outcome == NO_OUTCOME
+        is_awaited, outcome = is_live and task.frame >= state.end_frame, NO_OUTCOME
+        if is_live and is_new and has_query and task.frame >= state.gap_first_frame:
+            task.needs_lookup, outcome = False, _classify_gap_frame(state, task.frame, clock_frame)
+        elif is_awaited:
+            is_absent = task.frame < state.window_end_frame and has_query
             task.needs_lookup = is_new and not is_absent
-            link.is_overdue |= task.frame < state.clock_time_ms // state.frame_period_ms
             if is_new and is_absent and task.frame >= state.end_frame + state.imminent_frame_count:
-                size = framing.write_integer(output, size, task.id) + 1
-                output[size - 1], task.outcome, count = _DELAYED, _DELAYED, count + 1
+                outcome = _DELAYED
+        if outcome != NO_OUTCOME:
+            size = framing.write_integer(output, size, task.id) + 1
+            output[size - 1], task.outcome, count = outcome, outcome, count + 1
+            task.is_done = outcome == _SKIPPED
+        link.is_overdue |= is_awaited and task.frame < clock_frame
         needs_lookup |= task.needs_lookup
     output[offset] = framing.MAP_16 if count else framing.NIL
     framing.write_big_endian(output, offset + 1, 2, count)
     return size if count else offset + 1, needs_lookup
+
+
+@compile_subroutine
+def _classify_gap_frame(state: Record, frame: int, clock_frame: int) -> int:
+    """Return the outcome of a frame in the gap, which has none until the frame has ended."""
+    if 0 <= frame - clock_frame <= state.imminent_frame_count:
+        return NO_OUTCOME
+    if frame < state.end_frame:
+        state.reported_skip_end_frame = max(state.reported_skip_end_frame, frame + 1)
+        return _SKIPPED
+    return _IMMINENT if frame < state.gap_imminent_end_frame else int(state.gap_outcome)

@@ -115,7 +115,8 @@ class Receiver(StateMachine):
         self.queues: dict[NodeId, TaskQueue] = {}
         self.has_events = True
         """Whether anything has been handled since `advance`."""
-        self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._silence_timeout_s = max(link_timeout_s, self._sending_timeout_s)
         self._radio_active_at: float | None = None
         self._was_radio_silent = False
         self._newest_frame = -1
@@ -174,8 +175,10 @@ class Receiver(StateMachine):
             self._report_health(now)
 
     def collect_input(self, now: float) -> None:
-        """Close the ring's window, and pass what the kernels have accepted to `ingest`."""
+        """Close the ring's window or gap, and pass what the kernels have accepted to `ingest`."""
         self.has_events = True
+        if self.ring.is_gap_open:
+            self.ingest.record_reported_skips(self.ring.close_gap())
         measurements, radio_offset_s = self.ring.close_window()
         if measurements:
             self.ingest.store_window(measurements, radio_offset_s)
@@ -187,7 +190,8 @@ class Receiver(StateMachine):
     def is_steady(self) -> bool:
         """Whether requests and measurements need only the kernels. Any event ends that."""
         has_requester = any(queue.activity[1] for queue in self.queues.values())
-        return has_requester and self.ring.is_window_open and not self.has_events
+        is_open = self.ring.is_window_open or self.ring.is_gap_open
+        return has_requester and is_open and not self.has_events
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self.is_committing = self._is_write_stalled = False
@@ -244,6 +248,8 @@ class Receiver(StateMachine):
             self._run_maintenance(now)
         self.has_events = False
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
+        if self.ring.is_gap_open and not self._is_radio_silent(now):
+            deadline = min(deadline, self._radio_active_at + self._silence_timeout_s)
         return min(deadline, self._setup_deadline or math.inf)
 
     def _send_clock_probe(self, raw_time: float) -> None:
@@ -269,8 +275,7 @@ class Receiver(StateMachine):
     def _is_radio_silent(self, now: float) -> bool:
         """A radio's first message is its matrix, so one without a matrix is not resending."""
         active_at = now if self._radio_active_at is None else self._radio_active_at
-        timeout_s = max(self._link_timeout_s, self._sending_timeout_s)
-        return self.ingest.pursuit is None or now >= active_at + timeout_s
+        return self.ingest.pursuit is None or now >= active_at + self._silence_timeout_s
 
     def _open_window(self, now: float) -> None:
         """Bring the ring up to date with `ingest`, and let it admit what `ingest` would."""
@@ -279,6 +284,9 @@ class Receiver(StateMachine):
         ingest, is_sending = self.ingest, now < self._sending_until and self._setup_deadline is None
         window = ingest.get_window(now - self.slew_s) if is_sending else None
         self.ring.set_bounds(ingest.end_frame, ingest.saved_end_frame, window)
+        is_idle = now >= self._sending_until and self._setup_deadline is None
+        if is_idle and (first_frame := ingest.find_gap_start()) is not None:
+            self.ring.open_gap(first_frame, *self._describe_wait(now))
 
     def _evict_stale_frames(self) -> None:
         ingest = self.ingest
@@ -363,10 +371,14 @@ class Receiver(StateMachine):
     def _classify_wait(self, frame: int, now: float) -> Outcome:
         if self.ingest.may_be_unindexed(frame):
             return Outcome.DELAYED
+        imminent_end_frame, outcome = self._describe_wait(now)
+        return Outcome.IMMINENT if frame < imminent_end_frame else outcome
+
+    def _describe_wait(self, now: float) -> tuple[int, Outcome]:
+        """Return the end of the imminent frames, and the outcome of later ones."""
         if self._is_radio_silent(now):
-            return Outcome.WAITING
-        is_near = frame - self._newest_frame <= self._imminent_frame_count
-        return Outcome.IMMINENT if is_near else Outcome.DELAYED
+            return 0, Outcome.WAITING
+        return self._newest_frame + int(self._imminent_frame_count) + 1, Outcome.DELAYED
 
     def _report_health(self, now: float) -> None:
         ingest, problem = (

@@ -1,7 +1,8 @@
 """The measurements that `kernels.py` answers from, and the frames that it may admit. No I/O.
 
 The ring caches the valid, proven measurements of the current matrix. While a window is open, the
-kernel appends the radio's measurements, and `Ingest` stores them as one batch when it closes.
+kernel appends the radio's measurements, and `Ingest` stores them as one batch when it closes. While
+a gap is open instead, the kernel reports the frames that an idle radio has not measured.
 """
 
 import itertools
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message, encode_message
+from spectrum_watch.protocol.fusion import NUMBER_LIMIT, Outcome
 from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.levels import get_window_size
 from spectrum_watch.receiver import kernels
@@ -54,11 +56,13 @@ class MeasurementRing:
         self._frames = np.full(self.recent_count + OLD_FRAME_COUNT, NO_FRAME)
         values = allocate_pages((len(self._frames) + 1) * self._row_bytes)
         self._values, self._rows = values.data, values.reshape(-1, self._row_bytes)
+        self._rows[: self.recent_count] = 0  # The first frames would take these page faults.
         states = np.zeros(1, kernels.RING_TYPE)
         self._state: Any = states[0]
         self._state["frame_period_ms"] = self._frame_period_ms = band.frame_period_ms
         self._state["imminent_frame_count"] = imminent_frame_count
         self._state["request_offset_s"] = -math.inf
+        self._state["gap_first_frame"], self.is_gap_open = NUMBER_LIMIT, False
         self._first_frame: int | None = None
         """That of the open window."""
         self.arrays: kernels.Ring = states, self._frames, self._rows
@@ -90,6 +94,20 @@ class MeasurementRing:
             state["max_offset_s"], state["radio_offset_s"] = window.max_offset_s, -math.inf
             state["preceding_row"] = len(self._frames)
             self._values[-self._row_bytes :] = window.preceding_values
+
+    def open_gap(self, first_frame: int, imminent_end_frame: int, outcome: Outcome) -> None:
+        """No frame from `first_frame` on is stored, and those before `end_frame` are skipped.
+
+        The others are imminent up to `imminent_end_frame`, and then have `outcome`.
+        """
+        state, self.is_gap_open = self._state, True
+        state["gap_first_frame"], state["gap_outcome"] = first_frame, outcome
+        state["gap_imminent_end_frame"], state["reported_skip_end_frame"] = imminent_end_frame, 0
+
+    def close_gap(self) -> int:
+        """Return the end of the frames that the kernel has reported as skipped, or 0."""
+        self._state["gap_first_frame"], self.is_gap_open = NUMBER_LIMIT, False
+        return int(self._state["reported_skip_end_frame"])
 
     def admit_measurement(self, measurement: Measurement, now: float) -> bool:
         """Return whether the open window, if any, has taken `measurement`."""

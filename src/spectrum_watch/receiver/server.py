@@ -36,6 +36,7 @@ from spectrum_watch.transport.server import Server
 
 DISK_POLL_S = 0.025
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_ABSENT_LINK = (-1, 0, 0.0, math.inf, 0, 0, 0, 0, 0, 0)
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +56,7 @@ class _ReceiverServer(Server):
         )
         self._is_loop_allowed = False
         self._handles: dict[Link, Handle] = {}
-        """The links of the compiled loop: the aggregators', and then the radio's."""
+        """The links of the compiled loop: the aggregators', and then the radio's, if any."""
         self._has_handles = True
         self._buffers = _create_buffers()
         self._deadline = self._wake_time = 0.0
@@ -103,6 +104,8 @@ class _ReceiverServer(Server):
                 self._buffers[index].data[:unread_size] = link.reader.buffer
                 link.reader.buffer.clear()
             rows.append((*handle, link.received_at, link.sent_at, unread_size, 0, 0, 0, 0, 0))
+        if receiver.radio not in self.peers:
+            rows.append(_ABSENT_LINK)
         table, queues = np.array(rows, LINK_TYPE), list(receiver.queues.values())
         # The loop would have noticed a pause before its last wait.
         self._maintained_at = follow_requests(
@@ -111,7 +114,7 @@ class _ReceiverServer(Server):
             *(self._link_timeout_s / 4, deadline),
         )
         now, inputs = time.monotonic(), []
-        for index, (link, row) in enumerate(zip(self._handles, table.tolist(), strict=True)):
+        for index, (link, row) in enumerate(zip(self._handles, table.tolist(), strict=False)):
             _, _, received_at, link.sent_at, size, start, end, count, byte_count, status = row
             link.record_external_reads(received_at)
             link.sent_messages += count
@@ -161,16 +164,17 @@ class _ReceiverServer(Server):
         if receiver.writes:
             self._disk.requests.put(receiver.writes)
             receiver.writes = []
-        if radio is None or receiver.radio not in self.peers:
-            return
+        radio = self.peers.get(receiver.radio)
         if receiver.is_steady and len(receiver.queues) <= MAX_AGGREGATOR_COUNT:
             self._is_loop_allowed = self._has_handles and self._update_handles(radio)
-        radio.is_deferred = self._is_loop_allowed or not receiver.is_waiting_for_radio
-        self.update_interest(radio)
+        if radio is not None:
+            is_batched = self._is_loop_allowed and receiver.ring.is_window_open
+            radio.is_deferred = is_batched or not receiver.is_waiting_for_radio
+            self.update_interest(radio)
 
-    def _update_handles(self, radio: Link) -> bool:
+    def _update_handles(self, radio: Link | None) -> bool:
         """Return whether the links have handles."""
-        links = [*map(self.peers.__getitem__, self._receiver.queues), radio]
+        links = [*map(self.peers.__getitem__, self._receiver.queues), *filter(None, [radio])]
         if links != list(self._handles):
             self._handles = {link: handle for link in links if (handle := get_handle(link))}
         if not self._handles:
@@ -182,8 +186,7 @@ class _ReceiverServer(Server):
 def compile_receiver_kernels() -> None:
     """Load the kernels before forking, so that no request waits for the compiler."""
     ring, pursuit = MeasurementRing(Band()), get_placeholder_pursuit()
-    queue, links = TaskQueue(ring), np.zeros(1, LINK_TYPE)
-    links["descriptor"] = -1
+    queue, links = TaskQueue(ring), np.array([_ABSENT_LINK], LINK_TYPE)
     ring.add_measurements([(0, bytes(4 * Band().projection_count))])
     ring.remove_frame(0)
     kernels.accept_measurements(ring.arrays, encode_for_kernel(Measurement(0, b"")), 0.0)
