@@ -7,11 +7,11 @@ from pathlib import Path
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol.records import MapRecord, encode_record
 from spectrum_watch.protocol.replication import NO_EPOCH, Position
+from spectrum_watch.replication.blocks import BLOCK_RECORD_COUNT
 
 
 def write_history(

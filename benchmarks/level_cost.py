@@ -10,11 +10,11 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.holder.blocks import decode_block, encode_block
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol.framing import encode_message
 from spectrum_watch.protocol.levels import MAX_SEGMENT_COUNT, LevelAnswer
 from spectrum_watch.protocol.records import Status, decode_record, encode_record
+from spectrum_watch.replication.blocks import decode_block, encode_block
 
 VARIANTS = {
     "whole": {},

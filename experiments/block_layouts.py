@@ -9,10 +9,10 @@ import msgspec
 import zstandard
 
 from benchmarks.history import generate_records as generate_scenario
-from spectrum_watch.holder.blocks import decode_block, encode_block
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import encode_record
 from spectrum_watch.protocol.replication import Position
+from spectrum_watch.replication.blocks import decode_block, encode_block
 from tests.holder.logs import generate_records
 
 FIRST_FRAME = 180_000_000_000

@@ -161,6 +161,8 @@ class Configuration(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     solvers_per_coordinator: Annotated[int, Meta(ge=0, le=64)] | UnsetType = UNSET
     initial_aggregator_count: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
     removed_servers: tuple[str, ...] | UnsetType = UNSET
+    archive_directory: str | UnsetType = UNSET
+    """Where gateways read and write archived maps. It may be relative to the cluster directory."""
     band: Band = Band()
     timing: Timing = Timing()
     coordinators: Annotated[tuple[Endpoint, ...], Meta(min_length=1, max_length=9)]

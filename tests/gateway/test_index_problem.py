@@ -20,7 +20,7 @@ def list_problems(monkeypatch, *runs):
     async def iterate_progress(*_):
         end_frames, error = next(remaining_runs)
         for end_frame in end_frames:
-            yield end_frame, (), b""
+            yield end_frame, (), b"", None
             problems.append(index.problem)
         raise error
 

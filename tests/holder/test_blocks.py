@@ -5,15 +5,6 @@ from hypothesis import strategies as st
 from msgspec.msgpack import encode
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.holder.blocks import (
-    MAX_BLOCK_BYTES,
-    MAX_DECOMPRESSED_BYTES,
-    Block,
-    DamagedBlockError,
-    count_block_records,
-    decode_block,
-    encode_block,
-)
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import (
@@ -22,6 +13,15 @@ from spectrum_watch.protocol.records import (
     Status,
     decode_record,
     encode_record,
+)
+from spectrum_watch.replication.blocks import (
+    MAX_BLOCK_BYTES,
+    MAX_DECOMPRESSED_BYTES,
+    Block,
+    DamagedBlockError,
+    count_block_records,
+    decode_block,
+    encode_block,
 )
 from tests.holder.logs import GENESIS, generate_records, partition_roster
 

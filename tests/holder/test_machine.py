@@ -12,7 +12,6 @@ import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.blocks import encode_block
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, StoreError
 from spectrum_watch.protocol.log_window import LogWindow
@@ -36,6 +35,7 @@ from spectrum_watch.protocol.replication import (
     Refused,
     Synchronize,
 )
+from spectrum_watch.replication.blocks import encode_block
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
 from tests.simulator.cluster import create_configuration
 

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
-from spectrum_watch.holder.blocks import DamagedBlockError, encode_block
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
@@ -20,6 +19,7 @@ from spectrum_watch.holder.store import (
 )
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import encode_record
+from spectrum_watch.replication.blocks import DamagedBlockError, encode_block
 from tests.holder.logs import CONFIGURATION, GENESIS, create_history, generate_records
 from tests.simulator.disks import MemoryStore
 

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from spectrum_watch.holder import checked_reader, machine
-from spectrum_watch.holder.blocks import decode_block, encode_block
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.reads import HolderStatus, Read, Segment
 from spectrum_watch.protocol.records import decode_record, encode_record
+from spectrum_watch.replication.blocks import decode_block, encode_block
 from tests.replication.test_proposer import LogCluster
 from tests.simulator.checkers import liveness
 from tests.simulator.cluster import READER

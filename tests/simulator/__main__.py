@@ -56,8 +56,8 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
     parser.add_argument(
         "mode",
-        choices=("log", "full", "outage", "defect"),
-        help="the map log alone, or every role with random faults, an outage or a lasting defect",
+        choices=("log", "truncation", "full", "outage", "defect"),
+        help="the map log alone, also truncated, or every role with faults, an outage or a defect",
     )
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=200)

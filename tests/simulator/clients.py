@@ -78,10 +78,12 @@ class LogReader(StateMachine):
         self._audit_end_frame = None
         self.audit_frames = {}
         """The next frame of each holder that has not served the whole log yet."""
+        self.archive_frame = None
+        """A further frame to read periodically."""
 
-    def start_audit(self, end_frame):
+    def start_audit(self, end_frame, start_frame=None):
         self._audit_end_frame = end_frame
-        self.audit_frames = dict.fromkeys(self._holders, self._first_frame)
+        self.audit_frames = dict.fromkeys(self._holders, start_frame or self._first_frame)
 
     def submit_change(self, coordinators):
         """A random discard would nearly always be refused; see `test_retired_receivers.py`."""
@@ -122,6 +124,8 @@ class LogReader(StateMachine):
             frame = self._random.randint(self._first_frame - 1, self._end_frame + 1)
             self.send(self._random.choice(self._holders), Read(1, frame))
             self.outbox += [(peer, Read(frame, frame)) for peer, frame in self.audit_frames.items()]
+            if self.archive_frame is not None:
+                self.outbox += [(peer, Read(1, self.archive_frame)) for peer in self._holders]
         return self._read_time
 
 

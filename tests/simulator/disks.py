@@ -48,6 +48,8 @@ class MemoryStore:
         all_blocks = image.blocks
         if blocks:
             all_blocks = all_blocks | {block.start.frame: block for block in blocks}
+        if deleted := [key for key in all_blocks if key < state.deletion_end_frame]:
+            all_blocks = {key: all_blocks[key] for key in all_blocks if key != min(deleted)}
         self.unsynced_image = DiskImage(state, all_blocks, (*kept, *records), image.start_count)
 
     def sync(self):

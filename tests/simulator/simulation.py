@@ -21,6 +21,7 @@ from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.defects import COMBINATIONS
 from tests.simulator.faults import FaultInjector
 from tests.simulator.outages import OUTAGES
+from tests.simulator.truncation import Truncation
 from tests.simulator.workloads import WORKLOADS
 
 FAULT_DURATION_S = 3.0
@@ -75,7 +76,7 @@ def draw_constants(random, settings):
 def run_seed(mode, seed, transcript=None):
     """Return the `SavedMapChecker`, or raise `ViolationError`."""
     random = Random(f"settings {seed}")
-    settings = draw_settings(random, is_full=mode != "log")
+    settings = draw_settings(random, is_full=mode not in ("log", "truncation"))
     run_outage, changes = OUTAGES[seed % len(OUTAGES)] if mode == "outage" else (None, {})
     inject_defect = None
     if mode == "defect":  # At lower frame rates, the frames in flight hide a straggler.
@@ -91,16 +92,18 @@ def run_seed(mode, seed, transcript=None):
         saved_maps = SavedMapChecker(cluster)
         if settings.is_full:
             _run_every_role(cluster, saved_maps, run_outage, inject_defect)
+        elif mode == "truncation":
+            _run_truncation(cluster, saved_maps)
         else:
             _run_map_log(cluster, saved_maps)
     return saved_maps
 
 
-def _inject_faults(cluster, observe=lambda: None):
+def _inject_faults(cluster, observe=lambda: None, duration_s=FAULT_DURATION_S):
     faults = FaultInjector(cluster)
     faults.start()
     for _ in range(10):
-        cluster.world.run_for(FAULT_DURATION_S / 10)
+        cluster.world.run_for(duration_s / 10)
         observe()
     faults.stop()
 
@@ -110,6 +113,14 @@ def _run_map_log(cluster, saved_maps):
     cluster.world.run_for(0.05)
     _inject_faults(cluster)
     liveness.check_log_liveness(cluster, saved_maps)
+
+
+def _run_truncation(cluster, saved_maps):
+    truncation = Truncation(cluster, saved_maps)
+    cluster.start_processes()
+    cluster.world.run_for(1.0)
+    _inject_faults(cluster, duration_s=2 * FAULT_DURATION_S)
+    truncation.check_liveness()
 
 
 def _run_every_role(cluster, saved_maps, run_outage, inject_defect):

@@ -26,7 +26,6 @@ from spectrum_watch.gateway.history import (
 )
 from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.holder.blocks import decode_block
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.migrations.receiver_data import migrate_receiver_data
 from spectrum_watch.protocol.fusion import Answer
@@ -35,6 +34,7 @@ from spectrum_watch.protocol.records import Status, decode_record, extend_hash
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.receiver.state_file import StateFile
 from spectrum_watch.recovery.query import Query
+from spectrum_watch.replication.blocks import decode_block
 from tests.live_cluster import run_command
 from tests.peers import AGGREGATOR, RECEIVER
 from tests.receiver.driver import create_request

@@ -93,6 +93,12 @@ from spectrum_watch.api.operations import (
     SavedChange,
 )
 from spectrum_watch.api.origins import Origin, Position, ReceiverLevel
+from spectrum_watch.api.retention import (
+    Retention,
+    RetentionSetting,
+    TruncatedErrorBody,
+    TruncationOrder,
+)
 from spectrum_watch.api.selection import (
     ChannelRange,
     Extent,

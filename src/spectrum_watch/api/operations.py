@@ -51,6 +51,7 @@ class ClusterStatus(Struct, kw_only=True):
     `last_saved_frame` is null until the gateway knows of a saved map, and can be out of date while
     `serving` is false. `contributor_count` is that of the latest map, and `quorum_margin` is how
     far it exceeds `quorum`. History queries cover the frames up to `last_indexed_frame`.
+    `first_frame` never changes. `oldest_frame` is later once the log has been truncated.
     `awaiting_recovery` has the `insufficient` frames that may still get a recovered map.
     `often_late_receivers` missed at least a tenth of the recent maps, and `slow_aggregators` have
     lost their receivers to their backups. The active coordinator assigns frames to
@@ -65,6 +66,7 @@ class ClusterStatus(Struct, kw_only=True):
     serving: bool
     band: Band
     first_frame: int
+    oldest_frame: int = 0
     last_saved_frame: int | None
     last_saved_time: str | None
     last_map_status: MapStatus | None
@@ -209,6 +211,7 @@ class SavedChange(Struct):
     site_change: SiteChangeSummary | None = None
     quiet_level_change: QuietLevelChange | None = None
     setting_change: SettingChange | None = None
+    retention_change: str | None = None
 
 
 class RegionAssignment(Struct):

@@ -50,6 +50,8 @@ _PANELS = {
         "backup": "backup.back_up_log",
         "restore": "backup.restore_log",
         "replace-holder": "backup.replace_holder",
+        "truncate": "retention.truncate_log",
+        "retention": "retention.retention",
     },
     "Test under faults": {"chaos": "chaos.run_fault_suite"},
     "Manage receivers": {

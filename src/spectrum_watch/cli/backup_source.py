@@ -11,7 +11,6 @@ from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S
-from spectrum_watch.holder.blocks import DamagedBlockError
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
@@ -22,6 +21,7 @@ from spectrum_watch.holder.store import (
 )
 from spectrum_watch.protocol.replication import Position
 from spectrum_watch.replication.adoption import find_outvoted_holders
+from spectrum_watch.replication.blocks import DamagedBlockError
 from spectrum_watch.replication.quorum import compute_majority
 
 CATCH_UP_TIMEOUT_S = 5.0

@@ -41,8 +41,7 @@ def report_bundle(
     is_incident_accepted = bundle.signed_by or (allow_unsigned and not bundle.unsigned_frames)
     if _has_incident(manifest) and (authority_path or subscriber) and not is_incident_accepted:
         raise InputError("only its signature can verify an incident's bundle, with --authority")
-    if subscriber:
-        _compare_with_service(bundle, subscriber)
+    is_compared = subscriber is not None and _compare_with_service(bundle, subscriber)
     if as_json:
         print_json(
             {
@@ -55,11 +54,11 @@ def report_bundle(
                 "unsigned_frames": [(span.start, span.stop) for span in bundle.unsigned_frames],
                 "single_receiver_counts": dict(bundle.single_receiver_counts),
                 "detection_limit_db": bundle.detection_limit_db,
-                "compared": bool(subscriber),
+                "compared": is_compared,
             }
         )
     else:
-        _print_verdict(bundle, is_compared=bool(subscriber))
+        _print_verdict(bundle, is_compared=is_compared)
 
 
 def _has_incident(manifest: Manifest) -> bool:
@@ -111,20 +110,24 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
         print("Its origin is NOT verified: it has no signature, so repeat with --url or -C.")
 
 
-def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
+def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> bool:
+    """Return False for an authentic bundle of maps that the service has archived."""
     manifest, status = bundle.manifest, subscriber.get_status()
     for name in ("cluster_id", "first_frame", "band"):
         if (claimed := getattr(manifest, name)) != (actual := getattr(status, name)):
             raise InputError(f"the bundle has {name} {claimed!r}, but the service has {actual!r}")
+    is_authentic = bundle.signed_by and not bundle.unsigned_frames
+    if is_authentic and min(bundle.section_hashes) < status.oldest_frame:
+        return False
     for frame, expected_hash in bundle.section_hashes.items():
         if [item.hash for item in subscriber.get_maps(frame, frame + 1)] != [expected_hash]:
             cause = "; the bundle is authentic, so the service's log was replaced"
             raise InputError(
                 f"the bundle's hash of frame {frame} differs from the service's"
-                + (cause if bundle.signed_by and not bundle.unsigned_frames else "")
+                + (cause if is_authentic else "")
             )
     if bundle.signed_by:
-        return  # The signature covers the locations, which the operator may have corrected since.
+        return True  # The signature covers the locations, which may have been corrected since.
     expected = [(site.latitude, site.longitude, site.region) for site in manifest.receivers]
     sites = _fetch_sites(subscriber, manifest.to_frame - 1)
     if sites[: len(expected)] != expected:  # Releases before 0.3.0 exported the current sites.
@@ -134,6 +137,7 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> None:
             raise InputError(
                 f"the bundle's location of receiver {number} differs from the service's"
             )
+    return True
 
 
 def _fetch_sites(subscriber: Subscriber, frame: int | None) -> list[tuple[object, ...]]:

@@ -154,6 +154,8 @@ def describe_change(change: SavedChange) -> tuple[str, int, str, str, str]:
         description, reason = f"set sites {tables.format_ranges(sites.receiver_ids)}", sites.reason
     elif setting := change.setting_change:
         description, reason = tables.replace_unprintable(setting.description), ""
+    elif change.retention_change:
+        description, reason = change.retention_change, ""
     elif quiet := change.quiet_level_change:
         description, reason = f"set quiet level {tables.format_level(quiet.level_db)}", quiet.reason
         if quiet.level_db is None:

@@ -145,6 +145,8 @@ def list_caveats(observation: Observation) -> Iterator[str]:
     """Yield what limits an answer about an interval, and whether it uses recovered maps."""
     if observation.stale_s is not None:
         yield f"The log is stale: its latest map is {observation.stale_s:,.0f} s old."
+    if count := observation.truncated_count:
+        yield f"{count:,} frames have been archived; their coverage and positions are not shown."
     if count := observation.frame_counts["insufficient"]:
         awaiting_count = observation.awaiting_recovery_count
         yield f"{count:,} frames have no map; {awaiting_count:,} of them await recovery."

@@ -101,7 +101,9 @@ def _verify_cluster(directory: Path, sample_count: int) -> "Summary":
     source, frames = load_run(cluster)
     tally = Tally(source, sample_count)
     with create_subscriber(directory, None, None, None) as subscriber:
-        end_frame = min(frames.stop, (subscriber.get_status().last_saved_frame or 0) + 1)
+        status = subscriber.get_status()
+        frames = range(max(frames.start, status.oldest_frame), frames.stop)
+        end_frame = min(frames.stop, (status.last_saved_frame or 0) + 1)
         if end_frame <= frames.start:
             raise InputError(f"no map is saved since the simulation began at frame {frames.start}")
         with show_progress("Reading maps", end_frame - frames.start) as set_completed:

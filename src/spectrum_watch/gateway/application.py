@@ -13,11 +13,11 @@ from starlette.routing import Match
 from starlette.staticfiles import StaticFiles
 from starlette.types import Scope
 
-from spectrum_watch.api import ErrorBody
+from spectrum_watch.api import ErrorBody, TruncatedErrorBody
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import require_admin, require_read
 from spectrum_watch.gateway.audit import AuditMiddleware
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.routes import (
     administration,
@@ -28,6 +28,7 @@ from spectrum_watch.gateway.routes import (
     licences,
     maps,
     operations,
+    retention,
     settings,
     sites,
     traces,
@@ -89,7 +90,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     application.add_middleware(AuditMiddleware)
     application.state.gateway = gateway
     modules = maps, evidence, history, incidents, licences, exports, operations, sites, traces
-    for module in modules:
+    for module in *modules, retention:
         application.include_router(module.router, dependencies=[Depends(require_read)])
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(settings.router, dependencies=[Depends(require_admin)])
@@ -101,6 +102,8 @@ def create_application(gateway: Gateway) -> FastAPI:
 
 
 async def _report_error(request: Request, error: Exception) -> Response:
+    if isinstance(error, TruncatedError):
+        return JsonResponse(TruncatedErrorBody(str(error), error.oldest_frame), 410)
     if isinstance(error, UnavailableError):
         return create_retry_response(request, error)
     if isinstance(error, RequestValidationError):

@@ -14,6 +14,20 @@ class UnavailableError(Exception):
     """This gateway cannot answer now, but it or another may later. Sent as HTTP status 503."""
 
 
+class TruncatedError(UnavailableError):
+    """The frame is before the log's cut. Sent as HTTP status 410."""
+
+    def __init__(self, frame: int, oldest_frame: int) -> None:
+        super().__init__(frame, oldest_frame)
+        self.frame, self.oldest_frame = frame, oldest_frame
+
+    def __str__(self) -> str:
+        return (
+            f"frame {self.frame} was archived and removed by a retention order; this request can "
+            f"start at frame {self.oldest_frame} or later"
+        )
+
+
 class LaggingIndexError(UnavailableError):
     """The answer depends on saved frames that the index does not have yet."""
 

@@ -9,6 +9,7 @@ from spectrum_watch import api
 from spectrum_watch.formats.checkpoints import describe_checkpoint
 from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, generate_bundle
 from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.archived import open_with_archive
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import list_log_frames
 from spectrum_watch.gateway.history.sites import read_site_history
@@ -63,7 +64,7 @@ def generate_signed_bundle(
 ) -> Iterator[bytes]:
     """Yield a bundle of the manifest's frames, their recovered maps, and `related_frames`."""
     frames = range(manifest.from_frame, manifest.to_frame)
-    with open_snapshot(reader, frames.stop) as database:
+    with open_with_archive(reader, frames) as database:
         carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
     signer = load_signer(author.certificate_path)
     exported_at = manifest.exported_at

@@ -19,8 +19,9 @@ from spectrum_watch.formats import maps_csv, sigmf
 from spectrum_watch.formats.emissions import Emission
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history import counts, recovered
+from spectrum_watch.gateway.history.archived import open_with_archive
 from spectrum_watch.gateway.history.blocks import BLOCK_FRAMES, get_block_start
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.database import open_snapshot, require_rows
 from spectrum_watch.gateway.history.emissions import EmissionSearch
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import generate_json_lines
@@ -128,7 +129,7 @@ def generate_maps_part(
     reader: LogReader, frames: range, part: range, *, name: ExportFormat, use_recovered: bool
 ) -> Iterator[bytes]:
     band = reader.configuration.band
-    with open_snapshot(reader, part.stop) if use_recovered else nullcontext() as database:
+    with open_with_archive(reader, part) if use_recovered else nullcontext() as database:
         saved = recovered.iterate_saved(reader, database, part)
         if name == "jsonl":
             maps = (each for item in saved for each in recovered.describe_maps(band, item))
@@ -152,6 +153,7 @@ def generate_sigmf_part(
     # The space keeps the download of an idle band from timing out.
     yield _encode_sigmf_header(reader, frames) if is_first else b" "
     with open_snapshot(reader, part.stop) as database:
+        require_rows(database, part.start)
         search, maps = EmissionSearch(reader, database), []
         earlier = search.list_open(get_block_start(part.start))
         emissions = list(earlier) if is_first else []

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.fleet_counters import FleetCounters
 from spectrum_watch.gateway.tail import Tail
 from spectrum_watch.gateway.traces import TraceStore
@@ -29,6 +29,7 @@ from spectrum_watch.protocol.control import (
     CoordinatorStatus,
     RosterAction,
 )
+from spectrum_watch.protocol.cuts import NO_CUT, find_cut
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
@@ -107,6 +108,8 @@ class Follower(StateMachine):
         self.tail = Tail(configuration)
         self.saved_end_frame = configuration.first_frame
         """Every earlier frame is known to be saved. Ahead of the tail while a gap is filled."""
+        self.cut = NO_CUT
+        """The greatest that the tail has had, or a serving holder has reported."""
         self.holders = [HolderView() for _ in configuration.holders]
         self.fleet_counters = FleetCounters()
         self.traces = TraceStore(configuration)
@@ -232,7 +235,9 @@ class Follower(StateMachine):
             self.outbox += [(holder, EndQuery(now)) for holder in self._connected_holders]
         has_gap = self.tail.end_frame < self.saved_end_frame
         if has_gap and self._gap_request_id not in self._requests:
-            self._gap_request_id = self.request_read(self.tail.end_frame, now)
+            self._gap_request_id = self.request_read(
+                max(self.tail.end_frame, self.cut.start_frame), now
+            )
         for request in list(self._requests.values()):
             if now >= request.retry_time:
                 self._retry(request, now)
@@ -251,7 +256,7 @@ class Follower(StateMachine):
             holder.end_frame = 0
             samples.clear()  # Catching up is not normal growth.
             return
-        holder.end_frame = status.saved_end_frame
+        holder.end_frame, self.cut = status.saved_end_frame, max(self.cut, status.cut)
         self.saved_end_frame = max(self.saved_end_frame, holder.end_frame)
         if not samples or now - samples[-1][0] >= DISK_SAMPLE_INTERVAL_S:
             samples.append((now, status.used_bytes))
@@ -266,7 +271,8 @@ class Follower(StateMachine):
             self._transferred_at = now
         end_frame = decode_frames(segment.records[-1]).stop
         if segment.request_id in (0, self._gap_request_id) and end_frame > self.tail.end_frame:
-            self.tail.extend(segment)
+            self.tail.extend(segment, self.cut.start_frame)
+            self.cut = max(self.cut, find_cut(segment.records))
             self.traces.note_arrival(self.tail.end_frame, max(end_frame, self.saved_end_frame), now)
         self._note_holder_end(holder_number, end_frame, now)
         self.tail.is_counting |= self.tail.end_frame == self.saved_end_frame
@@ -283,6 +289,8 @@ class Follower(StateMachine):
             request.deadline = now + READ_TIMEOUT_S
         elif request.is_abandoned():
             self._finish(message.request_id, UnavailableError(ABANDONED_REASON))
+        elif isinstance(message, Read) and message.frame < self.cut.start_frame:
+            self._finish(message.request_id, TruncatedError(message.frame, self.cut.oldest_frame))
         elif now >= request.deadline:
             reason = (
                 f"no holder serves frame {message.frame}"

@@ -15,6 +15,7 @@ from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
+from spectrum_watch.gateway.retention import RetentionKeeper
 from spectrum_watch.gateway.revocation import TokenWatcher
 from spectrum_watch.gateway.sites import SiteRegistry
 from spectrum_watch.gateway.stream import MapFeed
@@ -41,6 +42,7 @@ class Gateway:
         self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
+        self.retention = RetentionKeeper(context, self.index, migration)
         self.sites = SiteRegistry(self.log, self.index, self.load_configuration)
         self.tokens = TokenRegistry(cluster, self.log.settings)
         self.token_watcher = TokenWatcher(self.tokens)
@@ -52,6 +54,7 @@ class Gateway:
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
+        self._retention_task = asyncio.create_task(self.retention.run_forever())
         self._site_task = asyncio.create_task(self.sites.seed_until_saved())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         preloads = asyncio.gather(
@@ -63,6 +66,7 @@ class Gateway:
     def stop(self) -> None:
         self._preloads.cancel()
         self._webhook_task.cancel()
+        self._retention_task.cancel()
         self._site_task.cancel()
         self._token_task.cancel()
         self.index.stop()

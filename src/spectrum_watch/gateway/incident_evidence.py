@@ -9,7 +9,7 @@ from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import create_manifest
 from spectrum_watch.gateway.evidence import Author, generate_signed_bundle
-from spectrum_watch.gateway.history.database import open_snapshot
+from spectrum_watch.gateway.history.archived import open_with_archive
 from spectrum_watch.gateway.history.incidents import load_incident, select_levels
 from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
@@ -24,7 +24,7 @@ def generate_incident_evidence(
 ) -> Iterator[bytes]:
     frames = range(incident.start_frame, incident.end_frame)
     band = reader.configuration.band
-    with open_snapshot(reader, frames.stop) as database:
+    with open_with_archive(reader, frames, has_levels=True) as database:
         search = OriginSearch(reader, database)
         selection = select_levels(band, load_incident(database, incident.id))
         incident.origin = origin = search.find_origin(selection)

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
-from spectrum_watch.gateway.history.database import verify_index
+from spectrum_watch.gateway.history.database import RetentionState, verify_index
 from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.history.indexer import follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
@@ -34,6 +34,8 @@ class Index:
         self.problem: str | None = None
         self.site_data = b""
         """The stored `SiteHistory`, from when the index last reached the log's end."""
+        self.retention = RetentionState()
+        """As of the same moment."""
         self.changed = Signal()
         self._unrecovered: FrameRanges = ()
         self._log, self._migration = context.log, migration
@@ -117,7 +119,8 @@ class Index:
                 arguments = must_rebuild, not self.end_frame, self._migration
                 has_written = must_rebuild
                 async for progress in self._indexer_pool.iterate(follow_log, *arguments):
-                    self.end_frame, self._unrecovered, site_data = progress
+                    self.end_frame, self._unrecovered, site_data, retention = progress
+                    self.retention = retention if site_data else self.retention
                     self.site_data = site_data or self.site_data
                     # The first item is the stored position, which even a full disk can supply.
                     if has_written or self.end_frame >= self._log.follower.saved_end_frame:

@@ -11,12 +11,13 @@ from typing import Any
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
-from spectrum_watch.gateway.errors import RefusedChangeError, UnavailableError
+from spectrum_watch.gateway.errors import RefusedChangeError, TruncatedError, UnavailableError
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.settings import SignedSetting
+from spectrum_watch.replication.archive import ArchiveError, open_archive
 from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
@@ -48,6 +49,7 @@ class MapLog:
         self.configuration = configuration = cluster.configuration
         self.follower = Follower(configuration, node.number, Random(), self._get_transfer_time)
         self.tail = self.follower.tail
+        self.archive = open_archive(cluster)
         self.changed = Signal()
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
         self.handle_change: Callable[[], None] = lambda: None
@@ -61,6 +63,23 @@ class MapLog:
         self._notified_at = 0.0
         self._isolated_since: float | None = None
         """The first of the latest consecutive steps that found the gateway isolated."""
+
+    @property
+    def oldest_frame(self) -> int:
+        return max(self.follower.cut.oldest_frame, self.configuration.first_frame)
+
+    async def require_frame(self, frame: int, *, uses_archive: bool = False) -> None:
+        """Fail if a cut has removed `frame`, or else the log's first frame if that is later."""
+        frame = max(frame, self.configuration.first_frame)
+        if frame >= self.oldest_frame:
+            return
+        archive = self.archive if uses_archive else None
+        try:
+            file = await asyncio.to_thread(archive.find_file, frame) if archive else None
+        except ArchiveError as error:
+            raise UnavailableError(str(error)) from None
+        if file is None:
+            raise TruncatedError(frame, self.oldest_frame)
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._server.fileno(), self._step)
@@ -135,7 +154,9 @@ class MapLog:
     async def find_change(self, client: ChangeRequest) -> tuple[bool, int]:
         """Return whether the log has the change, and its frame or else the end of the search."""
         self.require_holder()
-        frame = max(client.from_frame, self.configuration.first_frame)
+        frame = max(
+            client.from_frame, self.configuration.first_frame, self.follower.cut.start_frame
+        )
         while frame < self.follower.saved_end_frame:
             if client.is_abandoned():
                 raise UnavailableError(ABANDONED_REASON)

@@ -40,7 +40,8 @@ class _Worker(ChildProcess):
     async def submit_job(self, job: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
         if self._writer is None:
             await self.connect()
-            self.send_message((self._log.configuration, self._context.data_directory))
+            log = self._log
+            self.send_message((log.configuration, self._context.data_directory, log.archive))
         self.send_message((job, arguments))
 
     async def receive_reply(self) -> tuple[Reply, Any]:
@@ -52,6 +53,8 @@ class _Worker(ChildProcess):
                 raise UnavailableError("a worker process failed; see the gateway's log") from None
             if kind is Reply.GET_END:
                 self.send_message(self._log.follower.saved_end_frame)
+            elif kind is Reply.GET_CUT:
+                self.send_message(self._log.follower.cut)
             elif kind is Reply.GET_ADDED_RECEIVERS:
                 known_count = len(self._log.configuration.receivers)
                 self.send_message(self._context.load_configuration().receivers[known_count:])

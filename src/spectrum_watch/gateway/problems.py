@@ -45,6 +45,8 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
             "an administrator can synchronize the file, or load its sites",
         )
     )
+    if gateway.retention.problem:
+        problems.append(f"{node} cannot truncate the log: {gateway.retention.problem}")
     if gateway.webhook.problem:
         problems.append(f"{node}: the webhook fails: {gateway.webhook.problem}")
     index_lag = follower.saved_end_frame - max(gateway.index.end_frame, status.first_frame)

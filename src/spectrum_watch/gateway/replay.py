@@ -26,10 +26,13 @@ class ReplayCache:
         self._jobs: dict[range, asyncio.Future[bytes]] = {}
         self._job_slots = asyncio.Semaphore(MAX_JOB_COUNT)
 
-    async def read_chunk(self, frame: int, saved_end_frame: int) -> tuple[bytes, int]:
+    async def read_chunk(
+        self, frame: int, saved_end_frame: int, oldest_frame: int = 0
+    ) -> tuple[bytes, int]:
         """Return the events from `frame` to the end of its chunk, and that end."""
         start = frame - (frame - self._first_frame) % CHUNK_FRAME_COUNT
-        frames = range(start, min(start + CHUNK_FRAME_COUNT, saved_end_frame))
+        end_frame = min(start + CHUNK_FRAME_COUNT, saved_end_frame)
+        frames = range(start if start >= oldest_frame else frame, end_frame)
         while True:
             try:
                 events = await self._get_events(frames)

@@ -40,6 +40,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         serving=follower.is_serving(now),
         band=configuration.band,
         first_frame=configuration.first_frame,
+        oldest_frame=gateway.log.oldest_frame,
         last_saved_frame=last_frame,
         last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
         last_map_status=api.STATUS_NAMES[record.status] if record else None,

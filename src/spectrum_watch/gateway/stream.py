@@ -49,7 +49,9 @@ class MapFeed:
                     if end_frame < tail.end_frame:  # Otherwise waiting would put it behind again.
                         await self._yield_to_live_stream()
                 elif frame < tail.end_frame:
-                    read = asyncio.create_task(self._replay.read_chunk(frame, tail.end_frame))
+                    read = asyncio.create_task(
+                        self._replay.read_chunk(frame, tail.end_frame, log.oldest_frame)
+                    )
                     try:
                         async for heartbeat in generate_heartbeats(read):
                             yield heartbeat

@@ -58,15 +58,17 @@ class Tail:
         index = bisect_right(self.entries, frame, key=attrgetter("frame")) - 1
         return self.entries[index : index + limit]
 
-    def extend(self, segment: Segment) -> None:
+    def extend(self, segment: Segment, start_frame: int = 0) -> None:
         """Append the records of `segment` that continue the tail, and ignore the others.
 
         A segment far ahead restarts the tail: readers fetch the frames between from the holders.
+        So does any later segment while the tail ends before `start_frame`, the log's cut.
         """
         previous_hash = segment.previous_hash
         for data in segment.records:
             record, record_hash = decode_record(data), extend_hash(previous_hash, data)
-            if record.frame > self.end_frame + TAIL_RECORD_COUNT:
+            is_cut_off = self.end_frame < min(start_frame, record.frame)
+            if is_cut_off or record.frame > self.end_frame + TAIL_RECORD_COUNT:
                 self.entries, self.end_frame, self._hash = [], record.frame, previous_hash
             if record.frame > self.end_frame:
                 break

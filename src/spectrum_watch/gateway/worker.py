@@ -18,11 +18,13 @@ from typing import Any
 
 from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.gateway.errors import MalformedRecordError, UnavailableError
+from spectrum_watch.gateway.errors import MalformedRecordError, TruncatedError, UnavailableError
 from spectrum_watch.gateway.record_checks import decode_records, find_record
 from spectrum_watch.logs import configure_logging
+from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, extend_hash
+from spectrum_watch.replication.archive import Archive, ArchiveError
 
 NICENESS = 10
 
@@ -30,6 +32,7 @@ NICENESS = 10
 class Reply(Enum):
     READ = auto()
     GET_END = auto()
+    GET_CUT = auto()
     GET_ADDED_RECEIVERS = auto()
     CHUNK = auto()
     RETURN = auto()
@@ -47,6 +50,8 @@ class LogReader:
     get_end_frame: Callable[[], int]
     get_added_receivers: Callable[[], tuple[ReceiverSite, ...]] = tuple
     """Returns the receivers that `cluster.toml` has gained since `configuration` was loaded."""
+    get_cut: Callable[[], SavedCut] = lambda: NO_CUT
+    archive: Archive | None = None
 
     def list_receivers(self) -> tuple[ReceiverSite, ...]:
         return self.configuration.receivers + self.get_added_receivers()
@@ -72,6 +77,8 @@ class LogReader:
                     yield record
             except MalformedRecordError as error:
                 from_frame = error.frames.stop
+            except TruncatedError:
+                raise
             except UnavailableError:
                 continue
 
@@ -93,6 +100,13 @@ class LogReader:
             from_frame = records[-1].end_frame
 
 
+def _read_archive(archive: Archive, frame: int) -> Segment | None:
+    try:
+        return archive.read_segment(frame)
+    except ArchiveError as error:  # Another gateway's archive can be intact.
+        raise UnavailableError(str(error)) from None
+
+
 def import_job_module(reader: LogReader, name: str) -> None:
     importlib.import_module(name)
 
@@ -105,16 +119,26 @@ def serve_jobs(connection: Connection) -> None:
             raise result
         return result
 
+    def read_segment(frame: int, to_frame: int) -> Any:
+        try:
+            return ask_parent(Reply.READ, frame, to_frame)
+        except TruncatedError:
+            if archive and (segment := _read_archive(archive, frame)):
+                return segment
+            raise
+
     os.nice(max(NICENESS - os.nice(0), 0))
     gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
-    configuration, data_directory = connection.recv()
+    configuration, data_directory, archive = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
     reader = LogReader(
         configuration,
         data_directory,
-        partial(ask_parent, Reply.READ),
+        read_segment,
         partial(ask_parent, Reply.GET_END),
         partial(ask_parent, Reply.GET_ADDED_RECEIVERS),
+        partial(ask_parent, Reply.GET_CUT),
+        archive,
     )
     while True:
         job, arguments = connection.recv()

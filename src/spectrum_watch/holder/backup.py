@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
-from spectrum_watch.holder.blocks import DamagedBlockError, decode_block
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
     CorruptStoreError,
@@ -23,6 +22,7 @@ from spectrum_watch.holder.store import (
 from spectrum_watch.protocol.cuts import NO_CUT, find_cut
 from spectrum_watch.protocol.records import MapRecord, decode_record
 from spectrum_watch.protocol.replication import Position
+from spectrum_watch.replication.blocks import DamagedBlockError, decode_block
 
 _PARTIAL_PREFIX = ".partial-"
 

@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from spectrum_watch.holder.block_digests import BlockDigests
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, DamagedBlockError, compute_bounds
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, StoreError
 from spectrum_watch.protocol.replication import Position
+from spectrum_watch.replication.blocks import BLOCK_RECORD_COUNT, DamagedBlockError, compute_bounds
 
 SCRUB_BLOCK_INTERVAL_S = 0.02
 SCRUB_PASS_INTERVAL_S = 86_400

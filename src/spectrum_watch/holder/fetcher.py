@@ -4,10 +4,10 @@ import logging
 import math
 
 from spectrum_watch.configuration import NodeId
-from spectrum_watch.holder.blocks import Block, encode_block
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.reads import Read
+from spectrum_watch.replication.blocks import Block, encode_block
 from spectrum_watch.replication.reader import RotatingReader
 
 logger = logging.getLogger(__name__)

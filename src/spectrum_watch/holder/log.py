@@ -2,17 +2,17 @@
 
 from collections.abc import Iterable
 
-from spectrum_watch.holder.blocks import (
+from spectrum_watch.holder.store import Store, StoredState
+from spectrum_watch.protocol.cuts import find_cut
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.replication import Epoch, Position
+from spectrum_watch.replication.blocks import (
     BLOCK_RECORD_COUNT,
     Block,
     count_block_records,
     decode_block,
     encode_block,
 )
-from spectrum_watch.holder.store import Store, StoredState
-from spectrum_watch.protocol.cuts import find_cut
-from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.replication import Epoch, Position
 
 
 class HolderLog:

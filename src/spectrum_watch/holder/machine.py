@@ -23,7 +23,6 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.block_checks import REPLY_TIMEOUT_S, BlockChecks, HeldSegment
-from spectrum_watch.holder.blocks import BLOCK_RECORD_COUNT, compute_bounds
 from spectrum_watch.holder.checked_reader import CheckedReader
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
@@ -55,6 +54,7 @@ from spectrum_watch.protocol.replication import (
     Truncated,
 )
 from spectrum_watch.replication.acceptor import Acceptor
+from spectrum_watch.replication.blocks import BLOCK_RECORD_COUNT, compute_bounds
 from spectrum_watch.replication.checkpoints import CheckpointSigner
 from spectrum_watch.replication.lease import Lease
 from spectrum_watch.signatures import Signer

@@ -24,11 +24,11 @@ import msgspec
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.holder.blocks import Block
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import compute_genesis_hash, decode_record
 from spectrum_watch.protocol.replication import NO_EPOCH, Epoch, Position
+from spectrum_watch.replication.blocks import Block
 
 DATABASE_NAME = "maps.sqlite"
 QUARANTINE_PREFIX = "corrupt-"

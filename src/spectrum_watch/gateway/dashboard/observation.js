@@ -7,6 +7,7 @@ function listGaps({ observation, uncheckedFrameCount }) {
   const { frame_counts, awaiting_recovery_count, uncovered_regions, stale_s } = observation;
   const counts = [
     [uncheckedFrameCount, "have no known licence table, and nothing alerts without one"],
+    [observation.truncated_count, "have been archived, so their coverage is not shown"],
     [frame_counts.insufficient, "were not observed"],
     [awaiting_recovery_count, "may still be recovered"],
     [frame_counts.saturated, "were saturated"],

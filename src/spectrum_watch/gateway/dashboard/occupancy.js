@@ -120,7 +120,7 @@ export function showOccupancy(context) {
 function choosePeriod({ from_time, to_time }, live) {
   const startMs = Math.max(
     Date.parse(from_time) || 0,
-    live.status.first_frame * live.band.framePeriodMs,
+    live.status.oldest_frame * live.band.framePeriodMs,
   );
   const endMs = Math.min(Date.parse(to_time) || Infinity, live.endFrame * live.band.framePeriodMs);
   return (

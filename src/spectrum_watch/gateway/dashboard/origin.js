@@ -33,7 +33,7 @@ export function showOrigin(context) {
       return [createElement("p.muted", {}, "Who heard a frequency, and where is its emitter?")];
     const { band, endFrame, status } = context.live;
     const selection = forms.convertSelection({ ...values, high: values.high ?? values.low });
-    selection.from_time ??= band.getTime(status.first_frame);
+    selection.from_time ??= band.getTime(status.oldest_frame);
     selection.to_time ??= band.getTime(endFrame);
     pinTimes(forms.formatIntervalFields(selection));
     return [await renderOrigin(await getJson("v1/origin", selection))];

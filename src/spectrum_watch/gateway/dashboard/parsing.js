@@ -74,7 +74,7 @@ export function parseTime(text, live) {
 /** Return a parser that refuses a time unless `isAllowed(timeMs, logStartMs, logEndMs)`. */
 const createLogTimeParser = (isAllowed) => (text, live) => {
   const timeMs = parseTime(text, live);
-  const frames = [live.status.first_frame, live.endFrame];
+  const frames = [live.status.oldest_frame, live.endFrame];
   const edgesMs = frames.map((frame) => frame * live.band.framePeriodMs);
   if (timeMs === null || isAllowed(timeMs, ...edgesMs)) return timeMs;
   const [start, end] = frames.map((frame) => formatTime(live.band.getTime(frame)));

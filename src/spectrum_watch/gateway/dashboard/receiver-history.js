@@ -54,7 +54,7 @@ export async function renderMeasurements(receiverId, endTimeMs, live) {
     createElement(
       "div.actions",
       {},
-      oldest.from_frame > live.status.first_frame &&
+      oldest.from_frame > live.status.oldest_frame &&
         createPageLink(formatTime(oldest.from_time), "Older measurements"),
       endTimeMs !== null && createPageLink("now", "Latest measurements"),
     ),

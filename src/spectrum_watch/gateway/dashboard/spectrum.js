@@ -173,7 +173,7 @@ class SpectrumView {
 
   scrollTo(endFrame) {
     const { view, live } = this;
-    const earliestEnd = Math.min(live.status.first_frame + view.spanFrames / 2, live.endFrame);
+    const earliestEnd = Math.min(live.status.oldest_frame + view.spanFrames / 2, live.endFrame);
     view.endFrame = clamp(endFrame, earliestEnd, live.endFrame);
     this.setLive(false);
   }

@@ -43,7 +43,7 @@ export class WaterfallData {
   /** Return the saved frames that `view` shows, as [first, end). */
   getSavedRange(view) {
     return [
-      Math.max(Math.floor(view.endFrame - view.spanFrames), this.live.status.first_frame),
+      Math.max(Math.floor(view.endFrame - view.spanFrames), this.live.status.oldest_frame),
       Math.min(Math.ceil(view.endFrame), this.live.endFrame),
     ];
   }
@@ -151,7 +151,7 @@ export class WaterfallData {
 
   /** Return the frame's recovered map if it has one, else its live one. */
   async loadMap(frame) {
-    if (frame < this.live.status.first_frame || frame >= this.live.endFrame) {
+    if (frame < this.live.status.oldest_frame || frame >= this.live.endFrame) {
       throw new Error("No map is saved for that time.");
     }
     if (!this.maps.has(frame)) {

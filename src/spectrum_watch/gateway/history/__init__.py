@@ -12,6 +12,8 @@
 - `incidents`: groups the unlicensed listings of the best maps, and applies officers' actions.
 - `level_indexer`: indexes level reports, from which `levels` derives positions.
 - `sites`: the receivers' locations and regions at each frame.
+- `snapshots`: the index at a cut, in the log. `pruning` deletes the rows about removed frames, and
+  `archived` derives some of them again for a request.
 - `checksums`: detects damage to the file.
 - `blocks`: the unit of replay.
 - `changes`: licences and roster changes, as attachments of log records.

@@ -23,6 +23,7 @@ from spectrum_watch.gateway.history.database import (
     encode_blob,
     fetch_blob,
     open_snapshot,
+    require_rows,
 )
 from spectrum_watch.gateway.history.detector import Detector, Violation
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
@@ -115,6 +116,7 @@ def _find_violations(
     limit: int,
 ) -> tuple[list[KeyedViolation], Key | None]:
     """Search from `cursor` to log position `end_frame`, and beyond it for `map_frames`."""
+    require_rows(database, cursor[0])
     query = "SELECT frame FROM alert_blocks WHERE frame >= ? AND frame < ? ORDER BY frame"
     rows = database.execute(query, (blocks.get_block_start(cursor[0]), end_frame))
     runs, unsearched_frame = blocks.select_runs(frame for (frame,) in rows)

@@ -21,6 +21,7 @@ from spectrum_watch.formats.sites import Site
 from spectrum_watch.gateway.history.database import compress, decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol import cuts
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 from spectrum_watch.protocol.settings import SignedSetting
 
@@ -68,6 +69,8 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     site_change: api.SiteChange | None = None
     quiet_level_change: api.QuietLevelChange | None = None
     setting: SignedSetting | None = None
+    retention: api.RetentionSetting | None = None
+    truncation: api.TruncationOrder | None = None
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
@@ -81,6 +84,8 @@ def decode_attachment(data: bytes) -> Attachment:
 
 def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]:
     for data in record.attachments:
+        if data.startswith(cuts.PREFIX):
+            continue
         try:
             yield data, decode_attachment(data)
         except (zstandard.ZstdError, msgspec.DecodeError) as error:
@@ -134,6 +139,10 @@ def summarize_change(
         summary = api.SettingChange(setting.name, setting.version, setting.description)
         time = band.format_time(frame)
         return api.SavedChange(frame, time, author=attachment.author, setting_change=summary)
+    if retention_change := attachment.retention or attachment.truncation:
+        change = api.SavedChange(frame, band.format_time(frame), author=attachment.author)
+        change.retention_change = retention_change.describe_change(band)
+        return change
     roster_change, quiet_level = attachment.roster_change, attachment.quiet_level_change
     sites = attachment.site_change.summarize_entries() if attachment.site_change else None
     if licence_count is None and not (roster_change or sites or quiet_level):

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.history.database import compress, decompress
+from spectrum_watch.gateway.history.database import compress, decompress, require_rows
 from spectrum_watch.gateway.history.recovered import iterate_maps, read_maps
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
@@ -191,6 +191,10 @@ class Series:
                 cells[cell] = frame_counts * (min(stop, frames.stop) - max(start, frames.start))
             self._add_level(database, duration_ms, cells)
 
+    def delete_cells(self, database: sqlite3.Connection, duration_ms: int, end_cell: int) -> None:
+        base = self._get_base_key(duration_ms)
+        database.execute("DELETE FROM cells WHERE key >= ? AND key < ?", (base, base + end_cell))
+
     def _add_level(
         self, database: sqlite3.Connection, duration_ms: int, cells: dict[int, Vector]
     ) -> None:
@@ -258,6 +262,7 @@ def _sum_range(
     size: int,
     count_edge: Callable[[range], Vector],
 ) -> Vector:
+    require_rows(database, frames.start)
     total, remaining, unindexed = np.zeros(size, np.int64), [frames], []
     for duration_ms in reversed(series.durations_ms):
         parts, remaining = remaining, []

@@ -1,6 +1,7 @@
 """The index file (version 7): one SQLite database, which can be deleted at any time.
 
-Invariant: its contents are a function of the log before `Position.end_frame`.
+Invariant: its contents are a function of the log before `Position.end_frame`, apart from the rows
+about frames before `RetentionState.pruned_frame`.
 """
 
 import sqlite3
@@ -12,9 +13,15 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
+from spectrum_watch.gateway.errors import (
+    CorruptIndexError,
+    LaggingIndexError,
+    TruncatedError,
+    UnavailableError,
+)
 from spectrum_watch.gateway.history.checksums import find_damage, install_triggers
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.records import FrameRanges
 
 FORMAT_VERSION = 8
@@ -134,6 +141,15 @@ compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
 decompress = zstandard.ZstdDecompressor().decompress
 
 
+class RetentionState(msgspec.Struct, array_like=True):
+    duration_s: float | None = None
+    ordered_frame: int = 0
+    """The latest `before_frame` of the truncation orders."""
+    cut: SavedCut = NO_CUT
+    pruned_frame: int = 0
+    """It follows `cut.start_frame` in steps."""
+
+
 class Position(msgspec.Struct, array_like=True):
     """How far the index has read, and the alert indexer's checkpoint there."""
 
@@ -145,6 +161,7 @@ class Position(msgspec.Struct, array_like=True):
     genesis_hash: bytes = b""
     is_importing: bool = True
     """Whether an earlier release can have served every record so far."""
+    retention: RetentionState = msgspec.field(default_factory=RetentionState)
 
 
 def encode_blob(value: object) -> bytes:
@@ -204,6 +221,13 @@ def require_current(reader: LogReader, database: sqlite3.Connection) -> None:
     assert position is not None
     if (count := reader.get_end_frame() - position.end_frame) > 1 + MAX_LAG_MS // period_ms:
         raise LaggingIndexError(f"this gateway's index is {count} frames short of the answer's end")
+
+
+def require_rows(database: sqlite3.Connection, frame: int) -> None:
+    """Fail if the rows about `frame` are deleted: a cut can follow the check of a request."""
+    position = read_position(database)
+    if position and frame < position.retention.pruned_frame:
+        raise TruncatedError(frame, position.retention.cut.oldest_frame)
 
 
 def verify_index(reader: LogReader) -> None:

@@ -1,9 +1,11 @@
-"""The job that keeps the index in step with the log, verifying the hash chain from its start."""
+"""The job that keeps the index in step with the log, from its start or from its snapshot."""
 
 import sqlite3
 import time
 from collections.abc import Iterator
 from itertools import groupby
+
+from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
@@ -11,8 +13,10 @@ from spectrum_watch.gateway.errors import CorruptIndexError, MalformedRecordErro
 from spectrum_watch.gateway.history import counts, timeline
 from spectrum_watch.gateway.history.alert_indexer import AlertIndexer, create_initial_checkpoint
 from spectrum_watch.gateway.history.blocks import get_record_block
+from spectrum_watch.gateway.history.changes import iterate_attachments
 from spectrum_watch.gateway.history.database import (
     Position,
+    RetentionState,
     delete_index,
     open_writer,
     read_position,
@@ -21,14 +25,17 @@ from spectrum_watch.gateway.history.database import (
 )
 from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.history.observation import index_unrecoverable
+from spectrum_watch.gateway.history.pruning import delete_rows
 from spectrum_watch.gateway.history.sites import (
     index_sites,
     initialize_sites,
     read_regions,
     read_site_data,
 )
+from spectrum_watch.gateway.history.snapshots import install_snapshot
 from spectrum_watch.gateway.history.strips import HOUR_MINUTES, write_strips
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.cuts import list_cuts
 from spectrum_watch.protocol.records import (
     FrameRanges,
     MapRecord,
@@ -41,11 +48,14 @@ BATCH_FRAMES = 12_000
 POLL_INTERVAL_S = 0.1
 MAX_BATCH_DURATION_MS = 600_000
 """Bounds a batch's count vectors when frames are long. It touches at most two hours."""
+PRUNING_STEP_FRAMES = 60_000
+
+Progress = tuple[int, FrameRanges, bytes, RetentionState]
 
 
 def follow_log(
     reader: LogReader, must_rebuild: bool, must_verify: bool, migration: Migration | None = None
-) -> Iterator[tuple[int, FrameRanges, bytes]]:
+) -> Iterator[Progress]:
     """Index the log forever. After each commit, yield the end frame and the unrecovered frames.
 
     The third item is the stored `SiteHistory`, or empty while the index is catching up.
@@ -62,14 +72,26 @@ def follow_log(
                 position = index_batch(reader, database, position, end_frame, migration)
                 yield _describe_progress(database, position, end_frame)
             if position.end_frame >= end_frame:
+                prune_batch(reader, database, position)
                 time.sleep(POLL_INTERVAL_S)
+
+
+def prune_batch(reader: LogReader, database: sqlite3.Connection, position: Position) -> None:
+    """Delete some of the rows about the frames before the cut, and update `position`."""
+    state = position.retention
+    frame = max(state.pruned_frame, reader.configuration.first_frame)
+    if frame < state.cut.start_frame:
+        state.pruned_frame = min(frame + PRUNING_STEP_FRAMES, state.cut.start_frame)
+        with database:
+            delete_rows(database, reader.configuration.band, state.pruned_frame)
+            write_position(database, position)
 
 
 def _describe_progress(
     database: sqlite3.Connection, position: Position, end_frame: int
-) -> tuple[int, FrameRanges, bytes]:
+) -> Progress:
     site_data = read_site_data(database) if position.end_frame >= end_frame else b""
-    return position.end_frame, position.unrecovered, site_data
+    return position.end_frame, position.unrecovered, site_data, position.retention
 
 
 def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
@@ -83,6 +105,8 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     ):
         _wait_for_log(reader, first_frame + 1)  # Until then, the configuration can be the error.
         raise CorruptIndexError("the index belongs to another cluster")
+    if (position is None or position.end_frame <= first_frame) and any(cut := reader.get_cut()):
+        position = install_snapshot(reader, database, cut)
     if position is None or position.end_frame <= first_frame:
         checkpoint = create_initial_checkpoint(first_frame)
         position = Position(first_frame, genesis, checkpoint, genesis_hash=genesis)
@@ -90,10 +114,18 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
             write_position(database, position)
         return position
     _wait_for_log(reader, position.end_frame)
+    _check_cut(reader, position)
     (segment,) = reader.iterate_segments(position.end_frame - 1, position.end_frame)
     if extend_hash(segment.previous_hash, segment.records[0]) != position.hash:
         raise CorruptIndexError(f"the index differs from the log at frame {position.end_frame - 1}")
     return position
+
+
+def _check_cut(reader: LogReader, position: Position) -> None:
+    """Only an index that has reached the snapshot can continue without the removed records."""
+    cut = reader.get_cut()
+    if position.end_frame < cut.oldest_frame or (position.is_importing and any(cut)):
+        raise CorruptIndexError("the index ends before the log's snapshot, which replaces it")
 
 
 def _wait_for_log(reader: LogReader, end_frame: int) -> None:
@@ -109,6 +141,7 @@ def index_batch(
     migration: Migration | None = None,
 ) -> Position:
     """Commit the next records before `end_frame`, and return the new position."""
+    _check_cut(reader, position)
     band = reader.configuration.band
     batch_frames = min(BATCH_FRAMES, MAX_BATCH_DURATION_MS // band.frame_period_ms)
     end_frame = min(end_frame, position.end_frame + batch_frames)
@@ -149,9 +182,22 @@ def index_batch(
         checkpoint = alert_indexer.finish_batch()
         unrecovered = records[-1].unrecovered, records[-1].unrecovered_count
         origin = position.genesis_hash, len(facts) == len(records)
-        position = Position(end_frame, record_hash, checkpoint, *unrecovered, *origin)
+        retention = _index_retention(position.retention, records)
+        position = Position(end_frame, record_hash, checkpoint, *unrecovered, *origin, retention)
         write_position(database, position)
     return position
+
+
+def _index_retention(previous: RetentionState, records: list[MapRecord]) -> RetentionState:
+    state = replace(previous)
+    for record in (item for item in records if item.attachments):
+        state.cut = max([state.cut, *(saved for saved, _ in list_cuts(record))])
+        for _, attachment in iterate_attachments(record):
+            if attachment.retention:
+                state.duration_s = attachment.retention.duration_s
+            if attachment.truncation:
+                state.ordered_frame = max(state.ordered_frame, attachment.truncation.before_frame)
+    return state
 
 
 def _index_channels(

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from spectrum_watch.formats.origins import Measured, locate_segment
+from spectrum_watch.gateway.errors import TruncatedError
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
@@ -66,7 +67,7 @@ def index_levels(
     reader: LogReader, database: sqlite3.Connection, record: MapRecord
 ) -> tuple[list[Violation], list[AreaClaim]]:
     """Return the area alerts that the record's report raises, and the frames that it claims."""
-    findings = _index_segments(reader, database, record)
+    findings = index_segments(reader, database, record)
     findings.sort(key=lambda item: (item.transmission_start_frame, item.channel))
     judged = [(item, *_judge_finding(reader, database, item)) for item in findings]
     alerted = [item.frames for item, _, has_alert in judged if has_alert]
@@ -87,7 +88,7 @@ def index_levels(
     return violations, claims
 
 
-def _index_segments(
+def index_segments(
     reader: LogReader, database: sqlite3.Connection, record: MapRecord
 ) -> list[_Finding]:
     """Store a row for each segment with levels, and return a finding for each segment."""
@@ -157,11 +158,24 @@ def _list_continued_sightings(
     recent = [item for item in state.sightings if item.end_frame >= first_frame]
     recent = recent or [last] * state.is_latest
     gap = range(last.end_frame, finding.transmission_start_frame)
-    if not recent or not _is_continuous(reader, database, channel, gap):
+    try:
+        if not recent or not _is_continuous(reader, database, channel, gap):
+            return []
+    except TruncatedError:  # No cut passes a sighting that `find_open_sighting` returns.
         return []
     if find_covered_end_frame(database, band, channel, last.area, range(last.end_frame, end_frame)):
         return []
     return recent
+
+
+def find_open_sighting(reader: LogReader, database: sqlite3.Connection, frames: range) -> int:
+    """Return the first sighting in `frames` that can continue after them, or else their end."""
+    end_frames = [frames.stop]
+    for channel, data in database.execute("SELECT channel, data FROM area_states").fetchall():
+        frame = decode_blob(data, _ChannelState).sightings[-1].end_frame
+        if frame in frames and _is_continuous(reader, database, channel, range(frame, frames.stop)):
+            end_frames.append(frame)
+    return min(end_frames)
 
 
 def _is_continuous(

@@ -11,7 +11,12 @@ from typing import NamedTuple
 from spectrum_watch import api
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.origins import Measured, describe_origin
-from spectrum_watch.gateway.history.database import open_snapshot, read_position, require_current
+from spectrum_watch.gateway.history.database import (
+    open_snapshot,
+    read_position,
+    require_current,
+    require_rows,
+)
 from spectrum_watch.gateway.history.sites import read_regions, read_site_history
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -63,6 +68,7 @@ class _Row(NamedTuple):
 
 def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
+        require_rows(database, frames.start)
         return encode_json(
             OriginSearch(reader, database).find_origin(LevelExtent(channels, frames))
         )

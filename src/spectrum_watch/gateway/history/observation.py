@@ -39,6 +39,19 @@ def read_observation(
     return describe_observation(reader, database, frames, stale_s, vector)
 
 
+def read_retained_observation(
+    reader: LogReader, database: sqlite3.Connection, frames: range, stale_s: float | None
+) -> api.Observation:
+    """For a list of items that outlive their frames."""
+    position = read_position(database)
+    assert position is not None
+    start = max(frames.start, position.retention.cut.oldest_frame)
+    retained = range(start, max(frames.stop, start))
+    observation = read_observation(reader, database, retained, stale_s)
+    observation.truncated_count = len(frames) - len(retained)
+    return observation
+
+
 def describe_observation(
     reader: LogReader,
     database: sqlite3.Connection,

@@ -10,7 +10,12 @@ from spectrum_watch import api
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.log_range import iterate_entries
 from spectrum_watch.gateway.history.blocks import Key, format_key
-from spectrum_watch.gateway.history.database import compress, decompress, open_snapshot
+from spectrum_watch.gateway.history.database import (
+    compress,
+    decompress,
+    open_snapshot,
+    require_rows,
+)
 from spectrum_watch.gateway.maps import encode_event, encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status, decode_record, encode_record
@@ -117,9 +122,13 @@ def describe_maps(band: Band, item: SavedMap) -> Iterator[api.OccupancyMap]:
 
 
 def read_page(reader: LogReader, frames: range, limit: int) -> bytes:
-    band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
-        maps = [_describe_recovered(band, item) for item in read_maps(database, frames, limit + 1)]
+        require_rows(database, frames.start)
+        return encode_page(reader.configuration.band, database, frames, limit)
+
+
+def encode_page(band: Band, database: sqlite3.Connection, frames: range, limit: int) -> bytes:
+    maps = [_describe_recovered(band, item) for item in read_maps(database, frames, limit + 1)]
     next_frame = maps.pop().frame if len(maps) > limit else frames.stop
     return encode_json(api.RecoveredMapPage(maps, next_frame))
 
@@ -127,6 +136,7 @@ def read_page(reader: LogReader, frames: range, limit: int) -> bytes:
 def read_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[bytes, Key]:
     """Return the next server-sent events in log order, and the cursor after them."""
     with open_snapshot(reader, end_frame) as database:
+        require_rows(database, cursor[0])
         rows = database.execute(
             "SELECT data, hash, log_frame, number FROM recovered_maps "
             "WHERE (log_frame, number) >= (?, ?) AND log_frame < ? ORDER BY 3, 4 LIMIT ?",

@@ -26,11 +26,9 @@ def read_waterfall(
     band = reader.configuration.band
     duration_ms = _choose_row_duration(band, frames, max_rows)
     first_row, last_row = (counts.get_cell(band, frames[index], duration_ms) for index in (0, -1))
+    start = min(max(reader.get_cut().oldest_frame, reader.configuration.first_frame), frames.start)
     edges = [
-        min(
-            max(counts.get_cell_frame(band, row, duration_ms), reader.configuration.first_frame),
-            end,
-        )
+        min(max(counts.get_cell_frame(band, row, duration_ms), start), end)
         for row in range(first_row, last_row + 2)
     ]
     column_width = -(-len(channels) // max_columns)

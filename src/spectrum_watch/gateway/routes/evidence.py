@@ -43,7 +43,7 @@ async def list_checkpoints(
     gateway: CurrentGateway, query: Annotated[CheckpointParameters, Query()]
 ) -> Response:
     """List the checkpoints saved in an interval. A majority of the holders has signed each."""
-    frames = await query.get_saved_frames(gateway.log)
+    frames = await query.get_saved_frames(gateway.log, uses_archive=True)
     if query.from_frame is None and query.from_time is None:
         frames = frames[-DEFAULT_INTERVAL_MS // gateway.log.configuration.band.frame_period_ms :]
     return JsonResponse(await gateway.report_pool.call(read_checkpoints, frames, query.limit))
@@ -59,6 +59,7 @@ async def export_incident(
 ) -> Response:
     """Download an incident's signed evidence bundle."""
     incident = await load_incident(gateway, incident_id)
+    await gateway.log.require_frame(incident.start_frame, uses_archive=True)
     chunks = gateway.exporter.generate_bundle(generate_incident_evidence, author, incident)
     disposition = f'attachment; filename="incident-{incident.id}.evidence.jsonl"'
     return ChunkedResponse(chunks, "application/jsonl", {"content-disposition": disposition})

@@ -46,7 +46,7 @@ async def export_maps(
     if (end_frame := query.get_frames(log.configuration.band).stop) != END_OF_LOG:
         refuse_future(log, end_frame)
         await log.wait_for_frame(end_frame - 1)
-    frames = await query.get_saved_frames(log)
+    frames = await query.get_saved_frames(log, uses_archive=export_format != "sigmf")
     if query.recovered:
         await gateway.index.wait_for_end(frames.stop)
     media_type, extension = FILE_TYPES[export_format]

@@ -11,6 +11,7 @@ from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import (
     alerts,
+    archived,
     changes,
     emissions,
     levels,
@@ -52,6 +53,7 @@ from spectrum_watch.gateway.routes.responses import (
 
 PERIODS_MINUTES = (1, 5, 15, 60, 1440)
 MAX_PERIOD_COUNT = 50_000
+MAX_ARCHIVED_PAGE_FRAMES = 50_000
 
 Cursor = Annotated[
     str | None, Field(pattern=KEY_PATTERN, description="The previous page's next_cursor.")
@@ -123,11 +125,12 @@ async def get_activity(
     frame = api.convert_to_frame(band, query.time) if query.time else query.frame
     margin = count_frames(gateway, query.tolerance_s)
     if frame is None:
-        frames = (await clip_to_log(log, range(END_OF_LOG)))[-margin - 1 :]
+        frames = (await clip_to_log(log, range(log.oldest_frame, END_OF_LOG)))[-margin - 1 :]
         frame, requested = frames[-1], None
     else:
         requested = range(frame - margin, frame + margin + 1)
         frames = await clip_to_log(log, requested)
+        await log.require_frame(frames.start)
     stale_s = get_staleness(gateway, requested.stop if requested else END_OF_LOG, frames.stop)
     arguments = requested, frames, channels, frame, stale_s
     return await run_query(gateway, frames.stop, occupancy.read_activity, *arguments)
@@ -261,11 +264,14 @@ async def get_recovered_maps(
 ) -> Response:
     """Return the first recovered maps of `[from_frame, to_frame)`. Continue from `next_frame`."""
     log = gateway.log
-    frames = query.get_frames(log.configuration.band)
+    frames = await query.get_retained_frames(log, uses_archive=True)
     if (from_frame := max(frames.start, log.configuration.first_frame)) >= frames.stop:
         return JsonResponse(api.RecoveredMapPage([], from_frame))
     log.require_holder()  # Any later record can hold one.
     frames = await clip_to_log(log, frames)
+    if frames.start < log.oldest_frame:
+        frames = frames[:MAX_ARCHIVED_PAGE_FRAMES]
+        return await run_query(gateway, frames.stop, archived.read_page, frames, query.limit)
     return await run_query(gateway, frames.stop, recovered.read_page, frames, query.limit)
 
 

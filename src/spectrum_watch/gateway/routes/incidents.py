@@ -18,10 +18,11 @@ from spectrum_watch.gateway.routes.changes import ChangeClient
 from spectrum_watch.gateway.routes.history import OriginParameters
 from spectrum_watch.gateway.routes.parameters import (
     SpectrumParameters,
+    clip_to_log,
     read_json,
     refuse_parameters,
 )
-from spectrum_watch.gateway.routes.queries import count_frames, run_query, select_frames
+from spectrum_watch.gateway.routes.queries import count_frames, get_staleness, run_query
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.gateway.worker import LogReader
 
@@ -53,7 +54,9 @@ async def get_incidents(
     """List the incidents that overlap an interval. An ongoing one extends to the present."""
     channels = query.get_channels(gateway.log.configuration.band)
     gateway.log.require_holder()  # Any later record can change an incident.
-    frames, stale_s = await select_frames(gateway, query)
+    requested = query.get_frames(gateway.log.configuration.band)  # Incidents outlive their maps.
+    frames = await clip_to_log(gateway.log, requested)
+    stale_s = get_staleness(gateway, requested.stop, frames.stop)
     selection = incidents.IncidentQuery(
         frames=frames,
         channels=channels,

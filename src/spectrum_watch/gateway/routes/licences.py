@@ -125,7 +125,8 @@ async def _find_layouts(gateway: CurrentGateway) -> list[RegisterLayout]:
         gateway.log.configuration.first_frame,
     )
     indexed_end = min(gateway.index.end_frame, end_frame)
-    if end_frame - max(indexed_end, first_frame) > MAX_UNINDEXED_FRAME_COUNT:
+    is_truncated = max(indexed_end, first_frame) < gateway.log.oldest_frame
+    if is_truncated or end_frame - max(indexed_end, first_frame) > MAX_UNINDEXED_FRAME_COUNT:
         indexed_end = end_frame
     unindexed = range(max(indexed_end, first_frame), end_frame)
     return await gateway.index.query(gateway.report_pool, indexed_end, read_layouts, unindexed)

@@ -42,7 +42,7 @@ async def get_maps(gateway: CurrentGateway, query: Annotated[PageParameters, Que
     request waits for 2 s and then gets status 503. If it is over a day ahead, the status is 400.
     """
     log = gateway.log
-    frames = query.get_frames(log.configuration.band)
+    frames = await query.get_retained_frames(log, uses_archive=True)
     from_frame = max(frames.start, log.configuration.first_frame)
     end_frame = min(from_frame + query.limit, frames.stop)
     if from_frame >= end_frame:
@@ -72,6 +72,7 @@ async def stream_maps(
         from_frame = int(event_id) + 1
     from_frame = max(from_frame, log.configuration.first_frame)
     refuse_future(log, from_frame, MAP_HORIZON_S)
+    await log.require_frame(from_frame, uses_archive=True)
     events = gateway.maps.generate_events(from_frame, request.state.stream)
     needs_id = is_event_source(request) and query.from_frame is None and not event_id
     preamble = encode_position(request, from_frame - 1) if needs_id else b""

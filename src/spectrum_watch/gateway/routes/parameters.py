@@ -88,7 +88,7 @@ class StreamParameters(Parameters):
 
 
 class IntervalParameters(Parameters):
-    from_frame: Frame | None = Field(None, description="Default: the log's first frame.")
+    from_frame: Frame | None = Field(None, description="Default: the log's oldest frame.")
     to_frame: Frame | None = Field(None, description="Exclusive. Default: the log's end.")
     from_time: Time | None = Field(None, description="RFC 3339, instead of from_frame.")
     to_time: Time | None = Field(None, description="RFC 3339, instead of to_frame.")
@@ -106,8 +106,19 @@ class IntervalParameters(Parameters):
             raise InputError(f"the interval starts at frame {start}, after its end at frame {stop}")
         return range(start, stop)
 
-    async def get_saved_frames(self, log: MapLog) -> range:
-        return await clip_to_log(log, self.get_frames(log.configuration.band))
+    async def get_retained_frames(self, log: MapLog, *, uses_archive: bool = False) -> range:
+        """Like `get_frames`, but refuse an interval that starts before the log's cut."""
+        frames = self.get_frames(log.configuration.band)
+        is_default = self.from_frame is None and self.from_time is None
+        if is_default and frames.stop > log.oldest_frame:
+            return range(log.oldest_frame, frames.stop)
+        if max(frames.start, log.configuration.first_frame) < frames.stop:
+            await log.require_frame(frames.start, uses_archive=uses_archive)
+        return frames
+
+    async def get_saved_frames(self, log: MapLog, *, uses_archive: bool = False) -> range:
+        frames = await self.get_retained_frames(log, uses_archive=uses_archive)
+        return await clip_to_log(log, frames)
 
 
 class SpectrumParameters(IntervalParameters):

@@ -67,6 +67,7 @@ async def open_feed(
         cursor = (frame + 1, 0) if number == MAX_KEY_NUMBER else (frame, number + 1)
     cursor = max(cursor, (log.configuration.first_frame, 0))
     refuse_future(log, cursor[0], MAP_HORIZON_S)
+    await log.require_frame(cursor[0])
     previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
     preamble = encode_position(request, format_key(max(previous_key, (0, 0))))
     headers = {FROM_FRAME_HEADER: str(cursor[0])}

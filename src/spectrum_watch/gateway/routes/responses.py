@@ -9,7 +9,7 @@ import msgspec
 from fastapi import Request, Response
 from starlette.types import Receive, Scope, Send
 
-from spectrum_watch.api import ErrorBody
+from spectrum_watch.api import ErrorBody, TruncatedErrorBody
 from spectrum_watch.gateway.connection import Stream, delimit_body
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
@@ -37,6 +37,7 @@ def describe_responses(
 
 ERROR_RESPONSES: dict[int | str, dict[str, Any]] = {
     "4XX": {"description": "The request is refused.", **describe_type(ErrorBody)},
+    410: {"description": "The maps have been archived.", **describe_type(TruncatedErrorBody)},
     503: {"description": "Retry, here or on another gateway.", **describe_type(ErrorBody)},
 }
 

@@ -64,6 +64,16 @@ def write_block_state(database: sqlite3.Connection, block: PassState) -> None:
     database.execute("REPLACE INTO incident_blocks VALUES (?, ?, ?)", row)
 
 
+def find_block(database: sqlite3.Connection, frame: int) -> tuple[int, int]:
+    """Return the block from which a rerun of `frame` starts, and its first record's frame."""
+    row: tuple[int, int] = database.execute(
+        "SELECT frame, start_frame FROM incident_blocks WHERE frame <= ? AND start_frame <= ? "
+        "ORDER BY frame DESC LIMIT 1",
+        (frame, frame),
+    ).fetchone()
+    return row
+
+
 def is_regrouping(database: sqlite3.Connection, frame: int | None = None) -> bool:
     """Return whether a rerun is due or staged, if `frame` is given only for that frame's block."""
     bounds = (0, FRAME_LIMIT) if frame is None else (get_block_start(frame), frame)
@@ -135,11 +145,9 @@ class BlockScheduler:
 
     def _read_first_dirty(self) -> PassState:
         (frame,) = self._database.execute("SELECT min(start_frame) FROM dirty_frames").fetchone()
-        block_frame, data = self._database.execute(
-            "SELECT frame, state FROM incident_blocks WHERE frame <= ? AND start_frame <= ? "
-            "ORDER BY frame DESC LIMIT 1",
-            (frame, frame),
-        ).fetchone()
+        block_frame, _ = find_block(self._database, frame)
+        query = "SELECT state FROM incident_blocks WHERE frame = ?"
+        (data,) = self._database.execute(query, (block_frame,)).fetchone()
         state = decode_blob(data, BlockState)
         labels = read_labels(self._database, block_frame, len(state.incidents))
         return start_block(block_frame, state, labels)

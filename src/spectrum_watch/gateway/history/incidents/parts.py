@@ -60,6 +60,20 @@ def relabel_parts(database: sqlite3.Connection, from_frame: int, labels: dict[in
     database.executemany(statement, rows)
 
 
+def merge_parts(database: sqlite3.Connection, block_frames: range) -> None:
+    """Add the parts of blocks that can no longer change to their incidents' first parts."""
+    clause, bounds = "block_frame >= ? AND block_frame < ?", (block_frames.start, block_frames.stop)
+    query = f"SELECT DISTINCT label FROM incident_parts WHERE {clause} ORDER BY label"
+    for (label,) in database.execute(query, bounds).fetchall():
+        old = read_parts(database, "label = ? AND block_frame < ?", label, block_frames.stop)
+        parts = [old[key] for key in sorted(old)]
+        assignments = sorted({item for part in parts for item in part.assignments})
+        totals = sum_totals(part.totals for part in parts)
+        replace_parts(
+            database, old, {min(old): Part(label, totals, parts[0].is_hopping, assignments)}
+        )
+
+
 def sum_parts(database: sqlite3.Connection, label: int) -> Part | None:
     """Return the sum of an incident's parts, or None if it has none."""
     block_frame, data = database.execute(

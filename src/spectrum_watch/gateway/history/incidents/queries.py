@@ -30,7 +30,7 @@ from spectrum_watch.gateway.history.incidents.table import (
 )
 from spectrum_watch.gateway.history.incidents.tracker import read_head
 from spectrum_watch.gateway.history.levels import ANY_ORIGIN, LevelExtent, OriginQuery, OriginSearch
-from spectrum_watch.gateway.history.observation import read_observation
+from spectrum_watch.gateway.history.observation import read_retained_observation
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 
@@ -88,7 +88,7 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         has_licences = database.execute("SELECT 1 FROM changes WHERE licence_count IS NOT NULL")
         page = api.IncidentPage(
             interval=api.describe_interval(band, frames),
-            observation=read_observation(reader, database, frames, stale_s),
+            observation=read_retained_observation(reader, database, frames, stale_s),
             incidents=found,
             total_count=total_count,
             next_cursor=next_cursor,

@@ -21,6 +21,10 @@ class Settings(msgspec.Struct, array_like=True):
     hold_s: float = DEFAULT_HOLD_S
     delivered_key: Key = (0, 0)
     """The webhook has accepted every incident up to this `delivery_key`."""
+    final_frame: int = 0
+    """A truncation order covers the earlier frames, so no action has them grouped again."""
+    regroupings: list[tuple[int, int]] = []
+    """The frame of each action that had an earlier frame grouped again, and that frame."""
 
     def compute_hold_end(self, idle_frame: int) -> int:
         """Return the first frame in which the time since `idle_frame` reaches its hold time."""

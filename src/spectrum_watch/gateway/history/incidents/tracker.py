@@ -100,6 +100,8 @@ class IncidentTracker:
 
     def add_attachment(self, frame: int, attachment: Attachment) -> None:
         settings = self._settings
+        if attachment.truncation:
+            settings.final_frame = max(settings.final_frame, attachment.truncation.before_frame)
         if attachment.incident_action:
             self._apply_action(frame, attachment.author, *attachment.incident_action)
         if attachment.incident_settings:
@@ -244,9 +246,12 @@ class IncidentTracker:
         # An earlier release showed the kind that it gave the id, whatever today's grouping is.
         is_shown = key == incident.key and not self._head.is_importing
         is_hopping = incident.is_hopping if is_shown else bool(anchor.is_hopping)
-        if incident.is_hopping and not is_hopping and (was_issued or not self._head.is_importing):
+        is_hop = incident.is_hopping and not is_hopping
+        is_final = anchor.frame < self._settings.final_frame
+        if is_hop and not is_final and (was_issued or not self._head.is_importing):
             # The officer saw the hop's own incident, which is now pinned.
             self._scheduler.mark_dirty(range(anchor.frame, anchor.frame + 1))
+            self._settings.regroupings.append((frame, anchor.frame))
         open_channel = None if is_hopping else next(channels, None)
         target = Target(is_hopping, incident.totals.get_channel_range(), open_channel)
         time = self._band.format_time(frame)

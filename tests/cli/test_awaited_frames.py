@@ -1,8 +1,7 @@
-"""The first step of the retention procedure in docs/upgrade.md, and a query of its archive."""
+"""Frames that await disconnected receivers survive a truncation, and a backup has their maps."""
 
 import json
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -22,7 +21,6 @@ from tests.live_cluster import (
 )
 from tests.ports import reserve_ports
 
-GUIDE = (Path(__file__).parents[2] / "docs/upgrade.md").read_text().partition("## Retention")[2]
 FRAME_PERIOD_MS = 200
 """With shorter frames, the running nodes take the CPU that the site's nodes need to start."""
 FRAME_COUNT = 20
@@ -79,8 +77,7 @@ def read_status(cluster):
     return starts, any("not connected" in problem for problem in status["problems"])
 
 
-def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
-    assert '"not connected"' in GUIDE and "`awaiting_recovery`" in GUIDE
+def test_backup_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
     options = "--frame-period-ms", FRAME_PERIOD_MS, "--base-port", reserve_ports()
     run_command("init", tmp_path / "cluster", *SMALL_CLUSTER, *options)
     configuration = Cluster.load(tmp_path / "cluster").configuration
@@ -101,12 +98,18 @@ def test_archive_has_the_frames_that_awaited_disconnected_receivers(tmp_path):
             send_measurements(cluster, frames)
             # The acknowledged second half has merged with the range of the stopped radios.
             wait_until(lambda: read_status(cluster) == ([frames[FRAME_COUNT // 2]], True))
+            truncate = "truncate", "--archive", tmp_path / "maps", "-C", cluster.directory
+            refusal = run_command(*truncate, "--before-frame", frames.stop, check=False)
+            assert f"frame {frames[FRAME_COUNT // 2]} " in refusal.stderr
+            run_command(*truncate, "--before-frame", frames[FRAME_COUNT // 2])
         with run_host(tmp_path / "site", configuration, SITE_HOST):
             wait_until(lambda: read_status(cluster) == ([frames.stop], False))
             run_command("backup", cluster.directory, backup_path)
 
     (tmp_path / "archive").mkdir()
-    (tmp_path / "archive/cluster.toml").write_bytes(msgspec.toml.encode(configuration))
+    (tmp_path / "archive/cluster.toml").write_bytes(
+        msgspec.toml.encode(replace(configuration, archive_directory="../maps"))
+    )
     for number in range(len(configuration.holders)):
         run_command("restore", tmp_path / "archive", backup_path, "--holder", number)
     with run_cluster(Cluster.load(tmp_path / "archive")) as subscriber:

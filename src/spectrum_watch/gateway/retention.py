@@ -1,0 +1,191 @@
+"""Carries out the log's retention setting and truncation orders. docs/retention.md has the steps.
+
+Each step is saved in the log before the next starts, so any gateway can continue after a failure.
+Gateways that take the same step at once only repeat work.
+"""
+
+import asyncio
+import hashlib
+import logging
+import shutil
+from contextlib import aclosing, suppress
+from pathlib import Path
+
+from spectrum_watch import api
+from spectrum_watch.errors import InputError
+from spectrum_watch.gateway import retention_jobs
+from spectrum_watch.gateway.change_requests import ChangeRequest
+from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.imported import Migration
+from spectrum_watch.gateway.index import Index
+from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
+from spectrum_watch.protocol import cuts
+from spectrum_watch.protocol.log_window import LogWindow
+from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.replication import Position
+from spectrum_watch.replication.archive import ArchiveBusyError
+
+POLL_INTERVAL_S = 0.5
+MAX_RETRY_DELAY_S = 60.0
+PART_BYTES = 256 << 10
+STEPS_PER_DURATION = 32
+"""The log is cut this often per retention period, and so holds as many snapshots."""
+AUTHOR = "retention"
+
+logger = logging.getLogger(__name__)
+
+
+class RetentionKeeper:
+    def __init__(self, context: WorkerContext, index: Index, migration: Migration | None) -> None:
+        self.problem: str | None = None
+        self._log, self._index, self._migration = context.log, index, migration
+        self._work_directory = context.data_directory / retention_jobs.WORK_DIRECTORY_NAME
+        self._pool = WorkerPool(context, size=1)
+        self._archived_frame = 0
+
+    def describe_retention(self) -> api.Retention:
+        state, log = self._index.retention, self._log
+        return api.Retention(
+            state.duration_s,
+            max(state.ordered_frame, log.oldest_frame),
+            log.oldest_frame,
+            max(log.follower.cut.start_frame, log.configuration.first_frame),
+            log.archive is not None,
+            self.problem,
+        )
+
+    async def save_order(
+        self, order: api.TruncationOrder, author: str, client: ChangeRequest | None = None
+    ) -> None:
+        """Refuse `order` unless its archive has every frame that it removes, as the log has it."""
+        log, frame = self._log, order.before_frame
+        log.require_holder()
+        if order.archive_from_frame > log.oldest_frame or order.archive_to_frame < frame:
+            raise InputError(
+                f"the archive has frames {order.archive_from_frame} to {order.archive_to_frame}, "
+                f"but the order removes frames {log.oldest_frame} to {frame}"
+            )
+        if frame <= log.oldest_frame:
+            return
+        if order.archive_to_frame > log.follower.saved_end_frame:
+            raise InputError(f"the archive ends after the log, at frame {order.archive_to_frame}")
+        if frame > (max_frame := self._get_removable_frame()):
+            raise InputError(
+                f"frame {max_frame} awaits recovery or is the latest, so before_frame cannot be "
+                f"{frame}"
+            )
+        segment = await log.read_segment(order.archive_to_frame - 1)
+        end = Position(order.archive_to_frame, bytes.fromhex(order.archive_hash))
+        if LogWindow.from_records(segment.previous_hash, segment.records).contradicts(end):
+            raise InputError(f"the archive's records before frame {end.frame} are not the log's")
+        attachment = encode_attachment(
+            client.id if client else b"", truncation=order, author=author
+        )
+        await self._index.wait_for_end(await log.save_change(attachment, client) + 1)
+
+    async def run_forever(self) -> None:
+        delay_s = POLL_INTERVAL_S
+        while True:
+            state = self._index.retention
+            try:
+                with suppress(ArchiveBusyError):
+                    await self._take_next_step()
+                self.problem, delay_s = None, POLL_INTERVAL_S
+            except (InputError, UnavailableError, OSError) as error:
+                if str(error) != self.problem:
+                    logger.warning("cannot truncate the log: %s", error)
+                self.problem, delay_s = str(error), min(2 * delay_s, MAX_RETRY_DELAY_S)
+            finally:
+                self._pool.close()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    while self._index.retention == state:
+                        await self._index.changed.wait()
+
+    async def _take_next_step(self) -> None:
+        state = self._index.retention
+        if self._is_pending(state.ordered_frame):
+            await self._execute_order(state.ordered_frame)
+        elif self._index.end_frame and self._work_directory.exists():
+            await asyncio.to_thread(shutil.rmtree, self._work_directory)
+        elif (
+            state.duration_s is not None
+            and self._log.archive is not None
+            and self._log.tail.entries
+        ):
+            await self._apply_setting(state.duration_s)
+
+    def _is_pending(self, frame: int) -> bool:
+        cut = max(self._log.follower.cut, self._index.retention.cut)
+        return frame > max(cut.oldest_frame, self._log.configuration.first_frame)
+
+    def _get_last_record(self) -> MapRecord:
+        if (record := self._log.tail.get_last_record()) is None:
+            raise UnavailableError("this gateway has not received a saved map yet")
+        return record
+
+    def _get_removable_frame(self) -> int:
+        record = self._get_last_record()
+        return record.unrecovered[0][0] if record.unrecovered else record.end_frame - 1
+
+    async def _apply_setting(self, duration_s: float) -> None:
+        """Ages are counted from the log's end, so a wrong clock here removes nothing."""
+        log, end_frame = self._log, self._log.tail.end_frame
+        frame_count = round(1000 * duration_s / log.configuration.band.frame_period_ms)
+        step = max(frame_count // STEPS_PER_DURATION, 1)
+        # Every gateway's archive runs ahead, so that another gateway's order leaves it no gap.
+        if (archive_frame := end_frame // step * step) > self._archived_frame:
+            frames = range(log.oldest_frame, archive_frame)
+            await self._pool.call(retention_jobs.extend_archive, frames)
+            self._archived_frame = archive_frame
+        due_frame, removable_frame = end_frame - frame_count, self._get_removable_frame()
+        frame = min(due_frame, removable_frame) // step * step
+        if frames := range(log.oldest_frame, frame):
+            self._archived_frame = 0  # After a failure, look for missing files again.
+            order = await self._pool.call(retention_jobs.create_order, frames)
+            self._archived_frame = archive_frame
+            await self._index.wait_for_end(log.follower.saved_end_frame)
+            state = self._index.retention
+            if state.duration_s == duration_s and frame > state.ordered_frame:
+                await self.save_order(order, AUTHOR)
+        elif removable_frame < due_frame - step:
+            raise InputError(
+                f"frame {removable_frame} is past the retention period, but awaits recovery; "
+                "reconnect its receivers, or retire and discard them"
+            )
+
+    async def _execute_order(self, frame: int) -> None:
+        required_frame = cuts.get_required_frame(self._get_last_record())
+        job = self._pool.iterate(
+            retention_jobs.create_snapshot, frame, required_frame, self._migration
+        )
+        async with aclosing(job) as steps:
+            async for snapshot in steps:
+                if not self._is_pending(frame):
+                    return
+                if snapshot:
+                    await self._save_snapshot(snapshot, frame)
+
+    async def _save_snapshot(self, snapshot: retention_jobs.Snapshot, frame: int) -> None:
+        part_frames = []
+        for number in range(-(-snapshot.path.stat().st_size // PART_BYTES)):
+            data = await asyncio.to_thread(_read_part, snapshot.path, number)
+            part_frames.append(
+                await self._save_item(cuts.SnapshotPart(snapshot.hash, number, data))
+            )
+            if not self._is_pending(frame):
+                return
+        cut = cuts.Cut(snapshot.start_frame, frame, snapshot.hash, tuple(part_frames))
+        await self._index.wait_for_end(await self._save_item(cut) + 1)
+
+    async def _save_item(self, item: cuts.Cut | cuts.SnapshotPart) -> int:
+        """Equal items of several gateways have one id, so a coordinator saves them once."""
+        attachment = cuts.encode_truncation_item(item)
+        return await self._log.save_change(attachment, id=hashlib.sha256(attachment).digest()[:16])
+
+
+def _read_part(path: Path, number: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(number * PART_BYTES)
+        return file.read(PART_BYTES)
