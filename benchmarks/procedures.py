@@ -12,11 +12,15 @@ import numpy as np
 from tests.procedures import PROCEDURES, Deployment
 
 
+def run_no_procedure(_: Deployment) -> None:
+    time.sleep(10)
+
+
 def main() -> None:
     print("| Procedure | Seconds | Maps | Fewest contributors | p99, ms | Maximum, ms |")
     print("|---|---|---|---|---|---|")
     with Deployment(Path(sys.argv[1]), "--receivers", 48, *sys.argv[2:]) as deployment:
-        for run_procedure in PROCEDURES:
+        for run_procedure in (run_no_procedure, run_no_procedure, *PROCEDURES):
             first_index, start_time = len(deployment.maps), time.monotonic()
             run_procedure(deployment)
             maps, latencies_s = zip(*deployment.maps[first_index:], strict=True)
