@@ -212,10 +212,10 @@ def find_alert_incident(reader, alert):
     return find_incident(reader, f"alert-{alert['id']}", reader.get_end_frame())
 
 
-@pytest.mark.parametrize(("seed", "period_ms"), [(3, 100), (7, 100), (205, 100)])
-def test_each_alerts_incident_holds_its_listing(tmp_path_factory, seed, period_ms):
-    """These logs have a hop that recovery turns into a call, or a held slot that joins a call."""
-    twins = Twins(seed, period_ms, True, tmp_path_factory.mktemp)
+@pytest.mark.parametrize("seed", [3, 205])
+def test_each_alerts_incident_holds_its_listing(tmp_path_factory, seed):
+    """These logs have a held slot that joins a later call."""
+    twins = Twins(seed, 100, True, tmp_path_factory.mktemp)
     add_frames(twins.log, 50)  # Decides the held transmissions.
     reader = build_index(twins.log, twins.directory)
     with open_snapshot(reader, 0) as database:

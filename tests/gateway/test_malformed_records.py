@@ -77,6 +77,15 @@ def test_recovered_map_of_a_live_frame_is_named(tmp_path):
         build_index(create_log({"recovered": (create_record(FIRST_FRAME),)}), tmp_path)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=MalformedRecordError,
+    reason="journal/bugs/gateway/malformed-record-crashed-workers.md",
+)
+def test_index_continues_after_a_malformed_record(tmp_path):
+    build_index(create_log(DEFECTS["channel_outside_band"]), tmp_path)
+
+
 def read_stream(client, from_frame, max_count):
     """Return the offsets of the events from `FRAME`, and the last line."""
     offsets = []

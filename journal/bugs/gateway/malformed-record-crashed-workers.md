@@ -7,7 +7,7 @@ on those with an arbitrary exception. An undecodable record also failed its neig
 
 **Fix.** `gateway/record_checks.py` checks each record that a job or the live stream reads, and the error names its frames. Searches decode only a record's first two fields.
 
-**Not done.** The index stops before the record, so later alerts wait. Treating it as `insufficient` would go on, but could silently drop a licence table. Refusing it at the holders would stop the log.
+**Open.** The index stops before the record, so later alerts wait. Treating it as `insufficient` would go on, but could silently drop a licence table. Refusing it at the holders would stop the log.
 
 **Wrong guess.** Making the error an `UnavailableError` seemed free. Two searches retried that error forever; they now share `LogReader.search_records`.
 
