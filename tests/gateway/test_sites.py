@@ -12,8 +12,8 @@ from typer.testing import CliRunner
 from spectrum_watch.api import CHANGE_ID_HEADER, ChangeList, SiteChange, SiteEntry
 from spectrum_watch.cli.application import create_app
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster, NodeId, ReceiverSite, Role
+from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.sites import Site, describe_entries, describe_sites
 from spectrum_watch.gateway.history.changes import SiteList, decode_attachment, encode_attachment

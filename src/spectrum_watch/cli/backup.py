@@ -14,9 +14,10 @@ from spectrum_watch.cli.cluster import check_hosts
 from spectrum_watch.cli.fleet import describe_change
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, show_progress
 from spectrum_watch.cli.tables import format_ids
-from spectrum_watch.cluster.files import lock_configuration, lock_directory, write_file
+from spectrum_watch.cluster.files import lock_configuration, lock_directory
 from spectrum_watch.cluster.supervisor import run_named_node
 from spectrum_watch.configuration import Cluster, Configuration, Endpoint, NodeId, Role
+from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.records import Exclusion

@@ -6,8 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from spectrum_watch.durability import create_directory as create_directory
-from spectrum_watch.durability import write_file as write_file
+from spectrum_watch.durability import create_directory
 from spectrum_watch.errors import InputError
 
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.api import SiteEntry
 from spectrum_watch.cluster import certificates
-from spectrum_watch.cluster.files import create_directory, lock_configuration, write_file
+from spectrum_watch.cluster.files import lock_configuration
 from spectrum_watch.configuration import (
     MAX_RECEIVER_COUNT,
     Band,
@@ -31,7 +31,7 @@ from spectrum_watch.configuration import (
     Role,
     Timing,
 )
-from spectrum_watch.durability import sync_path
+from spectrum_watch.durability import create_directory, sync_path, write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.sites import check_new_regions
 from spectrum_watch.recovery.statistics import Shape, compute_minimum_initial_roster_size

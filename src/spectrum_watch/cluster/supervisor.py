@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Self
 
 from spectrum_watch.cluster.capacity import require_memory
-from spectrum_watch.cluster.files import lock_directory, write_file
+from spectrum_watch.cluster.files import lock_directory
 from spectrum_watch.cluster.nodes import load_role, parse_node, run_node
 from spectrum_watch.cluster.processes import (
     INPUT_ERROR_STATUS,
@@ -27,6 +27,7 @@ from spectrum_watch.cluster.processes import (
     stop_children,
 )
 from spectrum_watch.configuration import ELASTIC_ROLES, Cluster, NodeId, Role
+from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
 
 RESTART_DELAY_S = 1.0

@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.cluster.files import write_file
 from spectrum_watch.configuration import Cluster
+from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.dataset import Dataset
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario

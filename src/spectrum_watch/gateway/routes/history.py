@@ -71,7 +71,7 @@ class ActivityParameters(Parameters):
 
 
 class ChangeParameters(Parameters):
-    all_kinds: bool = Field(False, description="Also discards, site and quiet level changes.")
+    all_kinds: bool = Field(False, description="Also discards, and every other kind of change.")
 
 
 class OccupancyParameters(SpectrumParameters):

@@ -8,7 +8,7 @@ from fastapi import APIRouter, Depends, Path, Query, Request, Response
 from pydantic import Field
 
 from spectrum_watch import api
-from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin
+from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_admin, require_officer
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history import incidents
 from spectrum_watch.gateway.history.changes import encode_attachment
@@ -87,7 +87,7 @@ async def get_incident(gateway: CurrentGateway, incident_id: IncidentId) -> Resp
 @router.post(
     "/v1/incidents/{incident_id}/actions",
     responses=describe_responses(api.Incident),
-    dependencies=[Depends(require_admin), Depends(refuse_parameters)],
+    dependencies=[Depends(require_officer), Depends(refuse_parameters)],
     openapi_extra={"requestBody": {"required": True, **describe_type(api.IncidentAction)}},
 )
 async def change_incident(
