@@ -23,6 +23,7 @@ def get_page(reader, saved_end_frame, **parameters):
 
     log = Mock(configuration=reader.configuration, wait_for_frame=AsyncMock())
     log.follower.saved_end_frame = saved_end_frame
+    log.oldest_frame = reader.configuration.first_frame
     gateway = Mock(log=log, index=Mock(query=run_job, wait_for_end=AsyncMock()))
     return json.loads(asyncio.run(get_alerts(gateway, AlertParameters(**parameters))).body)
 
@@ -64,3 +65,4 @@ def test_cursor_of_a_gateway_that_is_ahead_does_not_end_the_list(tmp_path):
         for name in "alerts", "emissions":
             page = get_when_available(client, f"/v1/{name}", cursor=cursor)
             assert [item["first_channel"] for item in page[name]] == [5]
+        assert get_when_available(client, f"/v1/incidents/alert-{cursor}")["first_channel"] == 5
