@@ -21,8 +21,8 @@ from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.forecast import Effort, Paths, forecast_paths, predict_members
-from spectrum_watch.recovery.kernels.model import Model
-from spectrum_watch.recovery.kernels.observations import HISTORY_LENGTH, build_model
+from spectrum_watch.recovery.kernels.model import HISTORY_LENGTH, Model
+from spectrum_watch.recovery.kernels.observations import build_model
 from spectrum_watch.recovery.kernels.path import REPORT_ORDERED
 from spectrum_watch.recovery.kernels.queries import assemble_query
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -106,7 +106,7 @@ CHEAP_ROUND_TRIP_BUDGET = Budget(400, 3, 1 / 128, 3.1, 0.005, _CHEAP_STAGE, _CHE
 COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, *_COSTLY_STAGES)
 _LARGE_FLEET_BUDGET = replace(
     COSTLY_ROUND_TRIP_BUDGET,
-    second_stage=_COSTLY_STAGES[0]._replace(state_price_factor=0.25, scan_price_factor=2.0),
+    second_stage=_COSTLY_STAGES[0]._replace(state_price_factor=0.5, scan_price_factor=8.0),
 )
 _MIN_LARGE_FLEET_COUNT = 500
 """Those factors save third iterations with 800 receivers, and add some with 100."""

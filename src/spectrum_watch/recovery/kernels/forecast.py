@@ -34,7 +34,6 @@ from spectrum_watch.recovery.kernels.model import (
 from spectrum_watch.recovery.kernels.trunk import Trunk, plan_trunk, predict_order
 
 _MAX_HYPOTHESIS_COUNT = 48
-_MAX_PREDICTED_ENTRY_COUNT = 400_000  # The model entries that sampling may read.
 _MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
 _TAIL_LENGTH = 4  # The steps that decide the result if the earlier ones can be skipped.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
@@ -118,8 +117,7 @@ def forecast_paths(
         presences[column] = candidate["presence"]
     trunk = plan_trunk(criterion, terms, deviations, presences, len(start), effort.base_sigma)
     hypotheses, weights = _list_hypotheses(criterion, trunk, presences, min_probability)
-    affordable_count = _MAX_PREDICTED_ENTRY_COUNT // (model.members.size + 1) + 1
-    max_row_count = len(terms) - trunk.base_size + min(affordable_count, effort.state_count)
+    max_row_count = len(terms) - trunk.base_size + effort.state_count
     sampler = _create_sampler(criterion, trunk, max_row_count, normals)
     workspace = create_workspace(model)
     # By kind of path, and by state: visits, stops, summed ceilings, contests and results.

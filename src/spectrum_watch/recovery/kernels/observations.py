@@ -12,14 +12,16 @@ from spectrum_watch.recovery.kernels.algebra import (
     Integers,
     compile_entry_point,
     compile_leaf,
+    compile_subroutine,
 )
 from spectrum_watch.recovery.kernels.arrays import count_flags, find_value, list_flagged
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.model import (
     CHANNEL_TYPE,
+    HISTORY_LENGTH,
     Model,
-    Workspace,
-    compute_interference,
+    Observations,
+    fit_model,
 )
 from spectrum_watch.recovery.kernels.terms import TermTable
 from spectrum_watch.recovery.kernels.votes import (
@@ -32,8 +34,6 @@ from spectrum_watch.recovery.kernels.votes import (
     remove_skew,
 )
 
-HISTORY_LENGTH = 3
-
 _MAX_SHARE = 0.9
 _MIN_TERM_FRACTION = 0.42  # Of the threshold's excess over 1.
 _NEW_CHANNEL_ODDS = 0.7
@@ -45,6 +45,10 @@ _VOTE_EFFICIENCY = 0.75
 _RECENT_CHANNEL_ODDS = 0.002
 """The same, without the division by N, for a channel of recent frames whose power has changed."""
 _ODDS_EXPONENT = 0.7
+_OWN_TURNOVER_FRACTION = 0.4
+"""The part of the turnover that also separates the observed iterations from one another."""
+_RECENT_TERM_VARIANCE = 6.0
+"""Of one receiver's term near the threshold, between two frames."""
 
 
 class Priors(NamedTuple):
@@ -76,50 +80,92 @@ def build_model(
 
     A fraction `turnover` of the contributors is assumed to change.
     """
-    is_candidate, row_count = np.zeros(channel_count, np.bool_), 0
+    is_candidate, row_count = np.zeros(channel_count, np.bool_), 1  # One row is for `priors`.
     for index in range(length):
         table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
         _flag_candidates(criterion, table, scans, min_vote_sigma, is_candidate)
         row_count += len(table.reports) + len(table.prefix_terms) + len(scans)
     channels = list_flagged(is_candidate)
-    padding = 15 if row_count <= 48 else 63  # A remainder loop costs more than padded rows.
-    size = len(channels), row_count + padding & ~padding
-    model = Model(
-        np.zeros(len(channels), CHANNEL_TYPE),
-        np.zeros(size, np.float32),
-        np.zeros(size, np.float32),  # Shares, until `_fit_model`.
-        np.full(size, np.inf, np.float32),
-    )
-    for column, candidate in enumerate(model.candidates):
+    candidates, size = np.zeros(len(channels), CHANNEL_TYPE), (row_count, len(channels))
+    observations = Observations(
+        np.zeros(size, np.bool_), np.full(size, np.nan), np.zeros(row_count),
+        np.empty(row_count, np.int64), np.empty(HISTORY_LENGTH),
+    )  # fmt: skip
+    for column, candidate in enumerate(candidates):
         candidate["channel"] = channels[column]
     row = 0
     for index in range(length):
         table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
-        changed = turnover + abs(1 - counts[index] / criterion.contributor_count)
+        missing_fraction = abs(1 - counts[index] / criterion.contributor_count)
+        observations.changed_fractions[index] = _OWN_TURNOVER_FRACTION * turnover + missing_fraction
+        for later in range(row, row_count):
+            observations.iterations[later] = index
         # Later observations replace the powers, and the scan that fitted most comes first.
         for scan_index in range(len(scans) - 1, -1, -1):
-            _add_votes(criterion, model, channels, row, scans[scan_index], min_vote_sigma, changed)
+            scan = scans[scan_index]
+            _add_votes(criterion, candidates, observations, channels, row, scan, min_vote_sigma)
             row += 1
         columns = np.empty((2, len(table.channels)), np.int64)
         for column, channel in enumerate(table.channels):
             columns[0, column], columns[1, column] = find_value(channels, channel), -1
-        row = _add_table(criterion, model, row, table, columns, counts[index], changed)
-    unit = priors.noise_share * math.sqrt(2 / criterion.contributor_count)
-    weakest = _VOTE_EFFICIENCY * _convert_to_sigma(1 + priors.min_score * unit, counts[0])
-    for candidate in model.candidates:
+        row = _add_table(criterion, candidates, observations, row, table, columns, counts[index])
+    excesses = _apply_priors(criterion, candidates, priors, tables[0], counts[0], channel_count)
+    _estimate_powers(candidates, priors.noise_share)
+    _add_recent_terms(criterion, candidates, observations, row, excesses)
+    _estimate_sites(candidates)
+    model: Model = fit_model(criterion, candidates, observations, turnover)
+    return model
+
+
+@compile_subroutine
+def _apply_priors(
+    criterion: Criterion,
+    candidates: NDArray[np.void],
+    priors: Priors,
+    table: TermTable,
+    contributor_count: int,
+    channel_count: int,
+) -> Floats:
+    """Set the prior odds. `table` is the first iteration's, with `contributor_count` answers.
+
+    Return each candidate's recent term less 1, or NaN if it has none or its power has changed.
+    """
+    excesses, unit = np.full(len(candidates), np.nan), math.sqrt(2 / criterion.contributor_count)
+    min_term = 1 + priors.min_score * unit * priors.noise_share
+    weakest = _VOTE_EFFICIENCY * _convert_to_sigma(min_term, contributor_count)
+    for column, candidate in enumerate(candidates):
         weight = math.erfc((weakest - candidate["sigma"]) / math.sqrt(2)) / 2
         candidate["prior_odds"] = _NEW_CHANNEL_ODDS * max(weight, _MIN_WEAK_WEIGHT) / channel_count
-    for index, odds in enumerate(priors.odds):
-        candidate = model.candidates[find_value(channels, tables[0].channels[index])]
-        expected = _convert_to_sigma(1 + max(priors.scores[index], 0) * unit, counts[0])
+        index = find_value(table.channels[: len(priors.odds)], candidate["channel"])
+        if index < 0:
+            continue
+        excess = max(priors.scores[index], 0) * unit
+        expected = _convert_to_sigma(1 + excess * priors.noise_share, contributor_count)
         variance = 1 + (0.2 * expected) ** 2
         density = math.exp(-((candidate["sigma"] - expected) ** 2) / (2 * variance))
-        candidate["prior_odds"] = _RECENT_CHANNEL_ODDS + odds * density / math.sqrt(variance)
-    scratch = np.empty((2, len(channels)))
-    state = is_candidate[: len(channels)]
-    workspace = Workspace(state, np.empty(0, np.float32), scratch[0], scratch[1])
-    _fit_model(criterion, model, workspace, row_count, priors.noise_share)
-    return model
+        unchanged_odds = priors.odds[index] * density / math.sqrt(variance)
+        candidate["prior_odds"] = _RECENT_CHANNEL_ODDS + unchanged_odds
+        if unchanged_odds > _RECENT_CHANNEL_ODDS:
+            excesses[column] = excess
+    return excesses
+
+
+@compile_leaf
+def _add_recent_terms(
+    criterion: Criterion,
+    candidates: NDArray[np.void],
+    observations: Observations,
+    row: int,
+    excesses: Floats,
+) -> None:
+    """Write `_apply_priors`' result to `row`, as terms with every likely channel fitted."""
+    for column, candidate in enumerate(candidates):
+        observations.members[row, column] = candidate["presence"] > 0.5
+    size = min(count_flags(observations.members[row]), criterion.max_support_size)
+    for column, excess in enumerate(excesses):
+        share = excess / (criterion.projection_count - size)
+        observations.shares[row, column] = _MAX_SHARE if share > _MAX_SHARE else share
+    observations.estimate_variances[row] = _RECENT_TERM_VARIANCE / criterion.contributor_count
 
 
 @compile_leaf
@@ -165,27 +211,28 @@ def _choose_min_vote(criterion: Criterion, scan: Scan, min_vote_sigma: float) ->
 @compile_leaf
 def _add_votes(
     criterion: Criterion,
-    model: Model,
+    candidates: NDArray[np.void],
+    observations: Observations,
     channels: Integers,
     row: int,
     scan: Scan,
     min_vote_sigma: float,
-    changed: float,
 ) -> None:
     """Write the terms that a scan's highest votes imply to `row`."""
     for channel in scan.fitted[: scan.fitted_count]:
-        model.members[find_value(channels, channel + 0), row] = 1
+        observations.members[row, find_value(channels, channel + 0)] = True
     dimension = criterion.projection_count - scan.fitted_count - 1
-    variance = compute_noise_variance(scan.law, criterion, scan.voter_count)
+    observations.estimate_variances[row] = compute_noise_variance(
+        scan.law, criterion, scan.voter_count
+    )
     min_vote = _choose_min_vote(criterion, scan, min_vote_sigma)
     for index in range(scan.listed_count):
         if scan.votes[index] < min_vote:
             continue
         column = find_value(channels, scan.channels[index] + 0)
-        share = _add_term(model, row, column, estimate_term(scan, index), dimension, changed)
-        uncertainty = variance * criterion.contributor_count / (4 * criterion.threshold)
-        model.uncertainties[column, row] += uncertainty
-        candidate = model.candidates[column]
+        term = estimate_term(scan, index)
+        share = _add_term(candidates, observations, row, column, term, dimension)
+        candidate = candidates[column]
         sigma = remove_skew(compute_deviation(scan, index), scan.law, scan.voter_count)
         candidate["sigma"] = max(candidate["sigma"], sigma)
         candidate["fitted_power"], candidate["unfitted_power"] = 0, share
@@ -194,12 +241,12 @@ def _add_votes(
 @compile_leaf
 def _add_table(
     criterion: Criterion,
-    model: Model,
+    candidates: NDArray[np.void],
+    observations: Observations,
     row: int,
     table: TermTable,
     scratch: Integers,
     contributor_count: int,
-    changed: float,
 ) -> int:
     """Write one iteration's exact terms from `row` on. Return the next row.
 
@@ -208,7 +255,7 @@ def _add_table(
     columns, power_sizes = scratch[0], scratch[1]
     for index, column in enumerate(columns):
         if column >= 0:
-            candidate = model.candidates[column]
+            candidate = candidates[column]
             sigma = _convert_to_sigma(table.peak_terms[index], contributor_count)
             # Local steps can show a channel in the votes that is masked in every measured state.
             earlier_sigma = -math.inf if criterion.is_coherent else candidate["sigma"] - 1
@@ -217,21 +264,21 @@ def _add_table(
     prefix_count = len(table.prefix_terms)
     for index, term in enumerate(table.prefix_terms):
         for later in range(row + index + 1, row + prefix_count):
-            model.members[columns[index], later] = 1
+            observations.members[later, columns[index]] = True
         dimension = criterion.projection_count - index - 1
-        _add_term(model, row + index, columns[index], term, dimension, changed)
+        _add_term(candidates, observations, row + index, columns[index], term, dimension)
     row += prefix_count
     for state in range(len(table.reports)):
         size = count_flags(table.members[state])
         for index, column in enumerate(columns):
             is_member, term = table.members[state, index], table.terms[state, index]
             if column >= 0:
-                model.members[column, row] = is_member
+                observations.members[row, column] = is_member
             if column >= 0 and not math.isnan(term):
                 dimension = criterion.projection_count - size - 1 + is_member
-                share = _add_term(model, row, column, term, dimension, changed)
+                share = _add_term(candidates, observations, row, column, term, dimension)
                 if size > power_sizes[index]:
-                    power_sizes[index], candidate = size, model.candidates[column]
+                    power_sizes[index], candidate = size, candidates[column]
                     candidate["fitted_power"] = share / (1 - share) if is_member else 0
                     candidate["unfitted_power"] = 0 if is_member else share
         row += 1
@@ -240,59 +287,46 @@ def _add_table(
 
 @compile_leaf
 def _add_term(
-    model: Model, row: int, column: int, term: float, dimension: int, changed: float
+    candidates: NDArray[np.void],
+    observations: Observations,
+    row: int,
+    column: int,
+    term: float,
+    dimension: int,
 ) -> float:
     """Record one term, and return its share of the residual."""
-    candidate, excess = model.candidates[column], max(term - 1, 0)
-    share = model.row_powers[column, row] = min(excess / dimension, _MAX_SHARE)
-    spread = 2 * term + candidate["masking"] * dimension * excess / (2 * term + 1)
-    model.uncertainties[column, row] = changed * spread / 4 + 1e-6
+    candidate = candidates[column]
+    share = observations.shares[row, column] = min(max(term - 1, 0) / dimension, _MAX_SHARE)
     candidate["peak_term"] = max(candidate["peak_term"], term)
-    return float(share)
+    return share
 
 
 @compile_leaf
-def _fit_model(
-    criterion: Criterion,
-    model: Model,
-    workspace: Workspace,
-    row_count: int,
-    known_noise_share: float,
-) -> None:
-    noise_share, occupied_count = 1.0, 0.0
-    for candidate in model.candidates:
+def _estimate_powers(candidates: NDArray[np.void], known_noise_share: float) -> None:
+    """Fill in each candidate's presence and power."""
+    noise_share = 1.0
+    for candidate in candidates:
         likelihood = math.exp(-(max(candidate["sigma"], 0) ** 2) / 2)
         odds = candidate["prior_odds"] / max(likelihood, 1e-30)
         # Large odds rest on tails that the priors only approximate.
         presence = candidate["presence"] = 1 - 1 / (1 + min(odds, odds**_ODDS_EXPONENT))
         noise_share -= presence * candidate["unfitted_power"]
-        occupied_count += presence
     noise_share = known_noise_share or max(noise_share, 1 - _MAX_SHARE)
-    dimension = criterion.projection_count - min(occupied_count, criterion.max_support_size)
-    for candidate in model.candidates:
+    for candidate in candidates:
         power = candidate["fitted_power"] + candidate["unfitted_power"]
-        power *= candidate["presence"] / noise_share
-        candidate["power"], candidate["distance"] = power, 1 / dimension + power / (1 + power)
-    _estimate_sites(model)
-    for row in range(row_count):
-        for column in range(len(model.candidates)):
-            workspace.state[column] = model.members[column, row] > 0
-        compute_interference(model, workspace)
-        for column, power in enumerate(workspace.interferences):
-            share = model.row_powers[column, row]
-            model.row_powers[column, row] = power * share / (1 - share)
+        candidate["power"] = power * candidate["presence"] / noise_share
 
 
 @compile_leaf
-def _estimate_sites(model: Model) -> None:
+def _estimate_sites(candidates: NDArray[np.void]) -> None:
     """Fill in how local each channel is. One that has only votes is as local as the others."""
     masking_sum, share_sum = 0.06, 0.05
-    for candidate in model.candidates:
+    for candidate in candidates:
         if candidate["masking"] and candidate["presence"] > 0.5:
             masking_sum += candidate["masking"]
             share_sum += candidate["power"] / (1 + candidate["power"])
     locality, carrier, previous_channel = (masking_sum / share_sum) ** 1.5, 0, -2
-    for column, candidate in enumerate(model.candidates):
+    for column, candidate in enumerate(candidates):
         share = candidate["power"] / (1 + candidate["power"])
         masking = candidate["masking"] = candidate["masking"] or min(share * locality + 0.01, 1.0)
         candidate["coverage"] = min((2 * share + 0.1) / masking, 1.0)

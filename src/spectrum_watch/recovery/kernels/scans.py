@@ -38,8 +38,10 @@ from spectrum_watch.recovery.query import MAX_SCAN_COUNT
 SCAN_PRICE_FACTOR = 5.0
 """A scan also serves later iterations, and its stakes leave out the states that were not chosen."""
 _CANDIDATE_COUNT = 5
+_MIN_STAKE_FRACTIONS = (0.05, 0.02, 0.01, 0.0)
+"""Of the highest stake. A candidate scan fits the channels whose states hold more than this."""
 _RESCAN_ODDS = 100  # A scan is repeated if one idle channel in this many passes its floor.
-_SCAN_OVERHEAD = 40.0  # A scan's CPU time, as bytes.
+_SCAN_OVERHEAD = 200.0  # A scan's CPU time, as bytes.
 
 
 @compile_entry_point
@@ -168,10 +170,11 @@ def _list_candidates(
 ) -> Flags:
     """Return the first states, and the likely members of the states up to several sizes."""
     count, column_count = min(len(states), _CANDIDATE_COUNT), states.shape[1]
-    candidates, distinct_count = np.empty((2 * count, column_count), np.bool_), 0
-    min_weight = 0.05 * stakes[find_maximum(stakes)]
-    for index in range(2 * count):
+    candidates = np.empty((2 * count + len(_MIN_STAKE_FRACTIONS) - 1, column_count), np.bool_)
+    distinct_count, max_stake = 0, stakes[find_maximum(stakes)]
+    for index in range(len(candidates)):
         size_limit = min_size + (max_size - min_size) * (index - count + 1) // count
+        min_weight = _MIN_STAKE_FRACTIONS[max(index - 2 * count + 1, 0)] * max_stake
         for column in range(column_count):
             weight = 0.0
             for row in range(len(stakes) if index >= count else 0):

@@ -10,6 +10,10 @@ from spectrum_watch.recovery.kernels.arrays import find_value
 from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
 from spectrum_watch.recovery.kernels.model import Model, create_workspace, predict_terms
 
+_ORDER_SIGMA = 1.5
+"""Channels that pass the threshold are ordered by their term less this many deviations. One that
+comes before a channel that masks it has a low prefix term, which prevents every skip."""
+
 
 class Trunk(NamedTuple):
     """Columns are in the predicted order, and a row is a prefix of that order."""
@@ -43,12 +47,15 @@ def predict_order(
         if not has_stopped:
             predict_terms(criterion, model, workspace, state, terms[0, size], terms[1, size])
             length += 1
-        best, best_term = -1, -math.inf
+        best, best_rank, best_term = -1, -math.inf, -math.inf
         for column, candidate in enumerate(model.candidates):
             presence = candidate["presence"]
             term = terms[0, length - 1, column] if presence > 0.5 else presence
-            if not state[column] and term > best_term:
-                best, best_term = column, term
+            rank = term
+            if term >= criterion.threshold:
+                rank += criterion.projection_count - _ORDER_SIGMA * terms[1, length - 1, column]
+            if not state[column] and rank > best_rank:
+                best, best_rank, best_term = column, rank, term
         has_stopped |= best_term < criterion.threshold or size == criterion.max_support_size
         if best >= 0:
             order[size], state[best] = best, True
