@@ -32,6 +32,7 @@ _INTERCEPT, _SHARED_MASKING, _CARRIER_MASKING, _FIXED_FEATURE_COUNT = range(
     HISTORY_LENGTH, HISTORY_LENGTH + 4
 )
 _MAX_OBSERVATION_COUNT = 96  # Per channel.
+_MAX_LOGARITHM = 20.0
 
 # These maximise the likelihood of the next iteration's terms (journal/decisions/fusion/planner.md).
 _POWER_OFFSET = 0.8  # Of the power at the threshold.
@@ -217,7 +218,7 @@ def _get_interference(workspace: Workspace, column: int) -> float:
 def _describe_state(criterion: Criterion, model: Model, workspace: Workspace, state: Flags) -> int:
     """Fill `workspace` for `state`. Return the dimension of a non-member's share."""
     total = _compute_interference(model, workspace, state)
-    dimension: int = criterion.projection_count - 1 - count_flags(state)
+    dimension: int = max(criterion.projection_count - 1 - count_flags(state), 1)
     for column, candidate in enumerate(model.candidates):
         index, carrier_index = candidate["feature"], candidate["carrier_feature"]
         carrier, local_power = candidate["carrier"], candidate["local_power"]
@@ -335,7 +336,8 @@ def predict_terms(
         dimension = state_dimension + state[column]
         _, spread = _write_features(criterion, model, workspace, column, dimension)
         mean, variance = _project_features(model, workspace, column)
-        shifted = (candidate["reference_power"] + model.power_offset) * math.exp(mean)
+        factor = math.exp(min(mean, _MAX_LOGARITHM))
+        shifted = (candidate["reference_power"] + model.power_offset) * factor
         power, interference = shifted - model.power_offset, _get_interference(workspace, column)
         slope = dimension * interference * shifted / (power + interference) ** 2
         noise = spread * (model.turnover + _MIN_NOISE_FRACTION) / criterion.contributor_count

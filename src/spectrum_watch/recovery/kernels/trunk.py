@@ -54,7 +54,7 @@ def predict_order(
             rank = term
             if term >= criterion.threshold:
                 rank += criterion.projection_count - _ORDER_SIGMA * terms[1, length - 1, column]
-            if not state[column] and rank > best_rank:
+            if not state[column] and (best < 0 or rank > best_rank):
                 best, best_rank, best_term = column, rank, term
         has_stopped |= best_term < criterion.threshold or size == criterion.max_support_size
         if best >= 0:
