@@ -125,7 +125,8 @@ def compare_variants(count: int, scenario: str, links: str, rounds: int, variant
                     print(
                         variant,
                         "/".join(f"{x:.0f}" for x in np.percentile(latencies_ms, (50, 90, 99))),
-                        f"{shares.mean():.2%} it={iterations.mean():.3f} period={periods.mean():.1f}",
+                        f"{shares.mean():.2%} it={iterations.mean():.3f}",
+                        f"period={periods.mean():.1f}",
                         f"queue={np.median(queueing_ms):.1f} idle={idle_count:.1f}",
                     )
                     traced = [frames[index] for index in selected]
