@@ -27,8 +27,9 @@ class ProcessClock:
 
     def read_times(self, _now: float) -> ProcessTimes:
         """Return the main thread's times at this call, which is later than the step's `_now`."""
-        waiting_ns = 0
-        if self._descriptor is not None:
-            waiting_ns = int(os.pread(self._descriptor, _MAX_STATISTICS_BYTES, 0).split()[1])
-        running_s = time.thread_time()
-        return ProcessTimes(time.monotonic(), running_s, running_s + waiting_ns / 1e9)
+        if self._descriptor is None:
+            running_s = time.thread_time()
+            return ProcessTimes(time.monotonic(), running_s, running_s)
+        running_ns, waiting_ns, _ = os.pread(self._descriptor, _MAX_STATISTICS_BYTES, 0).split()
+        running_s = int(running_ns) / 1e9
+        return ProcessTimes(time.monotonic(), running_s, running_s + int(waiting_ns) / 1e9)

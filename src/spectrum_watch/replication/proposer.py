@@ -216,7 +216,8 @@ class Proposer(StateMachine):
             if self._log is not None:
                 self._commit(term, self._log)
                 self._replicate(term, self._log)
-            if now - term.confirmed_at > RESIGNATION_TIMEOUTS * self._get_lease_s(now):
+            timeout_s = (now - term.confirmed_at) / RESIGNATION_TIMEOUTS
+            if timeout_s > self._base_timeout_s and timeout_s > self._get_lease_s(now):
                 self._resign(term, "no quorum of holders answers", now)
         self._monitor.note_step(self._heartbeat_time, now)
         if now >= self._heartbeat_time:
