@@ -56,6 +56,18 @@ def report_cluster(follower, log, now):
     follower.handle_message(COORDINATOR, CoordinatorStatus(True, [], (), (), {}, {}), now)
 
 
+def test_leader_extends_the_tail_without_standing_in_for_a_holder():
+    log = create_log(5)
+    follower = Follower(log.configuration, 0, random.Random(0))
+    for first, last in (0, 2), (3, 4), (0, 2):
+        follower.handle_message(COORDINATOR, log.get_segment(first, last), 0)
+        assert [entry.data for entry in follower.tail.entries] == log.encoded[:2]
+        assert follower.saved_end_frame == follower.tail.end_frame
+    assert not any(holder.is_reachable(0) for holder in follower.holders)
+    follower.handle_message(HOLDERS[0], log.get_segment(0, None), 0)
+    assert [entry.data for entry in follower.tail.entries] == log.encoded
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_tail_equals_the_log_despite_duplicates_gaps_and_lost_reads(seed):
     generator, log = random.Random(seed), create_log(200)

@@ -5,12 +5,13 @@ from functools import partial
 import pytest
 
 from spectrum_watch.configuration import Role
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import MapRecord, Status, decode_record
 from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.proposer import MAX_UNSAVED_COUNT
 from spectrum_watch.replication.responsiveness import ProcessTimes
 from tests.simulator.checkers.saved_maps import SavedMapChecker
-from tests.simulator.cluster import Settings, SimulatedCluster
+from tests.simulator.cluster import READER, Settings, SimulatedCluster
 from tests.simulator.world import UNIX_OFFSET_S
 
 
@@ -265,6 +266,20 @@ def test_new_leader_knows_the_last_record_of_a_fully_saved_log():
     cluster.world.run_for(0.2)
     proposer = cluster.get_leader().machine.proposer
     assert (proposer.last_record, proposer.saved_end_frame) == (expected, expected.end_frame)
+
+
+def test_leader_sends_each_saved_record_to_the_gateways():
+    """`SavedMapChecker` fails if one leaves before a majority has it on disk."""
+    cluster, records = LogCluster(), []
+    leader = cluster.get_leader()
+    cluster.world.send_observers[Segment].append(
+        lambda *sent: records.extend(sent[2].records if sent[:2] == (leader.node, READER) else ())
+    )
+    frame_count = cluster.count_saved_frames(1)
+    assert sum(decode_record(item).frame_count for item in records) == pytest.approx(
+        frame_count, abs=6
+    )
+    assert frame_count > 100
 
 
 def test_unsaved_records_are_bounded():

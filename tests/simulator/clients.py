@@ -42,6 +42,7 @@ class LogWriter(StateMachine):
         super().__init__()
         self.proposer = proposer
         proposer.outbox, proposer.eligible = self.outbox, True
+        proposer.gateways = configuration.list_nodes(Role.GATEWAY)  # Only the checker sees these.
         self.handle_connect = proposer.handle_connect
         self.handle_disconnect = proposer.handle_disconnect
         self._first_frame = configuration.first_frame

@@ -73,6 +73,7 @@ class Coordinator(StateMachine):
         self._scheduler: Scheduler | None = None
         self._tick_time = self._poll_time = self._polled_at = self._status_time = 0.0
         self._gateways: list[NodeId] = []
+        self._proposer.gateways = self._gateways
         self._aggregator_refusals: dict[NodeId, str | None] = {}
 
     def handle_configuration(self, configuration: Configuration) -> None:

@@ -208,6 +208,8 @@ class Follower(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         match message:
+            case Segment() if peer.role is Role.COORDINATOR:
+                self._handle_leader_segment(message, now)
             case Segment():
                 self._handle_segment(peer.number, message, now)
             case HolderStatus():
@@ -260,6 +262,13 @@ class Follower(StateMachine):
         self.saved_end_frame = max(self.saved_end_frame, holder.end_frame)
         if not samples or now - samples[-1][0] >= DISK_SAMPLE_INTERVAL_S:
             samples.append((now, status.used_bytes))
+
+    def _handle_leader_segment(self, segment: Segment, now: float) -> None:
+        """Take records that continue the tail. Only the holders can fill a gap before others."""
+        if segment.records and decode_frames(segment.records[0]).start == self.tail.end_frame:
+            self.tail.extend(segment)
+            self.saved_end_frame = max(self.saved_end_frame, self.tail.end_frame)
+            self.traces.note_arrival(self.tail.end_frame, self.saved_end_frame, now)
 
     def _handle_segment(self, holder_number: int, segment: Segment, now: float) -> None:
         request = self._requests.get(segment.request_id)

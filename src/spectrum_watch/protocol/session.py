@@ -41,7 +41,7 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.GATEWAY, Role.HOLDER): (reads.GatewayToHolder, 256 * KIB),
     (Role.HOLDER, Role.GATEWAY): (reads.HolderToGateway, 32 * MIB),
     (Role.GATEWAY, Role.COORDINATOR): (control.GatewayToCoordinator, 2 * MIB),
-    (Role.COORDINATOR, Role.GATEWAY): (control.CoordinatorToGateway, 8 * MIB),
+    (Role.COORDINATOR, Role.GATEWAY): (control.CoordinatorToGateway | reads.Segment, 8 * MIB),
 }
 _LinkMessage = SettingUpdate | AuthorityReport
 """What every link between nodes also carries. The server handles these itself."""

@@ -18,6 +18,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, decode_record, encode_record
 from spectrum_watch.protocol.replication import (
     NO_EPOCH,
@@ -60,6 +61,8 @@ RETAINED_COUNT = 512
 """Saved records kept for `Synchronize`. A holder further behind reads from its peers."""
 MAX_UNSAVED_COUNT = 2048
 MAX_UNSAVED_BYTES = 4 << 20
+MAX_PUSHED_BYTES = 64 << 10
+"""A larger commit reaches the gateways only through the holders, so it delays no status."""
 
 logger = logging.getLogger(__name__)
 
@@ -114,6 +117,8 @@ class Proposer(StateMachine):
         """Set by the coordinator: it reaches 60% of the receivers."""
         self.has_aggregator = True
         """Set by the coordinator: an aggregator answers it. Otherwise it can close no frame."""
+        self.gateways: Sequence[NodeId] = ()
+        """Set by the coordinator: they get newly saved records a hop before the holders' copies."""
         self.last_record: MapRecord | None = None
         """The end of the adopted and proposed log. Valid while `epoch` is not None."""
         self.adopted_record: bytes | None = None
@@ -444,7 +449,11 @@ class Proposer(StateMachine):
         )
         if len(accepted) < self._majority:
             return
+        previous, first = log.saved, log.saved_count
         log.commit(accepted[-self._majority])
+        segment = Segment(0, previous.hash, log.records[first : log.saved_count])
+        if sum(map(len, segment.records)) <= MAX_PUSHED_BYTES:
+            self.outbox += [(gateway, segment) for gateway in self.gateways]
         self._broadcast(Commit(log.saved))
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
         log.drop_saved(max(log.saved_count - RETAINED_COUNT, 0))
