@@ -1,7 +1,8 @@
 """Measure disk use under a retention period, and the start of new nodes. See docs/retention.md.
 
-    python -m benchmarks.retention DIRECTORY [--days 30] [--retained-days 7] [--frame-period-ms N]
+    python -m benchmarks.retention DIRECTORY [--days 30] [--retained-days 7] [--daily-maps N]
 
+Each day has `--daily-maps` maps of 10 ms, and one `insufficient` record for the rest of it.
 One process generates the log day by day, and takes the holder's and the gateway's steps with their
 own code and files. Real processes then start on the result, one holder and the gateway empty.
 """
@@ -21,7 +22,7 @@ from benchmarks.history import GATEWAY, generate_records, measure_wait, start_no
 from spectrum_watch import api
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
-from spectrum_watch.configuration import Band, Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway import retention_jobs
 from spectrum_watch.gateway.history import indexer
 from spectrum_watch.gateway.history.changes import encode_attachment
@@ -32,12 +33,13 @@ from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol import cuts
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.records import encode_record
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Status, encode_record
 from spectrum_watch.replication.archive import Archive
 from spectrum_watch.simulation.geography import create_locations
 
 RECEIVER_COUNT = 800
 RECORDS_PER_WRITE = 128
+DAY_FRAMES = 8_640_000
 
 
 class GeneratedCluster:
@@ -76,12 +78,20 @@ class GeneratedCluster:
             log.flush()
         return log.window.end.frame - 1
 
+    def append_outage(self, end_frame: int) -> None:
+        frame, offline = self.log.window.end.frame, (Exclusion.OFFLINE, ((0, RECEIVER_COUNT - 1),))
+        record = MapRecord(frame, end_frame - frame, Status.INSUFFICIENT, (), (offline,))
+        self.log.append([encode_record(record)])
+
     def update_index(self) -> None:
         reader, end_frame = self._reader, self.log.window.end.frame
         with open_writer(reader.data_directory) as database:
             position = indexer.load_position(reader, database)
             while position.end_frame < end_frame:
                 position = indexer.index_batch(reader, database, position, end_frame)
+            while (
+                max(position.retention.pruned_frame, self._first_frame) < self.log.cut.start_frame
+            ):
                 indexer.prune_batch(reader, database, position)
 
     def truncate_log(self, frame: int) -> None:
@@ -112,12 +122,11 @@ class GeneratedCluster:
 
 
 def generate_log(
-    directory: Path, day_count: int, retained_day_count: int, period_ms: int
+    directory: Path, day_count: int, retained_day_count: int, daily_map_count: int
 ) -> Cluster:
-    band, day_frames = Band(frame_period_ms=period_ms), 86_400_000 // period_ms
-    layout = Layout(create_locations(range(RECEIVER_COUNT)), band=band, base_port=10_000)
+    layout = Layout(create_locations(range(RECEIVER_COUNT)), base_port=10_000)
     configuration = create_cluster(directory, layout).configuration
-    first_frame = configuration.first_frame - day_count * day_frames
+    first_frame = configuration.first_frame - day_count * DAY_FRAMES
     configuration = replace(configuration, first_frame=first_frame)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
     cluster = Cluster.load(directory)
@@ -127,10 +136,11 @@ def generate_log(
         generated = GeneratedCluster(cluster, store)
         generated.append_maps(1, (encode_attachment(licences=[api.Licence("1", "", 0, 1e8)]),))
         for day in range(1, day_count + 1):
-            generated.append_maps(first_frame + day * day_frames - generated.log.window.end.frame)
+            generated.append_outage(first_frame + day * DAY_FRAMES - daily_map_count)
+            generated.append_maps(daily_map_count)
             generated.update_index()
             if day > retained_day_count:
-                generated.truncate_log(first_frame + (day - retained_day_count) * day_frames)
+                generated.truncate_log(first_frame + (day - retained_day_count) * DAY_FRAMES)
             paths = [first / DATABASE_NAME], [directory / "index" / FILE_NAME]
             holder, index, archive = (
                 sum(path.stat().st_size for path in group) / 1e6
@@ -141,7 +151,7 @@ def generate_log(
                 f"archive {archive:.1f} MB, snapshot {generated.snapshot_bytes / 1e6:.2f} MB",
                 flush=True,
             )
-    removed_count = (day_count - retained_day_count) * day_frames
+    removed_count = (day_count - retained_day_count) * daily_map_count
     for name, seconds in generated.seconds.items():
         print(f"{name}: {removed_count / seconds:,.0f} maps/s")
     for other in others:
@@ -175,9 +185,7 @@ def measure_starts(cluster: Cluster) -> None:
 
     try:
         measure_wait(is_voting)
-        status = observer.get_status()
-        last_frame = status.last_saved_frame or 0
-        print(f"retained maps: {last_frame - status.oldest_frame:,}")
+        last_frame = observer.get_status().last_saved_frame or 0
         answers: dict[str, Callable[[], object]] = {
             "serves the latest map": lambda: client.get_maps(last_frame, last_frame + 1),
             "lists incidents": lambda: client.get_object("/v1/incidents", api.IncidentPage),
@@ -196,9 +204,9 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--days", type=int, default=30)
     parser.add_argument("--retained-days", type=int, default=7)
-    parser.add_argument("--frame-period-ms", type=int, default=10_000)
+    parser.add_argument("--daily-maps", type=int, default=12_000)
     options = parser.parse_args()
-    arguments = options.directory, options.days, options.retained_days, options.frame_period_ms
+    arguments = options.directory, options.days, options.retained_days, options.daily_maps
     measure_starts(generate_log(*arguments))
 
 
