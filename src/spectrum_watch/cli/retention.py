@@ -1,5 +1,6 @@
 """The `truncate` and `retention` commands."""
 
+import os
 import re
 import sys
 import time
@@ -29,6 +30,8 @@ if TYPE_CHECKING:
     from spectrum_watch.replication.archive import Archive
 
 POLL_INTERVAL_S = 0.2
+NICENESS = 10
+"""Archiving keeps a core busy, possibly on a server."""
 _DAYS_PER_UNIT = {"day": 1, "month": 31, "year": 366}
 """The longest of each, so that no map is removed early."""
 
@@ -57,6 +60,7 @@ def truncate_log(
         print(f"Nothing to remove: the oldest map is that of frame {status.oldest_frame}.")
         return
     _check_removable(status, before_frame)
+    os.nice(NICENESS)
     _create_directory(archive)
     target = Archive(archive, compute_genesis_hash(status))
     target.check_identity()

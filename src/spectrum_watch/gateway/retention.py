@@ -178,6 +178,9 @@ class RetentionKeeper:
                 return
         cut = cuts.Cut(snapshot.start_frame, frame, snapshot.hash, tuple(part_frames))
         await self._index.wait_for_end(await self._save_item(cut) + 1)
+        if await self._log.wait_for_tail() and self._is_pending(frame):
+            await asyncio.to_thread(shutil.rmtree, self._work_directory)
+            raise UnavailableError(f"the log did not accept a cut at frame {cut.start_frame}")
 
     async def _save_item(self, item: cuts.Cut | cuts.SnapshotPart) -> int:
         """Equal items of several gateways have one id, so a coordinator saves them once."""

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from spectrum_watch.formats.log_range import iterate_entries
-from spectrum_watch.gateway.history.database import open_snapshot, read_position
+from spectrum_watch.gateway.history.database import Position, open_snapshot, read_position
 from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, index_segments
 from spectrum_watch.gateway.history.recovered import encode_page, store_map
 from spectrum_watch.gateway.worker import LogReader
@@ -24,13 +24,13 @@ def open_with_archive(
     with open_snapshot(reader, frames.stop) as database:
         position = read_position(database)
         assert position is not None
-        if frames.start < (end_frame := position.retention.pruned_frame):
+        if frames.start < position.retention.pruned_frame:
             margin = REPEAT_WINDOW_COUNT * get_window_size(reader.configuration.band)
             span = range(frames.start, frames.stop + margin * has_levels)
             _copy_rows(database, "recovered_maps", "frame", span)
             if has_levels:
                 _copy_rows(database, "level_segments", "end_frame", span)
-            _index_records(reader, database, span, end_frame, has_levels)
+            _index_records(reader, database, span, position, has_levels)
         yield database
 
 
@@ -52,13 +52,19 @@ def _copy_rows(database: sqlite3.Connection, table: str, column: str, frames: ra
 
 
 def _index_records(
-    reader: LogReader, database: sqlite3.Connection, frames: range, end_frame: int, has_levels: bool
+    reader: LogReader,
+    database: sqlite3.Connection,
+    frames: range,
+    position: Position,
+    has_levels: bool,
 ) -> None:
-    """Read on, at most to `end_frame`, until none of `frames` awaits recovery."""
+    """Read on until none of `frames` awaits recovery, or the index has the later records' rows."""
+    pruned_frame = position.retention.pruned_frame
+    end_frame = min(max(pruned_frame, frames.stop * has_levels), position.end_frame)
     segments = reader.iterate_segments(frames.start, end_frame)
     for record, _, _, record_hash in iterate_entries(segments, frames.start, end_frame):
         for number, item in enumerate(record.recovered):
-            if item.frame in frames:
+            if item.frame in frames and record.frame < pruned_frame:
                 store_map(database, (record.frame, number), item, record_hash)
         if has_levels and record.levels and record.frame < frames.stop:
             index_segments(reader, database, record)

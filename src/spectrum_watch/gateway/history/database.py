@@ -1,5 +1,7 @@
 """The index file (version 7): one SQLite database, which can be deleted at any time.
 
+The log's snapshot has the same format, so a new version must convert it: see `snapshots`.
+
 Invariant: its contents are a function of the log before `Position.end_frame`, apart from the rows
 about frames before `RetentionState.pruned_frame`.
 """
