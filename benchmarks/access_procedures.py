@@ -46,12 +46,14 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 180) -> None:
 
 
 class Deployment:
-    def __init__(self, directory: Path, base_port: int) -> None:
+    def __init__(self, directory: Path, base_port: int, frame_period_ms: int) -> None:
         self.directory, self.original = directory, directory / "original"
         hosts = [f"--host={host}" for host in SERVERS]
         hosts += [f"--receiver-host={host}" for host in SITES for _ in range(SITE_SIZE)]
         options = "--receivers", RECEIVER_COUNT, "--aggregators", 3, "--base-port", base_port
-        run_command("init", self.original, "--tls", *options, *hosts)
+        run_command(
+            "init", self.original, "--tls", f"--frame-period-ms={frame_period_ms}", *options, *hosts
+        )
         self.cluster = Cluster.load(self.original)
         self.maps: list[tuple[OccupancyMap, float]] = []
         """Each streamed map, and its latency in seconds."""
@@ -245,10 +247,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=20_000)
     parser.add_argument("--directory", type=Path, help="Default: a temporary one.")
+    parser.add_argument("--frame-period-ms", type=int, default=10)
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     with tempfile.TemporaryDirectory() as temporary:
-        deployment = Deployment(arguments.directory or Path(temporary), arguments.base_port)
+        deployment = Deployment(
+            arguments.directory or Path(temporary), arguments.base_port, arguments.frame_period_ms
+        )
         options = "-C", deployment.original
         with deployment.run_cluster():
             old_bundle = deployment.directory / "old.evidence.jsonl"

@@ -41,21 +41,22 @@ or refuse all for the duration. With the flood it has the table before its first
 `benchmarks/access_procedures.py`: 32 receivers with 10 ms frames, five servers and four sites with their own directories, TLS.
 All processes, the commands and every restart shared four cores of a busy machine. The cells are the worst latency at a subscriber, in ms.
 
-| Procedure | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Nothing (control) | | 149 | 437 |
-| Rolling restart (control) | | 284 | 656 |
-| Create, revoke and import tokens | **1,413** | 285 | 272 |
-| Revoke a receiver, restart every server, reissue | **3,234** | 319 | 317 |
-| Revoke the active coordinator's server, reissue | 523 | 272 | 281 |
-| Reissue a gateway's server | 369 | 198 | 462 |
-| Rotate the authority | 490 | 791 | 428 |
+| Procedure | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 | 20 ms frames |
+|---|---|---|---|---|---|---|
+| Nothing (control) | | 149 | 437 | **1,688** | 290 | 99 |
+| Rolling restart (control) | | 284 | 656 | 892 | 890 | 281 |
+| Create, revoke and import tokens | **1,413** | 285 | 272 | 782 | 334 | 80 |
+| Revoke a receiver, restart every server, reissue | **3,234** | 319 | 317 | **1,450** | 908 | 284 |
+| Revoke the active coordinator's server, reissue | 523 | 272 | 281 | 658 | 546 | 293 |
+| Reissue a gateway's server | 369 | 198 | 462 | 562 | 445 | 408 |
+| Rotate the authority | 490 | 791 | 428 | 529 | 419 | 337 |
 
 No run lost or changed a map, or had an `insufficient` one, and the evidence of each whole run verified. Run 1 had 752 maps later than 1 s.
-It preceded the solvers, began 10 s after a cold start, and had no control, so its cause is not established. Runs 2 and 3 first waited
-for 1,000 maps within 1 s.
+It preceded the solvers, began 10 s after a cold start, and had no control. Later runs first waited for 1,000 maps within 1 s.
+Run 4 had 578, of which 264 were in the control without any procedure. The likely cause is CPU: in run 5's control the four cores were 87% busy,
+and with 20 ms frames 68%. It was not measured in runs 1 and 4.
 
-A version reached all 16 servers within 30 ms of the first. A revoked receiver's last map ended 0.7 s after the command began (2.1 s in run 1).
+A version reached all 16 servers within 30 ms of the first. A revoked receiver's last map ended 0.5 to 1.3 s after the command began (2.1 s in run 1).
 At 800 receivers, revoking all 1,618 certificates makes a document of 39 KB, and checking the issuers of an aggregator's 200 links takes 23 ms, once.
 The new imports add 43 ms to a node's start. Importing them at the first setting would instead stall all receivers at the same moment.
 
