@@ -137,7 +137,7 @@ class Observer(StateMachine):
             self.send(peer, Subscribe())
 
     def handle_message(self, peer, message, now):
-        if type(message) is Segment:
+        if type(message) is Segment and peer == HOLDER:
             for record in map(decode_record, message.records):
                 assert not self.records or record.frame == self.records[-1].end_frame
                 self.records.append(record)
@@ -154,7 +154,7 @@ class Observer(StateMachine):
 class ScriptedCluster:
     """Tests set `healths` (by connected id), `delays_s`, `alter_sums` and the `get_` functions."""
 
-    def __init__(self, receiver_count=40, timing=TIMING, band=BAND):
+    def __init__(self, receiver_count=40, timing=TIMING, band=BAND, solvers=SOLVERS):
         self.band = band
         self.delays_s, self.closed_end_frames = {}, Counter()
         self.get_outcome = lambda number, frame: Outcome.STORED
@@ -181,7 +181,7 @@ class ScriptedCluster:
         HolderProcess(world, HOLDER, create_holder, [], get_genesis(configuration))
         Process(world, COORDINATOR, create_coordinator, [HOLDER, *aggregators])
         Process(world, NodeId(Role.GATEWAY, 0), lambda _: self.observer, [HOLDER, COORDINATOR])
-        for node in SOLVERS:
+        for node in solvers:
             Process(world, node, lambda _: Solver(configuration), [COORDINATOR, *aggregators])
         for node in aggregators:
             Process(world, node, lambda _: AggregatorWithReceivers(configuration, self))

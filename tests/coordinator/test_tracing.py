@@ -142,7 +142,8 @@ def test_slow_disk_is_the_save_stage(cluster):
 
 def test_late_delivery_is_measured_across_unequal_clocks(cluster):
     frame = cluster.current_frame + 1
-    cluster.world.stall(HOLDER, GATEWAY, 0.7)
+    for sender in HOLDER, COORDINATOR:
+        cluster.world.stall(sender, GATEWAY, 0.7)
     released_at = cluster.world.now + 0.7
     cluster.run_for(2)
     trace = cluster.store.get_trace(frame)

@@ -77,6 +77,7 @@ class Dispatcher:
             if self._pool.needs_attempt(job) and not job.is_removed:
                 self._counters["repeated_attempts"] += 1
                 self.without_quorum.pop(job, None)
+                job.waiting_tick = None  # The wait so far may have been the solver's fault.
                 self._queued[job] = None
         if not (self._queued and self._pool.usable):
             return

@@ -7,6 +7,8 @@ BUDGET_FRACTION = 0.3
 """The rest of the latency budget is for repeating a silent peer's work at another."""
 PEER_DELAY_FACTOR = 3
 PEAK_DECAY_S = 2.0
+MAX_TIMEOUT_FACTOR = 1 + PEER_DELAY_FACTOR
+"""The timeout grows no further while any peer has been prompt throughout it."""
 JUDGEMENT_PERIOD_S = 0.005
 
 
@@ -18,20 +20,23 @@ class SilenceDetector:
         self._unanswered_since: dict[int, float] = {}
         self._peaks_s: dict[int, float] = {}
         """Each peer's longest recent delay, which decays."""
+        self._late_at: dict[int, float] = {}
+        """When each peer's delay last exceeded `min_timeout_s`."""
         self._judged_at = 0.0
         self.responsive: frozenset[int] = frozenset()
         """The peers that have answered, and have not been silent since."""
 
     def add_peer(self, peer: int) -> None:
         self._unanswered_since[peer], self._peaks_s[peer] = math.inf, 0.0
+        self._late_at[peer] = -math.inf
 
     def remove_peer(self, peer: int) -> None:
-        del self._unanswered_since[peer], self._peaks_s[peer]
+        del self._unanswered_since[peer], self._peaks_s[peer], self._late_at[peer]
         self.responsive -= {peer}
 
     def record_answer(self, peer: int, now: float) -> None:
         """Any message counts, since the answer to a poll may queue behind others."""
-        self._peaks_s[peer] = max(self._peaks_s[peer], now - self._unanswered_since[peer])
+        self._record_delay(peer, now)
         self._unanswered_since[peer] = math.inf
         if peer not in self.responsive:
             self.responsive |= {peer}
@@ -45,10 +50,14 @@ class SilenceDetector:
         if now < self._judged_at + JUDGEMENT_PERIOD_S:
             return
         decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
-        for peer, since in self._unanswered_since.items():
-            self._peaks_s[peer] = max(decay * self._peaks_s[peer], now - since)
+        for peer in self._peaks_s:
+            self._peaks_s[peer] *= decay
+            self._record_delay(peer, now)
         usual_s = median_low(self._peaks_s.values() or [0.0])
         self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * usual_s
+        max_timeout_s = MAX_TIMEOUT_FACTOR * self.min_timeout_s
+        if any(self._late_at[peer] < now - max_timeout_s for peer in self.responsive):
+            self.timeout_s = min(self.timeout_s, max_timeout_s)
         for peer, since in self._unanswered_since.items():
             if now - since > self.timeout_s:
                 self.responsive -= {peer}
@@ -58,3 +67,8 @@ class SilenceDetector:
         for peer, since in self._unanswered_since.items():
             self._unanswered_since[peer] = min(since, now)
         return list(self._unanswered_since)
+
+    def _record_delay(self, peer: int, now: float) -> None:
+        self._peaks_s[peer] = max(self._peaks_s[peer], now - self._unanswered_since[peer])
+        if not self.is_prompt(peer, now):
+            self._late_at[peer] = now

@@ -6,6 +6,7 @@ Its earlier attempts go on, and the first result wins.
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
@@ -74,28 +75,23 @@ class SolverPool:
         return self._solvers[solver].clock_offset_s
 
     def update_usable_solvers(self, silence: SilenceDetector) -> frozenset[int]:
-        """Return the responsive aggregators of `silence` that most solvers do not hear.
+        """Return the responsive aggregators of `silence` that the usable solvers do not hear.
 
-        The usable solvers are the responsive ones that reach the most of the others. Their timeout
+        Those are the responsive solvers that hear the most, and all the same ones. Their timeout
         is longer than the coordinator's, so that a silent aggregator disqualifies none of them.
         """
-        aggregators, timeout_s = silence.responsive, 2 * silence.timeout_s
+        aggregators, timeout_s = silence.responsive, silence.timeout_s + silence.min_timeout_s
         if self._inputs == (aggregators, self.silence.responsive):
             return self._unreachable
         self._inputs = aggregators, self.silence.responsive
         missing = {
-            key: {x for x in aggregators if view.silences_s.get(x, math.inf) > timeout_s}
+            key: frozenset(x for x in aggregators if view.silences_s.get(x, math.inf) > timeout_s)
             for key, view in self._solvers.items()
             if key in self.silence.responsive
         }
-        unreachable = frozenset(
-            key
-            for key in set[int]().union(*missing.values())
-            if 2 * sum(key in item for item in missing.values()) > len(missing)
-        )
-        counts = {key: len(item - unreachable) for key, item in missing.items()}
-        min_count = min(counts.values(), default=0)
-        usable = frozenset(key for key, count in counts.items() if count == min_count)
+        choices = Counter(missing.values())
+        unreachable = min(choices, key=lambda x: (len(x), -choices[x]), default=frozenset[int]())
+        usable = frozenset(key for key, item in missing.items() if item == unreachable)
         for key in sorted(self.usable - usable):
             self._orphans += self._solvers[key].jobs.values()
         self.usable, self._unreachable = usable, unreachable

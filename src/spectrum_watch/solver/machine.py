@@ -42,6 +42,7 @@ class Solver(StateMachine):
         self._budget_s = configuration.timing.latency_budget_ms / 1000
         self._read_clock = read_clock
         self._leader: NodeId | None = None
+        self._pollers: dict[NodeId, None] = {}
         self._context: Context | None = None
         self._task_ids = itertools.count()
         self._links: dict[int, _AggregatorLink] = {}
@@ -61,6 +62,7 @@ class Solver(StateMachine):
             self._links[peer.number] = _AggregatorLink()
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        self._pollers.pop(peer, None)
         if peer == self._leader:  # Holders restored from a backup may issue lower epochs.
             self._end_term()
         elif peer.role is Role.AGGREGATOR:
@@ -75,8 +77,7 @@ class Solver(StateMachine):
         elif type(message) is SolverPoll:
             if message.view:
                 self._accept_view(peer, message.view)
-            silences_s = {key: max(now - x.unanswered_since, 0) for key, x in self._links.items()}
-            self.send(peer, SolverState(now, silences_s, dict(self.counters)))
+            self._pollers[peer] = None
         elif peer != self._leader or self._context is None:
             self.counters["stale_orders"] += 1
         elif type(message) is Cancel and message.attempt in self._attempts:
@@ -86,6 +87,9 @@ class Solver(StateMachine):
             self._mark_ready(attempt)
 
     def advance(self, now: float) -> float:
+        while self._pollers:  # Sums that arrived with a poll have ended their silences by now.
+            silences_s = {key: max(now - x.unanswered_since, 0) for key, x in self._links.items()}
+            self.send(self._pollers.popitem()[0], SolverState(now, silences_s, dict(self.counters)))
         if (context := self._context) is None:
             return math.inf
         if self._has_new_view:
