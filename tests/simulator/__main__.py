@@ -29,7 +29,7 @@ def run_batch(options):
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     failure_count = record_count = cpu_s = 0
     with ProcessPoolExecutor(options.jobs) as pool:
-        results = pool.map(partial(try_seed, options), seeds, chunksize=8)
+        results = pool.map(partial(try_seed, options), seeds, chunksize=2)
         for seed, (failure, count, seed_cpu_s) in zip(seeds, results, strict=True):
             record_count, cpu_s = record_count + count, cpu_s + seed_cpu_s
             if failure:
@@ -56,8 +56,9 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
     parser.add_argument(
         "mode",
-        choices=("log", "truncation", "full", "outage", "defect"),
-        help="the map log alone, also truncated, or every role with faults, an outage or a defect",
+        choices=("log", "truncation", "full", "outage", "defect", "solver", "overload"),
+        help="the map log alone, also truncated, or every role with random faults, an outage, "
+        "a lasting defect, faults of solvers or too little CPU",
     )
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=200)

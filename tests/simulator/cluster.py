@@ -35,6 +35,10 @@ class Settings:
     """Run every role. Otherwise only the map log runs, with generated records."""
     holder_count: int = 5
     coordinator_count: int = 3
+    aggregator_count: int = 2
+    solvers_per_coordinator: int = 1
+    receiver_count: int | None = None
+    """By default, the workload's."""
     delay_s: float = 0.0002
     jitter_s: float = 0.0002
     sync_s: float = 0.001
@@ -62,7 +66,7 @@ def create_configuration(holder_count, coordinator_count, settings=DEFAULT_SETTI
         projection_count=workloads.PROJECTION_COUNT,
         frame_period_ms=settings.frame_period_ms,
     )
-    receiver_count = workloads.get_workload(settings.workload).receiver_count
+    workload = workloads.get_workload(settings.workload, settings.receiver_count)
     return Configuration(
         cluster_id="simulated",
         first_frame=clients.get_first_frame(band, START_TIME + 0.3),
@@ -76,8 +80,9 @@ def create_configuration(holder_count, coordinator_count, settings=DEFAULT_SETTI
         coordinators=create_endpoints(coordinator_count),
         holders=create_endpoints(holder_count),
         gateways=create_endpoints(2),
-        aggregators=create_endpoints(2),
-        receivers=create_endpoints(receiver_count, ReceiverSite),
+        aggregators=create_endpoints(settings.aggregator_count),
+        solvers_per_coordinator=settings.solvers_per_coordinator,
+        receivers=create_endpoints(workload.receiver_count, ReceiverSite),
     )
 
 
@@ -89,7 +94,7 @@ class SimulatedCluster:
         self.configuration = create_configuration(
             settings.holder_count, settings.coordinator_count, settings
         )
-        self.workload = workloads.get_workload(settings.workload)
+        self.workload = workloads.get_workload(settings.workload, settings.receiver_count)
         self._add_map_log()
         if settings.is_full:
             self._add_fusion_tree()
@@ -117,8 +122,8 @@ class SimulatedCluster:
 
         def create_coordinator(process):
             if settings.is_full:
-                clock = process.read_wall_clock
-                return Coordinator(configuration, process.node, world.random, read_wall_clock=clock)
+                clocks = process.read_times, process.read_wall_clock
+                return Coordinator(configuration, process.node, world.random, *clocks)
             proposer = Proposer(configuration, process.node, world.random)
             interval_s = settings.append_interval_s
             return clients.LogWriter(configuration, proposer, world.random, interval_s)

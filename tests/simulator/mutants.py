@@ -10,6 +10,7 @@ import msgspec
 
 from spectrum_watch.coordinator import job
 from spectrum_watch.coordinator.backfill import Backfill
+from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.holder.machine import Holder
 from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
@@ -65,6 +66,11 @@ def add_overlapping_sums(exchange, original, shape, aggregator, contributors, da
     if exchange.iteration:
         exchange.iteration.total.contributors &= ~contributors
     return original(exchange, shape, aggregator, contributors, data)
+
+
+def omit_orphans(pool, original):
+    original(pool)
+    return []
 
 
 def omit_unrecovered_frames(backfill, original, record, is_recoverable, *_):
@@ -134,7 +140,18 @@ OUTAGE_MUTANTS = {
     "repeated-recovery": (Backfill, "close_range", keep_recovered_frames_open),
     "unread-log": (Backfill, "_apply_saved_record", ignore_saved_maps),
 }
-MUTANTS = LOG_MUTANTS | FULL_MUTANTS | OUTAGE_MUTANTS
+SOLVER_MUTANTS = {
+    "stale-route": (Exchange, "add_sum", add_overlapping_sums),
+    "no-second-attempt": (SolverPool, "take_orphans", omit_orphans),
+}
+"""No message is duplicated in this mode, so only a receiver that moves can count twice."""
+MUTANTS_BY_MODE = {
+    "log": LOG_MUTANTS,
+    "full": FULL_MUTANTS,
+    "outage": OUTAGE_MUTANTS,
+    "solver": SOLVER_MUTANTS,
+}
+MUTANTS = {name: item for mutants in MUTANTS_BY_MODE.values() for name, item in mutants.items()}
 
 
 def apply_mutant(name):

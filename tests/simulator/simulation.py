@@ -12,15 +12,19 @@ from spectrum_watch.replication import proposer
 from tests.simulator.checkers import liveness
 from tests.simulator.checkers.accuracy import AccuracyChecker
 from tests.simulator.checkers.contributors import check_contributors
+from tests.simulator.checkers.leaks import check_leaks
 from tests.simulator.checkers.measurements import MeasurementChecker
 from tests.simulator.checkers.order import OrderChecker
 from tests.simulator.checkers.privacy import check_privacy
 from tests.simulator.checkers.recovery import RecoveryChecker
 from tests.simulator.checkers.saved_maps import SavedMapChecker
+from tests.simulator.checkers.sums import check_sums
 from tests.simulator.cluster import Settings, SimulatedCluster
 from tests.simulator.defects import COMBINATIONS
 from tests.simulator.faults import FaultInjector
 from tests.simulator.outages import OUTAGES
+from tests.simulator.overload import run_overload
+from tests.simulator.solver_faults import SOLVER_SCRIPTS
 from tests.simulator.truncation import Truncation
 from tests.simulator.workloads import WORKLOADS
 
@@ -84,14 +88,29 @@ def run_seed(mode, seed, transcript=None):
         changes = {"frame_period_ms": 10}
     settings = replace(settings, **changes)
     constants = draw_constants(random, settings)
+    settings = replace(settings, aggregator_count=random.choice((2, 2, 3, 4)))
+    run_script = None
+    if mode == "solver":
+        run_script = SOLVER_SCRIPTS[seed % len(SOLVER_SCRIPTS)]
+        solver_count = random.randint(1 + (settings.coordinator_count == 1), 2)
+        settings = replace(settings, solvers_per_coordinator=solver_count)
+        settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)
+        constants = []
+    elif mode == "overload":
+        run_script, constants = run_overload, []
+        receiver_count = 24 if seed % 4 else 48
+        settings = replace(settings, receiver_count=receiver_count)
+        settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)
     with ExitStack() as stack:
         for constant in constants:
             stack.enter_context(patch.object(*constant))
         cluster = SimulatedCluster(seed, settings, transcript)
         cluster.world.log_event(f"{settings} {[constant[1:] for constant in constants]}")
         saved_maps = SavedMapChecker(cluster)
+        if mode == "solver":
+            stack.enter_context(check_sums(cluster.world))
         if settings.is_full:
-            _run_every_role(cluster, saved_maps, run_outage, inject_defect)
+            _run_every_role(cluster, saved_maps, run_outage, inject_defect, run_script)
         elif mode == "truncation":
             _run_truncation(cluster, saved_maps)
         else:
@@ -123,13 +142,14 @@ def _run_truncation(cluster, saved_maps):
     truncation.check_liveness()
 
 
-def _run_every_role(cluster, saved_maps, run_outage, inject_defect):
+def _run_every_role(cluster, saved_maps, run_outage, inject_defect, run_script):
     saved_maps.record_observers.append(partial(check_contributors, cluster.workload))
     order = OrderChecker(cluster, saved_maps)
     MeasurementChecker(cluster, saved_maps)
     recovery = RecoveryChecker(cluster, saved_maps)
     accuracy = AccuracyChecker(cluster, saved_maps)
-    cluster.world.wire_observers.append(partial(check_privacy, cluster.workload))
+    if not run_script:  # The codec would take a fifth of these long runs.
+        cluster.world.wire_observers.append(partial(check_privacy, cluster.workload))
     cluster.start_processes()
     accuracy.is_healthy = True
     cluster.world.run_for(0.8)
@@ -140,6 +160,8 @@ def _run_every_role(cluster, saved_maps, run_outage, inject_defect):
             run_outage(cluster)
             liveness.check_latency(cluster, saved_maps, accuracy)
             recovery.wait_for_recovered_maps(unavailable)
+    elif run_script:
+        run_script(cluster, saved_maps, accuracy)
     elif run_outage:
         run_outage(cluster)
     else:
@@ -148,3 +170,4 @@ def _run_every_role(cluster, saved_maps, run_outage, inject_defect):
     liveness.check_map_liveness(cluster, saved_maps, order, accuracy)
     recovery.wait_for_recovered_maps()
     accuracy.check_match_rate()
+    check_leaks(cluster, saved_maps)

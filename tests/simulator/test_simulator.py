@@ -4,9 +4,10 @@ import sys
 import pytest
 
 from tests.simulator.defects import COMBINATIONS
-from tests.simulator.mutants import FULL_MUTANTS, MUTANTS, OUTAGE_MUTANTS, apply_mutant
+from tests.simulator.mutants import MUTANTS, MUTANTS_BY_MODE, apply_mutant
 from tests.simulator.outages import OUTAGES
 from tests.simulator.simulation import run_seed
+from tests.simulator.solver_faults import SOLVER_SCRIPTS
 from tests.simulator.transcript import Transcript
 from tests.simulator.world import ViolationError
 
@@ -29,6 +30,8 @@ CATCHING_SEEDS = {
     "no-recovery": ("promise 7", range(6)),
     "repeated-recovery": ("promise 7", range(6)),
     "unread-log": ("promise 7", range(6, 100, len(OUTAGES))),
+    "stale-route": ("promise 2", range(4, 50, len(SOLVER_SCRIPTS))),
+    "no-second-attempt": ("solvers|liveness", range(1, 10)),
 }
 
 
@@ -57,10 +60,20 @@ def test_cluster_recovers_from_a_passing_fault_despite_a_lasting_defect(seed):
     assert len(run_seed("defect", seed).saved) > 10
 
 
+@pytest.mark.parametrize("seed", range(2 * len(SOLVER_SCRIPTS)))
+def test_faults_of_solvers_cost_time_only(seed):
+    assert len(run_seed("solver", seed).saved) > 10
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_overload_is_stable(seed):
+    assert len(run_seed("overload", seed).saved) > 10
+
+
 @pytest.mark.parametrize("name", MUTANTS)
 def test_mutant_is_caught_on_a_seed_that_production_passes(name):
     promise, seeds = CATCHING_SEEDS[name]
-    mode = "outage" if name in OUTAGE_MUTANTS else "full" if name in FULL_MUTANTS else "log"
+    (mode,) = [key for key, mutants in MUTANTS_BY_MODE.items() if name in mutants]
     with apply_mutant(name), pytest.raises(ViolationError, match=promise):
         for seed in seeds:
             run_seed(mode, seed)

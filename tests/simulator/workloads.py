@@ -75,8 +75,9 @@ WORKLOADS = {"distant": (10, _add_distant_emitters), "co-sited": (16, _add_co_si
 
 
 @cache
-def get_workload(name):
-    receiver_count, add_emitters = WORKLOADS[name]
+def get_workload(name, receiver_count=None):
+    default_count, add_emitters = WORKLOADS[name]
+    receiver_count = receiver_count or default_count
     generator = np.random.default_rng(1)
     matrices = generator.standard_normal((receiver_count, PROJECTION_COUNT, CHANNEL_COUNT))
     spectra = np.zeros((FRAME_COUNT, receiver_count, CHANNEL_COUNT))

@@ -13,6 +13,7 @@ from functools import cache
 from spectrum_watch.configuration import Role
 from spectrum_watch.protocol import session
 from spectrum_watch.protocol.framing import encode_message
+from spectrum_watch.replication.responsiveness import ProcessTimes
 
 START_TIME = 100.0
 UNIX_OFFSET_S = 1_800_000_000.0
@@ -128,6 +129,10 @@ class Process:
         self.clock_step_s = 0.0
         self.message_cpu_s = 0.0
         """The CPU time of receiving or sending one message."""
+        self.host = None
+        """The `Host` whose cores it shares. Without one, it has a core of its own."""
+        self.running_s = self.runnable_s = 0.0
+        """The time on a core of `host`, and that plus the time spent waiting for one."""
         self.start_count = 0
         self.links = {}
         self._dial = list(dial)
@@ -140,6 +145,9 @@ class Process:
 
     def read_wall_clock(self):
         return UNIX_OFFSET_S + self.world.now + self.clock_step_s
+
+    def read_times(self, now):
+        return ProcessTimes(now, self.running_s, self.runnable_s)
 
     def start(self):
         if self.machine is None:
@@ -188,11 +196,19 @@ class Process:
         self.step()
 
     def step(self):
-        world, machine = self.world, self.machine
-        now = world.now
-        if now < self._blocked_until:
+        if self.world.now < self._blocked_until:
             self._wake_at(self._blocked_until)
-            return
+        elif self.host:
+            self.host.request_step(self)
+        else:
+            inbox, deadline = self.run_machine()
+            self.busy_s = self.message_cpu_s * (len(inbox) + len(self.machine.outbox))
+            self.pause(self.busy_s)
+            self.finish_step(deadline)
+
+    def run_machine(self):
+        """Return the input that the machine has handled, and its next deadline."""
+        world, machine, now = self.world, self.machine, self.world.now
         inbox, self._inbox = self._inbox, []
         for peer, message in inbox:
             if world.transcript:
@@ -205,10 +221,7 @@ class Process:
                 for observe in world.receive_observers.get(type(message), ()):
                     observe(peer, self.node, message)
                 machine.handle_message(peer, message, now)
-        deadline = machine.advance(now)
-        self.busy_s = self.message_cpu_s * (len(inbox) + len(machine.outbox))
-        self.pause(self.busy_s)
-        self.finish_step(deadline)
+        return inbox, machine.advance(now)
 
     def finish_step(self, deadline):
         """Release the outbox. A subclass puts its disk's work first."""

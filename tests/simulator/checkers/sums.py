@@ -1,0 +1,44 @@
+"""Promise 2, for every iteration: a solver evaluates one answer of each listed contributor.
+
+A map's scores show only its last iteration, and a wrong sum usually just causes another.
+"""
+
+from collections import defaultdict
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from spectrum_watch.protocol.bitmaps import iterate_bits
+from spectrum_watch.protocol.fusion import Answer, Request
+from spectrum_watch.recovery.sums import sum_payloads
+from spectrum_watch.solver.attempt import Attempt
+from tests.simulator.world import ViolationError
+
+
+@contextmanager
+def check_sums(world):
+    tasks, payloads, start_evaluation = {}, defaultdict(dict), Attempt._start_evaluation
+
+    def observe_request(aggregator, receiver, request):
+        for task in request.tasks:
+            frame = request.progress.saved_end_frame + task.frame_offset
+            tasks[aggregator, task.id] = frame, task.query
+
+    def observe_answer(receiver, aggregator, answer):
+        for task_id, payload in answer.payloads.items():
+            if key := tasks.get((aggregator, task_id)):
+                payloads[key][receiver.number] = payload
+
+    def check_evaluation(attempt, exchange):
+        iterations, frame = start_evaluation(attempt, exchange), attempt.order.frame
+        for iteration in iterations:
+            query, total = iteration.query.encoded, iteration.total
+            answers = {key: payloads[frame, query][key] for key in iterate_bits(total.contributors)}
+            expected, _ = sum_payloads(attempt._context.shape, query, answers)
+            if (total.moments != expected.moments).any() or (total.votes != expected.votes).any():
+                raise ViolationError(f"promise 2: a sum for frame {frame} is not of {[*answers]}")
+        return iterations
+
+    world.send_observers[Request].append(observe_request)
+    world.send_observers[Answer].append(observe_answer)
+    with patch.object(Attempt, "_start_evaluation", check_evaluation):
+        yield
