@@ -56,6 +56,8 @@ class Injector:
         nodes = cluster.configuration.list_nodes()
         rows = allocate_shared((len(nodes),), _CONTROL)
         self._controls = dict(zip(nodes, rows, strict=True))
+        self._is_port_cut = allocate_shared((2**16,), np.bool_)
+        """The servers' ports to which a solver's `outbound` and `inbound` apply."""
         self._kill_counts: Counter[NodeId] = Counter()
         self._outages: list[Outage] = []
         self._kill_times: dict[NodeId, float] = {}
@@ -67,7 +69,9 @@ class Injector:
             time.sleep(0.05)
         time.time = lambda: read_clock() + float(control["clock_offset_s"])
         if node.role is Role.COORDINATOR:
-            _intercept_sockets(control)
+            _intercept_sockets(control, lambda _: True)
+        if node.role is Role.SOLVER:
+            _intercept_sockets(control, lambda item: self._is_port_cut[item.getpeername()[1]])
         if node.role is Role.RECEIVER:
             _filter_dialed_sockets(control)
         if control["corrupts_answers"]:
@@ -145,6 +149,16 @@ class Injector:
     def cut_links(self, coordinator: NodeId, direction: Direction) -> Iterator[None]:
         """Block one direction. As with TCP, the bytes arrive afterwards if the link survives."""
         with self._set_control([coordinator], direction, True), self._record_outages([coordinator]):
+            yield
+
+    @contextmanager
+    def cut_solver_links(
+        self, solvers: Sequence[NodeId], peers: Sequence[NodeId], direction: Direction
+    ) -> Iterator[None]:
+        """Like `cut_links`, but only the links to `peers`."""
+        self._is_port_cut.fill(False)
+        self._is_port_cut[[self._cluster.configuration.get_endpoint(x).port for x in peers]] = True
+        with self._set_control(solvers, direction, True):
             yield
 
     @contextmanager
@@ -256,10 +270,10 @@ class Injector:
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
 
 
-def _intercept_sockets(control: Any) -> None:
+def _intercept_sockets(control: Any, is_cut: Callable[[socket.socket], bool]) -> None:
     def wrap_method(method: Callable[..., Any], direction: str) -> Callable[..., Any]:
         def call_unless_cut(*arguments: Any) -> Any:
-            if control[direction]:
+            if control[direction] and is_cut(arguments[0]):
                 time.sleep(1e-4)  # epoll still reports the socket ready, so the caller spins.
                 raise BlockingIOError
             return method(*arguments)

@@ -26,6 +26,7 @@ from spectrum_watch.chaos.requirements import (
     require_no_insufficient,
     require_p99,
 )
+from spectrum_watch.chaos.solvers import list_solver_faults, run_solver_outages
 from spectrum_watch.chaos.testbed import FULL_ROSTER_SIZE, Testbed, wait_until
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.errors import InputError
@@ -344,7 +345,11 @@ def _draw_faults(testbed: Testbed) -> list[Fault]:
     role = random.choice(list(Role))
     number = testbed.choose_node(Role.RECEIVER if role is Role.RADIO else role).number
     coordinator_fault = random.choice(list(_list_coordinator_faults(testbed).values()))
+    solvers = testbed.choose_nodes(
+        Role.SOLVER, random.randint(1, len(testbed.list_nodes(Role.SOLVER)))
+    )
     return [
+        random.choice(list(list_solver_faults(testbed).values()))(solvers),
         *(random.choice((injector.keep_down, injector.freeze))(nodes) for nodes in stopped),
         coordinator_fault(testbed.choose_node(Role.COORDINATOR)),
         injector.damage_disk(damaged, random.choice(get_args(DiskDamage)), random),
@@ -397,6 +402,7 @@ SCHEDULES: dict[str, Callable[[Testbed], None]] = {
     "receivers": run_receiver_outages,
     "servers": run_server_outages,
     "coordinator": run_coordinator_outages,
+    "solvers": run_solver_outages,
     "quorum": run_quorum_loss,
     "region": run_region_loss,
     "holder-majority": run_holder_majority_loss,
@@ -411,6 +417,7 @@ SCHEDULES: dict[str, Callable[[Testbed], None]] = {
     "co-sited": stragglers.run_co_sited_traffic,
     "slow-nodes": stragglers.run_slow_nodes,
     "overload": stragglers.run_overload,
+    "half-cpu": stragglers.run_half_cpu,
     "server-loss": outages.run_server_loss,
     "mass-restart": outages.run_mass_restart,
     "partition": outages.run_partition,

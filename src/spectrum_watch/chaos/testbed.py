@@ -71,10 +71,12 @@ class Testbed:
         return self.choose_nodes(Role.HOLDER, len(self.list_nodes(Role.HOLDER)) // 2 + 1)
 
     def choose_server_nodes(self) -> list[NodeId]:
-        """Return the active coordinator, and the holder and aggregators of one of five servers."""
+        """Return the active coordinator, its solvers, a holder and a fifth of the aggregators."""
         aggregator_count = math.ceil(len(self.list_nodes(Role.AGGREGATOR)) / 5)
         aggregators = self.choose_nodes(Role.AGGREGATOR, aggregator_count)
-        return [self.choose_node(Role.COORDINATOR), self.choose_node(Role.HOLDER), *aggregators]
+        leader, get_owner = self.choose_node(Role.COORDINATOR), self.cluster.configuration.get_owner
+        solvers = [node for node in self.list_nodes(Role.SOLVER) if get_owner(node) == leader]
+        return [leader, *solvers, self.choose_node(Role.HOLDER), *aggregators]
 
     def get_duration(self, default_s: float) -> float:
         return self.duration_s or default_s

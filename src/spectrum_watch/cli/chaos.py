@@ -22,10 +22,10 @@ FaultOption = Annotated[
     str,
     typer.Option(
         help="all, or a comma-separated list of: none, pauses, receivers, servers, coordinator, "
-        "quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, bad-peers, "
-        "holder-disks, receiver-restart, pauses-and-churn, co-sited, slow-nodes, overload, "
-        "server-loss, mass-restart, partition, backlog-partition, late-receivers, long-stall, "
-        "clocks-ahead, random."
+        "solvers, quorum, region, holder-majority, power-loss, full-disk, clocks, gateway, "
+        "bad-peers, holder-disks, receiver-restart, pauses-and-churn, co-sited, slow-nodes, "
+        "overload, half-cpu, server-loss, mass-restart, partition, backlog-partition, "
+        "late-receivers, long-stall, clocks-ahead, random."
     ),
 ]
 DirectoryOption = Annotated[
