@@ -69,10 +69,10 @@ def append_order(log, frame):
     )
 
 
-def truncate_log(log, reader, frame):
+def truncate_log(log, reader, frame, migration=None):
     """Take a gateway's steps, and return the first frame that the holders keep."""
     append_order(log, frame)
-    *_, snapshot = create_snapshot(update_index(reader), frame, log.end_frame, None)
+    *_, snapshot = create_snapshot(update_index(reader), frame, log.end_frame, migration)
     data, part_frames = snapshot.path.read_bytes(), []
     for number, offset in enumerate(range(0, len(data), PART_BYTES)):
         part = cuts.SnapshotPart(snapshot.hash, number, data[offset : offset + PART_BYTES])

@@ -1,0 +1,128 @@
+"""Orders, status 410 and archive reads, at real gateways."""
+
+import pytest
+
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, create_record, wait_until
+from tests.gateway.test_http import ADMIN, create_client, get_when_available
+from tests.live_cluster import run_command
+
+CUT_FRAME, AWAITED_FRAME = FIRST_FRAME + 5000, FIRST_FRAME + 8000
+OLD = {"from_frame": FIRST_FRAME + 5, "to_frame": FIRST_FRAME + 500}
+ARCHIVE_PATHS = "maps", "recovered-maps", "checkpoints", "exports/csv", "exports/jsonl"
+INDEX_PATHS = "occupancy", "emissions", "alerts", "origin", "waterfall", "receivers/3"
+
+
+def create_log(mock):
+    mock.coordinator.saves_sites = True
+    mock.log.append(attachments=[encode_attachment(licences=[])])
+    for _ in range(99):
+        mock.log.append([9])
+    outage = ((mock.log.end_frame, mock.log.end_frame + 1),)
+    mock.log.append(status=Status.INSUFFICIENT, unrecovered=outage)
+    for _ in range(900):
+        mock.log.append(unrecovered=outage)
+    mock.log.append(recovered=(create_record(outage[0][0], [11]),))
+    while mock.log.end_frame < AWAITED_FRAME:
+        mock.log.append()
+
+
+def set_archive(mock, name):
+    path = mock.cluster.directory / "cluster.toml"
+    path.write_text(f'archive_directory = "{name}"\n{path.read_text()}')
+
+
+@pytest.fixture(scope="module")
+def truncated(tmp_path_factory):
+    """Only gateway 1, which is new, has the archive. Also return the answers from before."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with MockCluster(directory) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        mock.start_gateways(0)
+        get_when_available(client, "/v1/occupancy")
+        answers = {path: client.get(f"/v1/{path}", params=OLD).content for path in ARCHIVE_PATHS}
+        options = "--before-frame", CUT_FRAME, "--archive", directory / "maps", "-C", directory
+        run_command("truncate", *options)
+        set_archive(mock, "maps")
+        mock.start_gateways(1)
+        with create_client(mock.urls[1]) as archive_client:
+            get_when_available(archive_client, "/v1/occupancy")
+            yield client, archive_client, answers
+
+
+@pytest.mark.parametrize("path", [*ARCHIVE_PATHS, *INDEX_PATHS, "exports/sigmf"])
+def test_removed_frames_get_status_410_unless_the_archive_serves_them(truncated, path):
+    client, archive_client, answers = truncated
+    response = client.get(f"/v1/{path}", params=OLD)
+    assert (response.status_code, response.json()["oldest_frame"]) == (410, CUT_FRAME)
+    response = archive_client.get(f"/v1/{path}", params=OLD)
+    if path in answers:
+        assert response.content == answers[path]
+    else:
+        assert response.status_code == 410
+    for parameters in {}, {"from_frame": CUT_FRAME}:
+        assert client.get(f"/v1/{path}", params=parameters).is_success
+
+
+@pytest.mark.parametrize("name", ["maps", "alerts", "recovered-maps"])
+def test_stream_does_not_resume_across_the_cut(truncated, name):
+    client, _, _ = truncated
+    headers = {"accept": "text/event-stream"}  # Only a failure stops an `EventSource`.
+    response = client.get(f"/v1/{name}/stream?from_frame={CUT_FRAME - 1}", headers=headers)
+    assert response.status_code == 410
+
+
+def test_incident_outlives_its_maps_and_has_evidence_only_from_an_archive(truncated):
+    client, archive_client, _ = truncated
+    page = get_when_available(client, "/v1/incidents", order="asc", **OLD)
+    assert [item["first_channel"] for item in page["incidents"]] == [9, 11]
+    assert page["observation"]["truncated_count"] == 495
+    path = f"/v1/incidents/{page['incidents'][1]['id']}/evidence"
+    assert client.get(path).status_code == 410
+    assert b'"channels":[11]' in archive_client.get(path).content
+    assert client.get("/v1/sites", params={"frame": FIRST_FRAME}).is_success
+
+
+def test_order_needs_an_admin_a_matching_archive_and_no_awaited_frame(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        mock.start_gateways(0)
+        wait_until(lambda: mock.coordinator.changes)  # Its seed of sites.
+        awaited = ((AWAITED_FRAME, AWAITED_FRAME + 1),)
+        last_frame = mock.log.append(status=Status.INSUFFICIENT, unrecovered=awaited).frame
+        wait_until(lambda: client.get("/v1/status").json()["last_saved_frame"] == last_frame)
+        order = {
+            "before_frame": CUT_FRAME,
+            "archive_from_frame": FIRST_FRAME,
+            "archive_to_frame": mock.log.end_frame,
+            "archive_hash": mock.log.hashes[-1].hex(),
+        }
+        assert client.post("/v1/truncation", json=order).status_code == 401
+        assert client.get("/v1/records", params={"frame": CUT_FRAME}).status_code == 401
+        for fields, cause in (
+            ({"archive_hash": "0" * 64}, "are not the log's"),
+            ({"archive_from_frame": FIRST_FRAME + 1}, "but the order removes"),
+            ({"archive_to_frame": CUT_FRAME - 1}, "but the order removes"),
+            ({"archive_to_frame": last_frame + 2}, "ends after the log"),
+            ({"before_frame": AWAITED_FRAME + 1}, "awaits recovery"),
+        ):
+            response = client.post("/v1/truncation", json=order | fields, headers=ADMIN)
+            assert (response.status_code, cause in response.text) == (400, True)
+        assert len(mock.coordinator.changes) == 1
+
+
+def test_retention_removes_nothing_until_its_archive_can_be_written(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        set_archive(mock, "unmounted")
+        mock.start_gateways(0)
+        get_when_available(client, "/v1/occupancy")
+        client.put("/v1/retention", json={"duration_s": 60}, headers=ADMIN).raise_for_status()
+        wait_until(lambda: "cannot truncate the log" in client.get("/v1/status").text)
+        assert get_when_available(client, "/v1/retention")["ordered_frame"] == FIRST_FRAME
+        (tmp_path / "unmounted").mkdir()
+        wait_until(lambda: client.get("/v1/status").json()["oldest_frame"] > FIRST_FRAME, 90)
+        state = get_when_available(client, "/v1/retention")
+        assert 6000 <= mock.log.end_frame - state["oldest_frame"] < 6250
+        assert len(client.get("/v1/maps", params=OLD).json()["maps"]) == 495
