@@ -111,8 +111,8 @@ class Coordinator(StateMachine):
         elif type(message) is SolverState:
             self._pool.apply_state(peer.number, message, now)
         elif type(message) is Membership:
+            self._health.apply_membership(peer, message)  # First, since routing may raise.
             self._routing.apply_membership(peer.number, message, now)
-            self._health.apply_membership(peer, message)
             self._aggregator_refusals[peer] = message.refusal
             self._clocks.add_reading(peer, message.clock, now)
         elif type(message) is ClockProbe:
