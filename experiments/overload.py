@@ -34,8 +34,8 @@ HEALTHY_S, STEP_S = 4, 2
 def set_cores(pids: list[int], cores: list[int]) -> None:
     for pid in pids:
         with suppress(OSError):
-            for thread in os.listdir(f"/proc/{pid}/task"):
-                os.sched_setaffinity(int(thread), cores)
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 def follow_maps(cluster, frames: range, rows: list) -> None:

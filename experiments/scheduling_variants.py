@@ -41,12 +41,12 @@ SETTINGS = {
     "missing": (attempt, "MAX_MISSING_FRACTION"),
     "cheap": (attempt, "MAX_CHEAP_PATH_DELAY_S"),
     "quantile": (delays, "ROUND_TRIP_QUANTILE"),
-    "period": (pacing.Pacing, "period"),
+    "level": (pacing.Pacing, "level"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}
 shared = np.frombuffer(mmap.mmap(-1, 24), np.float64)
-"""The current variant's index, and an aggregator's latest period and queueing time."""
+"""The current variant's index, and an aggregator's latest pacing level and queueing time."""
 
 
 def follow_variants(variants: list[str]) -> None:
@@ -72,7 +72,7 @@ def follow_variants(variants: list[str]) -> None:
 
     def record_sample(self, queueing_s, now):
         add_sample(self, queueing_s, now)
-        shared[1:] = self.period, 1000 * queueing_s
+        shared[1:] = self.level, 1000 * queueing_s
 
     pacing.Pacing.add_queueing_sample = record_sample
 
@@ -126,7 +126,7 @@ def compare_variants(count: int, scenario: str, links: str, rounds: int, variant
                         variant,
                         "/".join(f"{x:.0f}" for x in np.percentile(latencies_ms, (50, 90, 99))),
                         f"{shares.mean():.2%} it={iterations.mean():.3f}",
-                        f"period={periods.mean():.1f}",
+                        f"level={periods.mean():.1f}",
                         f"queue={np.median(queueing_ms):.1f} idle={idle_count:.1f}",
                     )
                     traced = [frames[index] for index in selected]

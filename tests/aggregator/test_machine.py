@@ -253,7 +253,7 @@ def test_answer_for_a_restarted_solvers_task_enters_no_new_task_with_its_id():
     assert driver.take_reports() == [(7, 0b1), (8, 0b1)]
 
 
-def test_withdrawn_receiver_is_left_out_of_its_solvers_sums_only():
+def test_withdrawn_receiver_is_returned_to_its_solver_only():
     driver = Driver()
     for solver, frame in zip(SOLVERS, FRAMES, strict=True):
         driver.send_orders(0b111, [frame], solver)
@@ -261,7 +261,10 @@ def test_withdrawn_receiver_is_left_out_of_its_solvers_sums_only():
     driver.deliver(SOLVERS[0], Orders(EPOCH, encode_bitmap(0b011), [], []))
     driver.send_answer(1)
     driver.send_answer(2)
-    assert [driver.take_reports(solver=item) for item in SOLVERS] == [[(7, 0b100)], [(8, 0b111)]]
+    assert [driver.take_reports(solver=item) for item in SOLVERS] == [
+        [(7, 0b001), (7, 0b100)],
+        [(8, 0b111)],
+    ]
 
 
 def test_receiver_with_a_new_matrix_is_not_asked_until_the_leader_knows_it():

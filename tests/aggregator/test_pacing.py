@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from spectrum_watch.aggregator.credits import PATH_SAMPLE_COUNT, CreditTable
-from spectrum_watch.aggregator.pacing import MAX_PERIOD, Pacing
+from spectrum_watch.aggregator.pacing import MAX_PERIOD, SUSTAINED_SAMPLE_COUNT, Pacing
 
 TICK_S = 0.01
 PATH_DELAYS_S = np.array([0.012] * 10 + [0.025] * 8 + [0.045] * 2)
@@ -14,12 +14,13 @@ IDS = np.arange(len(PATH_DELAYS_S))
 def list_due_links(queueing_s):
     """Return, for each of 60 ticks, whether each link gets a request."""
     pacing = Pacing(TICK_S)
-    pacing.add_queueing_sample(queueing_s, 0)
+    for _ in range(SUSTAINED_SAMPLE_COUNT):
+        pacing.add_queueing_sample(queueing_s, 0)
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
     return np.array([~pacing.get_skipping(tick - 1, tick) >> IDS & 1 for tick in range(60)])
 
 
-@pytest.mark.parametrize("queueing_s", [0, 0.01, 0.03, 1])
+@pytest.mark.parametrize("queueing_s", [0.01, 0.03, 1])
 def test_fast_links_skip_ticks_first_and_slow_links_last(queueing_s):
     counts = list_due_links(queueing_s).sum(axis=0)
     assert list(counts) == sorted(counts)
@@ -27,17 +28,21 @@ def test_fast_links_skip_ticks_first_and_slow_links_last(queueing_s):
 
 
 def test_fast_links_take_turns_and_the_slowest_skip_no_tick():
-    due = list_due_links(0)
+    due = list_due_links(0.01)
     assert np.ptp(due[:, :10].sum(axis=1)) <= 1
     assert due[:, -2:].all()
 
 
-def test_period_rises_with_queueing_at_once_and_falls_slowly():
-    pacing, periods = Pacing(TICK_S), []
-    for now, queueing_s in [(0, 0.002), (1, 1.0), (1.1, 0), (30, 0)]:
+def test_no_link_skips_a_tick_without_queueing():
+    assert list_due_links(0.004).all()
+
+
+def test_level_rises_with_sustained_queueing_and_falls_slowly():
+    pacing, levels = Pacing(TICK_S), []
+    for now, queueing_s in [(0, 0.002), (1, 1.0), (1.02, 1.0), (1.04, 1.0), (1.1, 0), (30, 0)]:
         pacing.add_queueing_sample(queueing_s, now)
-        periods.append(pacing.period)
-    assert periods == [1, MAX_PERIOD, MAX_PERIOD, 1]
+        levels.append(pacing.level)
+    assert levels == [0, 0, 0, MAX_PERIOD - 1, MAX_PERIOD - 1, 0]
 
 
 def measure_delays(samples_s):

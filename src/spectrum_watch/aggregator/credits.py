@@ -24,7 +24,7 @@ _LINK_TYPE = np.dtype(
         ("sent_count", np.int64),
         ("answered_count", np.int64),
         ("sample_count", np.int64),
-        ("sample_s", np.float64),  # The latest round trip.
+        ("sample_s", np.float64),  # Of the oldest request that the latest answer covers.
         ("path_delay_s", np.float64),
         ("batch_minimum_s", np.float64),
         ("requests", [("sequence", np.int64), ("sent_at", np.float64)], CREDIT_COUNT),  # A ring.
@@ -116,10 +116,10 @@ def _return_credits(
         ):
             link.answered_count += 1
         if link.answered_count > previous_count:
-            # One sample, so that one pause does not make a link look slow.
-            link.sample_s = now - link.requests[(link.answered_count - 1) % CREDIT_COUNT].sent_at
-            link.batch_minimum_s = min(link.batch_minimum_s, link.sample_s)
-            link.path_delay_s = min(link.path_delay_s, link.sample_s)
+            link.sample_s = now - link.requests[previous_count % CREDIT_COUNT].sent_at
+            shortest_s = now - link.requests[(link.answered_count - 1) % CREDIT_COUNT].sent_at
+            link.batch_minimum_s = min(link.batch_minimum_s, shortest_s)
+            link.path_delay_s = min(link.path_delay_s, shortest_s)
             link.sample_count += 1
             if link.sample_count % PATH_SAMPLE_COUNT == 0:
                 link.path_delay_s, link.batch_minimum_s = link.batch_minimum_s, math.inf

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from spectrum_watch.aggregator.credits import CreditTable
 from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.aggregator.membership import MembershipLog
-from spectrum_watch.aggregator.pacing import MAX_PERIOD, Pacing
+from spectrum_watch.aggregator.pacing import Pacing
 from spectrum_watch.aggregator.tasks import TaskTable
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
@@ -203,7 +203,7 @@ class Aggregator(StateMachine):
                 raise ProtocolError(f"task {order.task_id} needs one frame and a query, or neither")
         self._acknowledgement_times.setdefault(solver, now + self._acknowledgement_s)
         if message.withdrawn:
-            self._table.withdraw_receivers(solver, decode_bitmap(message.withdrawn))
+            self._table.return_receivers(decode_bitmap(message.withdrawn), solver)
         usable = 0
         if self._leader and message.epoch == self._epoch:
             usable = self._linked & ~self._logs[self._leader].unconfirmed
@@ -264,7 +264,7 @@ class Aggregator(StateMachine):
             dict(self.counters),
             sent_at,
             delays,
-            self._pacing.period == MAX_PERIOD,
+            self._pacing.is_congested,
             min(self.peer_refusals.values(), default=None),
             path_delay_s,
             self._clocks.compute_reading(now),

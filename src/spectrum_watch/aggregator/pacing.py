@@ -1,11 +1,12 @@
 """Decides when each link gets a request. No I/O.
 
 A request costs a receiver a wake-up and two packets, whatever it carries. The last iteration waits
-for the slowest links, so those get a planned query at once. The faster ones skip ticks, and take
-turns so that their receivers do not wake together. While answers queue, all skip more.
+for the slowest links, so those get a planned query at once. While answers queue, the others skip
+ticks: first the faster ones, which take turns so that their receivers do not wake together.
 """
 
 import math
+from collections import deque
 
 import numpy as np
 
@@ -14,10 +15,12 @@ from spectrum_watch.recovery.kernels.algebra import Floats, Integers
 
 REFERENCE_QUANTILE, SLOWEST_QUANTILE = 0.7, 0.97
 """Of the path delays: the first has most of the answers from which a query is planned."""
-MIN_QUEUEING_TICKS = 0.6
-"""This much queueing adds a tick to the period, as does each doubling. Jitter stays below it."""
+MIN_QUEUEING_TICKS = 0.8
+"""This much queueing raises the level, as does each doubling. A level adds up to a tick to each
+iteration, and jitter and the answers' size alone give half a tick."""
+SUSTAINED_SAMPLE_COUNT = 3
 MAX_PERIOD = 5
-RELEASE_TIME_S = 4.0
+RELEASE_TIME_S = 2.0
 
 
 class Pacing:
@@ -26,21 +29,27 @@ class Pacing:
     def __init__(self, tick_period_s: float) -> None:
         self._tick_period_s = tick_period_s
         self._queueing_s = self._sampled_at = 0.0
+        self._samples_s = deque([0.0], SUSTAINED_SAMPLE_COUNT)
         self._groups: dict[tuple[int, int], int] = {}
         """The links that skip ticks, by period and phase."""
         self.urgent = 0
         """The links that do not wait for a tick to get a planned query."""
 
     @property
-    def period(self) -> int:
-        """That of a link with the reference path delay and no slower ones."""
-        return 1 + int(self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)).bit_length()
+    def level(self) -> int:
+        """The period of a link with the reference path delay. One with slack has one more."""
+        return int(self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)).bit_length()
+
+    @property
+    def is_congested(self) -> bool:
+        return self.level == MAX_PERIOD - 1
 
     def add_queueing_sample(self, queueing_s: float, now: float) -> None:
-        """Follow a rise at once and a fall slowly, since each longer period lowers the queue."""
+        """Follow a rise soon and a fall slowly, since each longer period lowers the queue."""
+        self._samples_s.append(queueing_s)
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
         limit_s = (2 ** (MAX_PERIOD - 2) + 1) * MIN_QUEUEING_TICKS * self._tick_period_s
-        self._queueing_s, self._sampled_at = min(max(queueing_s, decayed_s), limit_s), now
+        self._queueing_s, self._sampled_at = min(max(min(self._samples_s), decayed_s), limit_s), now
 
     def assign_periods(self, ids: Integers, path_delays_s: Floats, awaited_s: Floats) -> Floats:
         """Return for how long each link of `ids` may delay a task.
@@ -53,7 +62,7 @@ class Pacing:
         ticks = np.where(path_delays_s < math.inf, path_delays_s / self._tick_period_s, slowest)
         excess = np.floor(np.maximum(ticks - reference, 0) + 0.25)
         is_fast = ticks <= slowest - 0.75
-        periods = np.where(is_fast, self.period + 1, self.period - excess)
+        periods = np.where(is_fast, self.level + 1, self.level - excess)
         periods = periods.clip(1, MAX_PERIOD).astype(np.int64)
         is_urgent = (excess > 0) & (periods == 1)
         self.urgent = pack_ids(ids[is_urgent])

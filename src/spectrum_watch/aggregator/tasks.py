@@ -164,18 +164,11 @@ class TaskTable:
         for entry in updated.values():
             self._schedule_report(entry)
 
-    def return_receivers(self, receivers: int) -> None:
-        """Stop awaiting `receivers`, and tell the solvers so."""
+    def return_receivers(self, receivers: int, solver: NodeId | None = None) -> None:
+        """Stop awaiting `receivers` for `solver`, or for all, and tell them so."""
         for entry in self.tasks.values():
-            self._return_receivers(entry, receivers)
-
-    def withdraw_receivers(self, solver: NodeId, receivers: int) -> None:
-        for entry in self.tasks.values():
-            if entry.attempt.key[0] == solver:
-                entry.pending_receivers &= ~receivers
-                entry.returned_receivers &= ~receivers
-                entry.payloads = {k: x for k, x in entry.payloads.items() if not receivers >> k & 1}
-                self._schedule_report(entry)
+            if solver in (None, entry.attempt.key[0]):
+                self._return_receivers(entry, receivers)
 
     def take_sums(self, now: float) -> dict[NodeId, Sums]:
         """Return by solver what is new for the attempts that are due."""
@@ -197,6 +190,7 @@ class TaskTable:
             entry.pending_receivers ^= returned
             entry.returned_receivers |= returned
             self._schedule_report(entry)
+            entry.attempt.report_time = -math.inf
 
     def _add_outcome(self, entry: OpenTask, receiver: int, outcome: Outcome) -> None:
         entry.outcomes[outcome] = entry.outcomes.get(outcome, 0) | receiver

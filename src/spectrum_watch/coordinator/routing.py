@@ -89,6 +89,12 @@ class Routing:
         return median_low([view.path_delay_s for view in self._list_busy_views()] or [0.0])
 
     @property
+    def queueing_s(self) -> float:
+        """Return by how much the median receiver's delay exceeds that of its path."""
+        views = self._list_busy_views()
+        return median_low([(x.median_delay_s or 0) - x.path_delay_s for x in views] or [0.0])
+
+    @property
     def is_congested(self) -> bool:
         return median_low([view.is_congested for view in self._list_busy_views()] or [False])
 

@@ -23,17 +23,15 @@ from spectrum_watch.coordinator.outage_policy import (
     get_confirmed_end_frame,
 )
 from spectrum_watch.coordinator.quiet_levels import QuietLevelKeeper
-from spectrum_watch.coordinator.recovery_window import RecoveryWindow
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.tracing import Tracer
+from spectrum_watch.coordinator.window import RecoveryWindow, Window
 from spectrum_watch.protocol.deadlines import OLD, is_old_frame
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.traces import Stage
 
-WINDOW_SIZE = 512
-"""The most frames in flight. More would overflow the receivers' caches of measurements."""
 MAX_UNSAVED_COUNT = 2000
 """No further frame opens while this many finished ones wait for the holders."""
 MIN_RANGE_BACKLOG_COUNT = 96
@@ -75,6 +73,7 @@ class Scheduler:
         """Those before it that have yet to be appended."""
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
+        self._window = Window(configuration)
         self._recovery_window = RecoveryWindow(configuration)
         self._statuses = StatusDecider(self._band.frame_period_ms / 1000, last_record)
         self._follows_insufficient = False
@@ -106,6 +105,8 @@ class Scheduler:
             self._outage_timer.record_quorum(self._jobs[0])
         self._collect_recovered_maps(now)
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
+        frame_count = len(self._jobs) + len(self._recovery_jobs)
+        self._window.record_tick(self._routing.queueing_s, frame_count)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
@@ -187,12 +188,12 @@ class Scheduler:
                 self.dispatcher.remove_job(jobs.pop())
 
     def _open_live_frames(self, cluster_time: float, end_frame: int, now: float) -> None:
-        for job in itertools.islice(self._jobs, WINDOW_SIZE if self._unstarted else 0):
+        for job in itertools.islice(self._jobs, self._window.size if self._unstarted else 0):
             if job in self._unstarted:
                 self._unstarted.remove(job)
                 self.dispatcher.add_job(job)
         free_slot_count = min(
-            WINDOW_SIZE - len(self._jobs),
+            self._window.size - len(self._jobs),
             MAX_UNSAVED_COUNT - len(self._finished),
             round(BACKLOG_SPEED * max(self._frames_per_tick, 1)),
             end_frame - self.next_frame,
@@ -230,7 +231,7 @@ class Scheduler:
         per_tick = RECOVERY_SPEED * self._frames_per_tick
         self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
         window_size = self._recovery_window.get_size(self.backfill.unrecovered_count)
-        window_size = min(window_size, WINDOW_SIZE - len(self._jobs))
+        window_size = min(window_size, self._window.size - len(self._jobs))
         for _ in range(min(window_size - len(jobs), int(self._recovery_allowance))):
             if (frames := self.backfill.take_range()) is None:
                 break

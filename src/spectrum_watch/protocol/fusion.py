@@ -104,7 +104,7 @@ class Orders(Message, frozen=True, tag=20):
 
     epoch: Epoch
     withdrawn: bytes
-    """The receivers whose answers to this solver's earlier orders must not be reported."""
+    """The receivers that have moved. `Sums` returns those that earlier orders still await."""
     orders: list[Order]
     closed: list[Number]
     """The `first_task_id` of each attempt that needs no further answer."""

@@ -25,6 +25,7 @@ REPORT_LEAD_S = 0.002
 class _AggregatorLink:
     assigned: int = 0
     """The receivers that are routed through it."""
+    is_in_view: bool = False
     unanswered_since: float = math.inf
     withdrawn: int = 0
     orders: list[Order] = field(default_factory=list)
@@ -68,8 +69,7 @@ class Solver(StateMachine):
         elif peer.role is Role.AGGREGATOR:
             del self._links[peer.number]
             self._assignments.pop(peer.number, None)
-            for _, exchange in self._tasks.values():
-                exchange.routes.pop(peer.number, None)
+            self._remove_routes(peer.number)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
@@ -126,19 +126,27 @@ class Solver(StateMachine):
         self._leader = self._context = None
 
     def _follow_view(self, view: View) -> None:
-        """Withdraw the receivers that have moved. Their attempts then ask them on the new route."""
+        """Withdraw the receivers that have moved.
+
+        They are asked on their new routes once the aggregator has returned them, so that none of
+        its sums is refused. An aggregator that the view lacks is not waited for.
+        """
         for number, link in self._links.items():
             assigned = decode_bitmap(view.assignments.get(number, b""))
-            if moved := link.assigned & ~assigned:
-                link.withdrawn |= moved
-                for _, exchange in self._tasks.values():
-                    exchange.remove_routes(number, moved)
+            link.withdrawn |= link.assigned & ~assigned
+            if link.is_in_view > (number in view.assignments):
+                self._remove_routes(number)
+            link.is_in_view = number in view.assignments
             link.assigned = self._assignments[number] = assigned
         for key, attempt in list(self._attempts.items()):
             if attempt.order.frame < view.saved_end_frame and not attempt.order.is_recovery:
                 self._remove_attempt(key)
             else:
                 self._mark_ready(attempt)
+
+    def _remove_routes(self, aggregator: int) -> None:
+        for _, exchange in self._tasks.values():
+            exchange.routes.pop(aggregator, None)
 
     def _add_sums(self, aggregator: int, message: Sums) -> None:
         self._links[aggregator].unanswered_since = math.inf
@@ -151,9 +159,11 @@ class Solver(StateMachine):
             if task := self._tasks.get(task_id):
                 self._mark_ready(task[0])
                 task[1].add_outcome(aggregator, outcome, decode_bitmap(bitmap))
-        for task_id, bitmap in message.returned:  # The next view tells where to ask them.
+        for task_id, bitmap in message.returned:
             if task := self._tasks.get(task_id):
-                task[1].remove_routes(aggregator, decode_bitmap(bitmap))
+                task[1].remove_routes(aggregator, receivers := decode_bitmap(bitmap))
+                if receivers & ~self._links[aggregator].assigned:  # Otherwise await a new view.
+                    self._mark_ready(task[0])
 
     def _mark_ready(self, attempt: Attempt) -> None:
         self._ready[attempt.order.attempt] = attempt.order.is_recovery, attempt.order.frame

@@ -1,4 +1,4 @@
-from spectrum_watch.coordinator.recovery_window import MAX_SIZE, MIN_SIZE, RecoveryWindow
+from spectrum_watch.coordinator.window import MAX_SIZE, MIN_SIZE, RecoveryWindow
 from tests.simulator.cluster import create_configuration
 
 CONFIGURATION = create_configuration(1, 1)

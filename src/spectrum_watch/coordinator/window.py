@@ -1,14 +1,21 @@
-"""Congestion control for recovery: how many frames may be in flight behind the live ones. No I/O.
+"""Congestion control: how many frames may be in flight, and how many of those in recovery. No I/O.
 
-The signal is the live frames' latency, so it covers every shared resource: the receivers, their
-links, the aggregators and the coordinator. See journal/decisions/scheduling/unrecovered-frames.md.
+See journal/decisions/scheduling/stable-overload.md and unrecovered-frames.md.
 """
 
 import math
 
 from spectrum_watch.configuration import Configuration
 
+MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 32, 512
+"""More frames would overflow the receivers' caches of measurements."""
+GROWTH_SPEED = 3
+"""In frames per frame period."""
+SHRINK_BUDGETS = 2.5
+"""The time constant with which the window shrinks, in latency budgets."""
+
 MIN_SIZE, INITIAL_SIZE, MAX_SIZE = 8, 32, 192
+"""Of the part for recovery."""
 DECREASE_FACTOR = 0.9
 DELAYED_BUDGET_FRACTION = 0.85
 BASELINE_FACTOR = 1.25
@@ -16,6 +23,32 @@ BASELINE_FACTOR = 1.25
 multiple of the baseline: the highest latency at the minimum window, which has other causes."""
 BASELINE_LIFETIME_S = 30.0
 PROBE_DURATION_S = 0.5
+
+
+class Window:
+    """Shrinks while the median task queues for longer than the latency budget, and grows otherwise.
+
+    That much queueing fills every batch, so more frames would only have older hints.
+    """
+
+    def __init__(self, configuration: Configuration) -> None:
+        timing = configuration.timing
+        frames_per_tick = timing.tick_period_ms / configuration.band.frame_period_ms
+        self._budget_s = timing.latency_budget_ms / 1000
+        self._increment = GROWTH_SPEED * frames_per_tick
+        self._factor = math.exp(-timing.tick_period_ms / timing.latency_budget_ms / SHRINK_BUDGETS)
+        self._min_size = self._size = max(MIN_WINDOW_SIZE, self._increment)
+
+    @property
+    def size(self) -> int:
+        return int(self._size)
+
+    def record_tick(self, queueing_s: float, frame_count: int) -> None:
+        """`frame_count` frames are in flight."""
+        if queueing_s > self._budget_s:
+            self._size = max(self._factor * min(self._size, frame_count), self._min_size)
+        else:
+            self._size = min(self._size + self._increment, MAX_WINDOW_SIZE)
 
 
 class RecoveryWindow:
