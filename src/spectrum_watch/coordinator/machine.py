@@ -33,6 +33,8 @@ from spectrum_watch.replication.proposer import Proposer
 from spectrum_watch.replication.responsiveness import ProcessTimes, read_idle_times
 
 POLLS_PER_TIMEOUT = 6
+STANDBY_POLL_FACTOR = 3
+"""A standby polls less often, but still finds a silent peer within an election timeout."""
 STATUS_PERIOD_S = 0.25
 MIN_POLL_INTERVAL_S = 0.005
 """New routes are announced by a poll, at once unless the last one is this recent."""
@@ -174,7 +176,8 @@ class Coordinator(StateMachine):
         self._proposer.eligible = roster.has_quorum(usable) and bool(self._pool.usable)
         self._proposer.has_aggregator = bool(routing.assignments)
         if now >= self._poll_time:
-            self._polled_at, self._poll_time = now, now + self._poll_period_s
+            period_s = self._poll_period_s * (1 if self._scheduler else STANDBY_POLL_FACTOR)
+            self._polled_at, self._poll_time = now, now + period_s
             self._poll_aggregators(now)
             poll = SolverPoll(self._create_view(now))
             for number in self._pool.silence.start_poll(now):
