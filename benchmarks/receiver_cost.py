@@ -1,10 +1,11 @@
 """Measure what the sites of a full-size fleet cost, with about 25 of its receivers per core.
 
-    python -m benchmarks.receiver_cost RECORDING [--receiver-count 100] [--period 2] [--duration 8]
+    python -m benchmarks.receiver_cost RECORDING [--receiver-count 100] [--period 2] [--state live]
 
 The receivers, their simulated radios and their `field` links are those of `bench`. Two processes
 replace the servers. They replay the queries of 800 receivers on `mixed`, ask for levels, and probe
 each receiver's other link, once a second. RECORDING is the file that caches the queries.
+`--state` selects one of STATES, which an overload or an outage leaves behind.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,6 +55,27 @@ Recording = list[tuple[list[bytes], tuple[int, ...]]]
 """Each frame's queries and channels."""
 
 
+class State(NamedTuple):
+    """In frames."""
+
+    radio_delay: int = 0
+    task_delay: int = 0
+    """The saved maps lag by as much."""
+    unclosed_count: int = 0
+    """Saved frames that are `insufficient`, and so still accept measurements."""
+    has_requests: bool = True
+
+
+STATES = {
+    "live": State(),
+    "backlog": State(task_delay=250),
+    "late-radios": State(radio_delay=300, task_delay=300),
+    "closed": State(radio_delay=300),
+    "insufficient": State(radio_delay=300, unclosed_count=10_000),
+    "no-leader": State(has_requests=False),
+}
+
+
 class _RecordingFleet(Fleet):
     queries: dict[bytes, list[bytes]]
     """By the first receiver's measurement."""
@@ -82,8 +105,11 @@ class _Load(StateMachine):
     """One aggregator's requests. `delays` has the frame, the iteration and the seconds from a
     task's request to its payload. A probe has iteration -1."""
 
-    def __init__(self, cluster: Cluster, node: NodeId, recording: Recording, period: int) -> None:
+    def __init__(
+        self, cluster: Cluster, node: NodeId, recording: Recording, period: int, state: State
+    ) -> None:
         super().__init__()
+        self._state = state
         self.frames = range(0)
         self.delays: list[tuple[int, int, float]] = []
         self._band, self._recording, self._period = cluster.configuration.band, recording, period
@@ -102,7 +128,7 @@ class _Load(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is fusion.ClockProbe:
-            self.send(peer, fusion.ClockReply(message, round(1000 * time.time())))
+            self.send(peer, fusion.ClockReply(message, self._read_clock_ms()))
         elif type(message) is fusion.Answer:
             self._handle_answers(np.array([peer.number]), [message], now)
 
@@ -110,6 +136,10 @@ class _Load(StateMachine):
         if (tick := self._band.get_frame(time.time() - TICK_DELAY_S)) > self._tick:
             self._send_tick(max(self._tick + 1, tick - UNSAVED_FRAME_COUNT), now)
         return now + self._band.get_start_time(self._tick + 1) + TICK_DELAY_S - time.time()
+
+    def _read_clock_ms(self) -> int:
+        """The radios are late because this clock is ahead of theirs."""
+        return round(1000 * (time.time() + self._state.radio_delay * TICK_PERIOD_S))
 
     def _handle_answers(
         self, numbers: NDArray[np.int64], answers: list[fusion.Answer], now: float
@@ -126,7 +156,11 @@ class _Load(StateMachine):
                 self.counters["payload_bytes"] += len(payload)
 
     def _send_tick(self, tick: int, now: float) -> None:
-        self._tick, self._send_times[tick] = tick, now
+        self._tick, state = tick, self._state
+        if not state.has_requests and tick in self.frames:
+            return
+        tick += state.radio_delay - state.task_delay
+        self._send_times[tick] = now
         for iteration in range(8):
             frame = tick - 1 - iteration * ITERATION_TICKS
             queries, _ = self._recording[frame % RECORDED_FRAME_COUNT]
@@ -134,7 +168,7 @@ class _Load(StateMachine):
                 for tasks in self._pending:
                     tasks.append(fusion.Task(8 * frame + iteration, frame, queries[iteration]))
         saved_end_frame, phase = tick - UNSAVED_FRAME_COUNT, tick % self._period
-        progress = fusion.Progress(round(1000 * time.time()), saved_end_frame, 0)
+        progress = fusion.Progress(self._read_clock_ms(), saved_end_frame, state.unclosed_count)
         tasks = [
             fusion.Task(task.id, task.frame_offset - saved_end_frame, task.query)
             for task in self._pending[phase]
@@ -191,13 +225,16 @@ def main() -> None:
     parser.add_argument("recording", type=Path)
     parser.add_argument("--receiver-count", type=int, default=100)
     parser.add_argument("--period", type=int, default=2, help="ticks per request")
-    parser.add_argument("--duration", type=int, default=8)
+    parser.add_argument("--duration", type=int, default=7)
+    parser.add_argument("--state", choices=STATES, default="live")
     parser.add_argument("--base-port", type=int)
     options = parser.parse_args()
     threadpool_limits(1, "blas")
     if not options.recording.exists():
         options.recording.write_bytes(pickle.dumps(record_queries()))
     recording, count = pickle.loads(options.recording.read_bytes()), options.receiver_count
+    state = STATES[options.state]
+    warm_up_count = 100 + max(state.task_delay - state.radio_delay, 0)
     compile_batch_kernels()
     network = Network(assign_links("field", count, 1))
     layout = Layout(
@@ -212,17 +249,17 @@ def main() -> None:
             pipes = {}
             for node in cluster.configuration.list_nodes(Role.AGGREGATOR):
                 pipe, child_pipe = multiprocessing.Pipe()
-                create_load = partial(_Load, cluster, node, recording, options.period)
+                create_load = partial(_Load, cluster, node, recording, options.period, state)
                 pipes[fork_child(partial(_run_load, create_load, child_pipe))] = pipe
             while not radios.is_ready:
                 time.sleep(0.1)
             time.sleep(3)
-            frames = choose_frames(cluster, 100 * options.duration)
+            frames = choose_frames(cluster, warm_up_count + 100 * options.duration)
             radios.start(frames)
             for pipe in pipes.values():
                 pipe.send(frames)
             pids = {"links": network.forwarder_pids, "radios": radios.pids, "load": list(pipes)}
-            time.sleep(frames[100] * TICK_PERIOD_S - time.time())
+            time.sleep(frames[warm_up_count] * TICK_PERIOD_S - time.time())
             print("Measuring", flush=True)
             before = usage.measure_cpu_seconds(cluster, pids)
             time.sleep(frames.stop * TICK_PERIOD_S - time.time())
@@ -230,12 +267,13 @@ def main() -> None:
             memory_mb = usage.measure_memory_mb(cluster)["receiver"]
             results = [pipe.recv() for pipe in pipes.values()]
             stop_children(pipes, 1)
-    scale = 1e6 / count / (len(frames) - 100)
+    scale = 1e6 / count / (len(frames) - warm_up_count)
     costs = ", ".join(f"{role} {scale * (after[role] - before[role]):.1f}" for role in after)
     byte_count = sum((counters for _, counters in results), Counter[str]())["payload_bytes"]
     print(f"CPU µs per receiver and frame: {costs}")
     print(f"{byte_count / count / len(frames):.0f} B per frame, {memory_mb / count:.1f} MB each")
-    print_delays(np.array([row for delays, _ in results for row in delays]), frames)
+    if options.state == "live":
+        print_delays(np.array([row for delays, _ in results for row in delays]), frames)
 
 
 if __name__ == "__main__":

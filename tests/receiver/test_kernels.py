@@ -3,6 +3,7 @@
 import math
 import select
 import socket
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -17,6 +18,7 @@ from spectrum_watch.protocol.fusion import (
     MAX_TASK_COUNT,
     NUMBER_LIMIT,
     Answer,
+    OpenFrames,
     Outcome,
     Progress,
     Request,
@@ -24,6 +26,7 @@ from spectrum_watch.protocol.fusion import (
 )
 from spectrum_watch.protocol.ingest import (
     Acknowledgement,
+    Matrix,
     Measurement,
     RadioToReceiver,
     Refusal,
@@ -34,11 +37,11 @@ from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import kernels
 from spectrum_watch.receiver.compiled_loop import INPUT_BYTES, LINK_TYPE, follow_requests
 from spectrum_watch.receiver.kernels import IDLE, NEEDS_LOOKUP, OLD_FRAME_COUNT
-from spectrum_watch.receiver.measurement_ring import MeasurementRing
+from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
 from spectrum_watch.receiver.task_queue import MAX_QUEUED_COUNT, TaskQueue
 from spectrum_watch.recovery.pursuit import LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import REPORT_SCAN, Query, State
-from tests.peers import AGGREGATOR, BAND, RADIO, generate_values
+from tests.peers import AGGREGATOR, BAND, RADIO, generate_matrix, generate_values
 from tests.receiver.driver import (
     CLOCK_FRAME,
     QUERY,
@@ -191,7 +194,8 @@ TASKS = st.builds(
 def test_every_valid_request_is_queued_unchanged(saved_end_frame, tasks, query_size):
     queue, tasks = TaskQueue(MeasurementRing(BAND)), [Task(0, 0, bytes(query_size)), *tasks]
     queue.add_request(Request(1, Progress(0, saved_end_frame, 0), tasks), 0.0)
-    for item, task in zip(queue.list_tasks(), tasks, strict=True):
+    queue.arrays[1]["needs_lookup"] = True
+    for item, task in zip(queue.list_lookups(), tasks, strict=True):
         fields = item.frame - saved_end_frame, queue.get_query(item), item.frame_count
         assert Task(item.id, *fields, item.accepts_unproven) == task
 
@@ -214,7 +218,9 @@ def test_window_admits_exactly_the_valid_values(fill, value, index):
     values = np.full(BAND.projection_count, fill, "<f4")
     values[index] = value
     measurement = Measurement(FIRST_FRAME, values.tobytes())
-    is_admitted = KernelDriver().machine.ring.admit_measurement(measurement, 0.0)
+    is_admitted = (
+        KernelDriver().machine.ring.admit_measurements(encode_for_kernel(measurement), 0.0) > 0
+    )
     assert is_admitted == is_valid_measurement(measurement.values)
 
 
@@ -276,21 +282,40 @@ EVENTS = st.one_of(
     st.tuples(
         st.sampled_from(["next", "next", "repeat", "zero", "nan", "skip", "commit"]), OFFSETS
     ),
-    st.tuples(st.sampled_from(["next", "gap", "ask", "ask", "save"]), OFFSETS),
+    st.tuples(
+        st.sampled_from(["next", "gap", "ask", "ask", "save", "lose", "close", "burst"]), OFFSETS
+    ),
 )
 
 
 def record_history(driver, events):
     """Return each frame's payload or final outcome, and what the radio is told."""
     results, replies, frame, saved_end_frame = {}, [], FIRST_FRAME, 0
+    closed_end_frame = 0
     for kind, offset in [*events, ("commit", 0)]:
         if kind == "commit":
             replies += driver.commit()
-        elif kind in ("ask", "save"):
-            if kind == "save":
-                saved_end_frame = max(saved_end_frame, frame + offset - 2)
-            request = create_request([frame + offset], saved_end_frame)
+        elif kind in ("ask", "save", "lose"):
+            if kind != "ask":  # A lost frame is saved as `insufficient`, and so is not closed.
+                saved_end_frame = max(saved_end_frame, frame + 2 * offset - 2)
+                closed_end_frame = saved_end_frame if kind == "save" else closed_end_frame
+            request = create_request(
+                [frame + offset], saved_end_frame, unclosed_count=saved_end_frame - closed_end_frame
+            )
             driver.machine.outbox += [(AGGREGATOR, a) for a in driver.deliver(AGGREGATOR, request)]
+        elif kind == "close":
+            message = OpenFrames(
+                frame + offset, frame + offset + 5, ((frame + offset + 1, frame + offset + 3),)
+            )
+            saved_end_frame = max(saved_end_frame, message.end_frame)
+            driver.machine.outbox += [
+                (AGGREGATOR, a) for a in Driver.deliver(driver, AGGREGATOR, message)
+            ]
+        elif kind == "burst":
+            measurements = list(map(create_measurement, range(frame, frame := frame + 4 + offset)))
+            data = bytearray(b"".join(map(encode_message, measurements)))
+            size = driver.machine.admit_measurements(data, driver.now)
+            replies += driver.deliver(RADIO, *decode_messages(bytes(data[size:]), Measurement))
         elif kind == "skip":
             replies += driver.deliver(RADIO, Skip(frame + offset))
         else:
@@ -312,6 +337,25 @@ def record_history(driver, events):
 def test_any_sequence_of_events_gives_the_same_answers_and_replies(events):
     expected = record_history(KernelDriver(is_enabled=False), events)
     assert record_history(KernelDriver(), events) == expected
+
+
+@pytest.mark.parametrize("unclosed_count", [0, CLOCK_FRAME])
+@pytest.mark.parametrize("has_loop", [False, True])
+def test_radio_behind_the_saved_maps_is_handled_in_batches(unclosed_count, has_loop):
+    driver, frames, replies = KernelDriver(), range(300, 900), []
+    driver.files.clear()
+    driver.restart()
+    driver.deliver(RADIO, Matrix(generate_matrix().tobytes()))
+    driver.deliver(AGGREGATOR, create_request([], 950, unclosed_count=min(unclosed_count, 950)))
+    handle_message = driver.machine.ingest.handle_message = Mock(
+        wraps=driver.machine.ingest.handle_message
+    )
+    for batch in np.split(np.array(frames), len(frames) if has_loop else 1):
+        replies += driver.send_frames(*batch.tolist())
+    replies += driver.commit()
+    refusals = [Refusal(frame, RefusalReason.FRAME_CLOSED) for frame in frames]
+    assert replies == ([Acknowledgement(list(frames))] if unclosed_count else refusals)
+    assert handle_message.call_count == 1
 
 
 IDLE_EVENTS = st.tuples(

@@ -46,14 +46,26 @@ _PROBLEMS = {
 
 
 class Window(NamedTuple):
-    """The frames that `Ingest` would store if they came next, in sequence, and were not closed."""
+    """The frames that `Ingest` would store, or refuse as closed, if they came next in sequence."""
 
     first_frame: int
     end_frame: int
+    closed_end_frame: int
+    """Its frames before this one are closed, and only a later request can close the others."""
     max_offset_s: float
     """The limit of a frame's start minus its arrival time `now`."""
     preceding_values: bytes
     """The first frame is invalid if it repeats these."""
+
+
+class Batch(NamedTuple):
+    """What a window has admitted."""
+
+    measurements: list[bytes]
+    closed_frames: list[int]
+    """Those that were closed when they arrived."""
+    radio_offset_s: float
+    """The largest frame start minus arrival time."""
 
 
 class Ingest:
@@ -175,6 +187,11 @@ class Ingest:
         """The first frame of which the radio has said nothing."""
         return max(self.newest_frame + 1, self._skipped_end_frame)
 
+    @property
+    def next_frame(self) -> int:
+        """The frame after the radio's newest measurement, or after a later one that was refused."""
+        return max(self.newest_frame, self._sequence.previous[0]) + 1
+
     def describe_setup(self) -> Setup:
         band, current = self._band, self._store.current
         return Setup(
@@ -263,26 +280,33 @@ class Ingest:
         self._sequence.note_stored_frame(self._store.find_preceding(FRAME_LIMIT)[0])
 
     def get_window(self, now: float) -> Window | None:
-        first_frame, current = self.newest_frame + 1, self._store.current
+        first_frame, current = self.next_frame, self._store.current
+        previous_frame = first_frame - 1
         if (
             current is None
-            or self.newest_frame not in current.valid
-            or first_frame < self.saved_end_frame
+            or self._is_matrix_assumed
+            or previous_frame
+            not in (current.valid if previous_frame == self.newest_frame else self._closed)
             or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
             or self._clock_check.has_leading_run
             or self._clock_check.is_awaiting_proof
         ):
             return None
-        end_frame = first_frame + self._commit.get_free_count(current)
+        end_frame, closed_end_frame = first_frame + self._commit.get_free_count(current), 0
+        for start, end in self._closed.list_ranges_within(first_frame, end_frame, 2):
+            if start <= first_frame:
+                closed_end_frame = end
+            else:
+                end_frame = min(end_frame, start)
         for run in self._arrivals.runs:
-            if run.end_frame > self.newest_frame:
+            if run.end_frame > previous_frame:
                 end_frame = min(end_frame, run.first_frame)
         if end_frame <= first_frame:
             return None
         end_frame = self._store.find_span(first_frame, end_frame).start
         preceding_values = self._sequence.find_preceding_values(first_frame)
         max_offset_s = self._clock_check.get_max_offset(now)
-        return Window(first_frame, end_frame, max_offset_s, preceding_values)
+        return Window(first_frame, end_frame, closed_end_frame, max_offset_s, preceding_values)
 
     def find_gap_start(self) -> int | None:
         """Return a frame from which `classify_span` depends only on `end_frame`, if it is known."""
@@ -301,15 +325,25 @@ class Ingest:
         """`Outcome.SKIPPED` has been reported for the frame before `end_frame`."""
         self._reported_skip_end_frame = max(self._reported_skip_end_frame, end_frame)
 
-    def store_window(self, measurements: list[bytes], radio_offset_s: float) -> None:
-        """Store the first frames of the last `get_window`, which are all valid.
+    def store_window(self, batch: Batch) -> None:
+        """Store or refuse the first frames of the last `get_window`, which are all valid.
 
         No other call but `finish_commit` came in between.
         """
-        first_frame = self.newest_frame + 1
-        end_frame = first_frame + len(measurements)
-        self._clock_check.observe_proven_frames(first_frame, end_frame, radio_offset_s)
-        self._store_measurements(dict(enumerate(measurements, first_frame)), is_valid=True)
+        first_frame = self.next_frame
+        end_frame = first_frame + len(batch.measurements)
+        self._clock_check.observe_proven_frames(first_frame, end_frame, batch.radio_offset_s)
+        measurements = dict(enumerate(batch.measurements, first_frame))
+        for frame in batch.closed_frames:
+            del measurements[frame]
+            self._refuse_frame(frame, RefusalReason.FRAME_CLOSED)
+        if measurements:
+            self._store_measurements(measurements, is_valid=True)
+        if batch.closed_frames:
+            self._skipped_end_frame = max(self._skipped_end_frame, batch.closed_frames[-1])
+            if batch.closed_frames[-1] == end_frame - 1:
+                self._last_refusal = RefusalReason.FRAME_CLOSED
+                self._sequence.previous = end_frame - 1, batch.measurements[-1]
 
     def may_be_unindexed(self, frame: int) -> bool:
         """Return whether the frame may be in a log that cannot be read, or lacks its matrix."""

@@ -1,7 +1,7 @@
 """A receiver's answering path: from encoded measurements and requests to an encoded `Answer`.
 
 `measurement_ring.py` and `task_queue.py` allocate the state, and the state machine and
-`compiled_loop.py` both call these kernels on it. They refuse and acknowledge nothing, and classify
+`compiled_loop.py` both call these kernels on it. They send the radio nothing, and classify
 only frames that the state machine has described. They stop before a message that they cannot
 accept, which the decoder then gets.
 """
@@ -35,6 +35,9 @@ RING_TYPE = np.dtype(
         ("end_frame", np.int64),  # The first frame of which the radio has said nothing.
         ("window_end_frame", np.int64),  # No frame from `end_frame` up to this one is stored.
         ("limit_frame", np.int64),  # Frames from `end_frame` up to this one are admitted.
+        ("refused_end_frame", np.int64),  # The window's frames before this one are closed.
+        ("refused_count", np.int64),  # Their rows have the values, but NO_FRAME.
+        ("is_refusing", np.int64),  # Whether the window admits only closed frames.
         ("gap_first_frame", np.int64),  # While the radio is idle, no frame from this one is stored.
         ("gap_imminent_end_frame", np.int64),
         ("gap_outcome", np.int64),  # That of the frames from the previous field's on.
@@ -138,10 +141,12 @@ def _accept_measurement(ring: Ring, body: Bytes, now: float) -> bool:
     frame, offset = framing.read_integer(body, offset, state.limit_frame)
     start, end = framing.read_binary(body, offset)
     offset_s = frame * (state.frame_period_ms / 1000) - now
+    is_closed = frame < max(state.closed_end_frame, state.refused_end_frame)
     if not (
         end == len(body)
         and end - start == rows.shape[1]
-        and frame == state.end_frame >= state.saved_end_frame
+        and frame == state.end_frame
+        and (is_closed or not state.is_refusing)
         and offset_s <= state.max_offset_s
     ):
         return False
@@ -151,7 +156,9 @@ def _accept_measurement(ring: Ring, body: Bytes, now: float) -> bool:
         values[index] = source[index]
     if not _is_valid(values.view(np.uint32), rows[state.preceding_row].view(np.uint32)):
         return False
-    frames[row], state.preceding_row, state.end_frame = frame, row, frame + 1
+    frames[row] = NO_FRAME if is_closed else frame
+    state.preceding_row, state.end_frame = row, frame + 1
+    state.refused_count += is_closed
     state.radio_offset_s = max(state.radio_offset_s, offset_s)
     return True
 

@@ -29,9 +29,8 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import MAX_SECONDS
 from spectrum_watch.receiver.data_files import Files, Write
 from spectrum_watch.receiver.ingest import Ingest
-from spectrum_watch.receiver.kernels import NO_OUTCOME
 from spectrum_watch.receiver.levels import LevelMeter
-from spectrum_watch.receiver.measurement_ring import MeasurementRing
+from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
 from spectrum_watch.receiver.task_queue import QueuedTask, TaskQueue
 from spectrum_watch.recovery.pursuit import LocalPursuit
 
@@ -120,7 +119,9 @@ class Receiver(StateMachine):
         self._radio_active_at: float | None = None
         self._was_radio_silent = False
         self._newest_frame = -1
-        self._sending_until = -math.inf
+        self._next_frame = self.ingest.next_frame
+        self._sending_until = self._receiving_until = -math.inf
+        """A radio whose measurements are all refused is not sending, but they are received."""
         self._is_radio_connected = self._is_radio_sending = False
         self._setup_deadline: float | None = None
         self._aggregators: dict[NodeId, Health | None] = {}
@@ -143,8 +144,7 @@ class Receiver(StateMachine):
         self.queues.pop(peer, None)  # Task ids do not carry over to another link.
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
-        if type(message) is Measurement and self.ring.admit_measurement(message, now - self.slew_s):
-            self.has_events = True
+        if type(message) is Measurement and self._admit_measurement(message, now):
             return
         self.collect_input(now)
         if type(message) is Request:
@@ -174,14 +174,34 @@ class Receiver(StateMachine):
             self._send_setup(now)
             self._report_health(now)
 
+    def admit_measurements(self, data: bytearray, now: float) -> int:
+        """Take the leading ones of the radio's encoded messages, and return those bytes' count.
+
+        `handle_message` has the same effect at a higher cost for each.
+        """
+        self._open_window(now, is_receiving=True)
+        if not self.ring.is_window_open:
+            return 0
+        return self.ring.admit_measurements(np.frombuffer(data, np.uint8), now - self.slew_s)
+
+    def _admit_measurement(self, measurement: Measurement, now: float) -> bool:
+        """A window that is closed or full reopens, so that a backlog is stored in batches."""
+        ring, self.has_events = self.ring, True
+        if measurement.frame != (ring.end_frame if ring.is_window_open else self.ingest.next_frame):
+            return False
+        data, raw_time = encode_for_kernel(measurement), now - self.slew_s
+        if ring.is_window_open and ring.admit_measurements(data, raw_time):
+            return True
+        self._open_window(now, is_receiving=True)
+        return ring.is_window_open and ring.admit_measurements(data, raw_time) > 0
+
     def collect_input(self, now: float) -> None:
         """Close the ring's window or gap, and pass what the kernels have accepted to `ingest`."""
         self.has_events = True
         if self.ring.is_gap_open:
             self.ingest.record_reported_skips(self.ring.close_gap())
-        measurements, radio_offset_s = self.ring.close_window()
-        if measurements:
-            self.ingest.store_window(measurements, radio_offset_s)
+        if (batch := self.ring.close_window()) and batch.measurements:
+            self.ingest.store_window(batch)
             self._radio_active_at = now
         if progress := self.ring.take_progress():
             self.ingest.observe_cluster(*progress)
@@ -208,6 +228,9 @@ class Receiver(StateMachine):
         if self.ingest.newest_frame not in (-1, self._newest_frame):
             self._newest_frame = self.ingest.newest_frame
             self._sending_until = now + self._sending_timeout_s
+        if self.ingest.next_frame != self._next_frame:
+            self._next_frame = self.ingest.next_frame
+            self._receiving_until = now + self._sending_timeout_s
         self._open_window(now)
         was_silent = self._was_radio_silent
         if not self.ingest.has_leading_run:  # Otherwise no task could report the change.
@@ -277,15 +300,22 @@ class Receiver(StateMachine):
         active_at = now if self._radio_active_at is None else self._radio_active_at
         return self.ingest.pursuit is None or now >= active_at + self._silence_timeout_s
 
-    def _open_window(self, now: float) -> None:
-        """Bring the ring up to date with `ingest`, and let it admit what `ingest` would."""
+    def _open_window(self, now: float, *, is_receiving: bool = False) -> None:
+        """Bring the ring up to date with `ingest`, and let it admit what `ingest` would.
+
+        Unless `is_receiving`, `advance` may not follow, and so the kernels must leave it any
+        measurement that makes the radio count as sending.
+        """
         self.collect_input(now)
         self._evict_stale_frames()
-        ingest, is_sending = self.ingest, now < self._sending_until and self._setup_deadline is None
-        window = ingest.get_window(now - self.slew_s) if is_sending else None
-        self.ring.set_bounds(ingest.end_frame, ingest.saved_end_frame, window)
-        is_idle = now >= self._sending_until and self._setup_deadline is None
-        if is_idle and (first_frame := ingest.find_gap_start()) is not None:
+        ingest, is_sending = self.ingest, is_receiving or now < self._sending_until
+        self.ring.set_bounds(ingest.end_frame, ingest.saved_end_frame)
+        if self._setup_deadline is not None:
+            return
+        is_active = is_sending or now < self._receiving_until
+        if is_active and (window := ingest.get_window(now - self.slew_s)):
+            self.ring.open_window(window, is_refusing=not is_sending)
+        elif not is_sending and (first_frame := ingest.find_gap_start()) is not None:
             self.ring.open_gap(first_frame, *self._describe_wait(now))
 
     def _evict_stale_frames(self) -> None:
@@ -323,17 +353,16 @@ class Receiver(StateMachine):
         while needs_lookup and self._load_frames(queue):
             needs_lookup = queue.answer_tasks(pursuit)
         if needs_lookup or includes_held:
-            for task in queue.list_tasks():
-                if task.needs_lookup or (includes_held and task.outcome != NO_OUTCOME):
-                    self._resolve_task(queue, task, now)
+            for task in queue.list_lookups(includes_held=includes_held):
+                self._resolve_task(queue, task, now)
             queue.answer_tasks(pursuit)
 
     def _load_frames(self, queue: TaskQueue) -> bool:
         """Load the measurements that tasks lack and those after them. Return whether any exist."""
         ring, is_loaded = self.ring, False
-        for task in queue.list_tasks():
+        for task in queue.list_lookups():
             frame = task.frame
-            if not (task.needs_lookup and task.has_query) or frame in ring:
+            if not task.has_query or frame in ring:
                 continue
             if values := self.ingest.get_measurement(frame):
                 frames = ring.find_gap(frame + 1, frame + int(READ_AHEAD_COUNT * (1 + self.phase)))

@@ -18,10 +18,9 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.framing import Message, encode_message
 from spectrum_watch.protocol.fusion import NUMBER_LIMIT, Outcome
-from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.protocol.levels import get_window_size
 from spectrum_watch.receiver import kernels
-from spectrum_watch.receiver.ingest import Window
+from spectrum_watch.receiver.ingest import Batch, Window
 from spectrum_watch.receiver.kernels import NO_FRAME, OLD_FRAME_COUNT
 
 LEVEL_WINDOW_COUNT = 15
@@ -84,16 +83,20 @@ class MeasurementRing:
         """The frame in which the last request was sent."""
         return int(self._state["clock_time_ms"]) // self._frame_period_ms
 
-    def set_bounds(self, end_frame: int, saved_end_frame: int, window: Window | None) -> None:
-        """Open `window`, which starts at `end_frame`. The previous one must be closed."""
-        state = self._state
-        state["end_frame"], state["saved_end_frame"] = end_frame, saved_end_frame
-        if window:
-            self._first_frame, state["window_end_frame"] = end_frame, window.end_frame
-            state["limit_frame"] = min(window.end_frame, end_frame + MAX_BATCH_FRAME_COUNT)
-            state["max_offset_s"], state["radio_offset_s"] = window.max_offset_s, -math.inf
-            state["preceding_row"] = len(self._frames)
-            self._values[-self._row_bytes :] = window.preceding_values
+    def set_bounds(self, end_frame: int, saved_end_frame: int) -> None:
+        """No window may be open."""
+        self._state["end_frame"], self._state["saved_end_frame"] = end_frame, saved_end_frame
+
+    def open_window(self, window: Window, *, is_refusing: bool) -> None:
+        """If `is_refusing`, it admits only closed frames. The previous one must be closed."""
+        state, first_frame = self._state, window.first_frame
+        self._first_frame = state["end_frame"] = first_frame
+        state["window_end_frame"], state["is_refusing"] = window.end_frame, is_refusing
+        state["limit_frame"] = min(window.end_frame, first_frame + MAX_BATCH_FRAME_COUNT)
+        state["refused_end_frame"], state["refused_count"] = window.closed_end_frame, 0
+        state["max_offset_s"], state["radio_offset_s"] = window.max_offset_s, -math.inf
+        state["preceding_row"] = len(self._frames)
+        self._values[-self._row_bytes :] = window.preceding_values
 
     def open_gap(self, first_frame: int, imminent_end_frame: int, outcome: Outcome) -> None:
         """No frame from `first_frame` on is stored, and those before `end_frame` are skipped.
@@ -109,17 +112,14 @@ class MeasurementRing:
         self._state["gap_first_frame"], self.is_gap_open = NUMBER_LIMIT, False
         return int(self._state["reported_skip_end_frame"])
 
-    def admit_measurement(self, measurement: Measurement, now: float) -> bool:
-        """Return whether the open window, if any, has taken `measurement`."""
-        return self.is_window_open and bool(
-            kernels.accept_measurements(self.arrays, encode_for_kernel(measurement), float(now))
-        )
+    def admit_measurements(self, data: NDArray[np.uint8], now: float) -> int:
+        """Return how many bytes of the radio's encoded messages the open window has taken."""
+        return int(kernels.accept_measurements(self.arrays, data, float(now)))
 
-    def close_window(self) -> tuple[list[bytes], float]:
-        """Return the admitted measurements, and the largest frame start minus arrival time."""
+    def close_window(self) -> Batch | None:
         state, first_frame, self._first_frame = self._state, self._first_frame, None
         if first_frame is None:
-            return [], -math.inf
+            return None
         state["window_end_frame"] = state["limit_frame"] = 0
         start = first_frame % self.recent_count
         end = start + self.end_frame - first_frame
@@ -127,7 +127,11 @@ class MeasurementRing:
         measurements = rows[start:end].tolist()
         if end > len(rows):
             measurements += rows[: end - len(rows)].tolist()
-        return measurements, float(state["radio_offset_s"])
+        closed_frames = []
+        if state["refused_count"]:
+            frames = np.arange(first_frame, self.end_frame)
+            closed_frames = frames[self._frames[frames % self.recent_count] != frames].tolist()
+        return Batch(measurements, closed_frames, float(state["radio_offset_s"]))
 
     def take_progress(self) -> ClusterProgress | None:
         """Return what the requests since the last call have said, if there were any."""

@@ -35,6 +35,8 @@ from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 
 DISK_POLL_S = 0.025
+MIN_BATCH_BYTES = 4096
+"""This much data from the radio is worth a new window."""
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _ABSENT_LINK = (-1, 0, 0.0, math.inf, 0, 0, 0, 0, 0, 0)
 
@@ -70,7 +72,11 @@ class _ReceiverServer(Server):
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         # After a pause within a step, `now` precedes the arrival of `data`.
-        return super().deliver_data(link, data, self._read_clocks())
+        now = self._read_clocks()
+        if link.peer == self._receiver.radio and len(data) >= MIN_BATCH_BYTES:
+            buffer, link.reader.buffer = link.reader.buffer + data, bytearray()
+            data = bytes(buffer[self._receiver.admit_measurements(buffer, now) :])
+        return super().deliver_data(link, data, now)
 
     def _read_clocks(self) -> float:
         """Return the monotonic time, and set `Receiver.slew_s` for it."""

@@ -96,9 +96,15 @@ class TaskQueue:
                 self._outcomes |= answer.outcomes or {}
         return bool(status == kernels.NEEDS_LOOKUP)
 
-    def list_tasks(self) -> list[QueuedTask]:
-        rows = self._tasks[: len(self)].tolist()
-        return [QueuedTask(position, *row) for position, row in enumerate(rows)]
+    def list_lookups(self, *, includes_held: bool = False) -> list[QueuedTask]:
+        """Return the tasks that need a lookup, and optionally those with a provisional outcome."""
+        tasks = self._tasks[: len(self)]
+        is_listed = tasks["needs_lookup"]
+        if includes_held:
+            is_listed = is_listed | (tasks["outcome"] != kernels.NO_OUTCOME)
+        positions = np.flatnonzero(is_listed)
+        rows = zip(positions.tolist(), tasks[positions].tolist(), strict=True)
+        return [QueuedTask(position, *row) for position, row in rows]
 
     def get_query(self, task: QueuedTask) -> bytes:
         return self._queries[task.query_start : task.query_end].tobytes()
