@@ -12,12 +12,13 @@ from spectrum_watch.replication.responsiveness import (
 )
 from spectrum_watch.simulation.links import LinkClass
 from tests.replication.test_proposer import LogCluster
+from tests.simulator.cluster import Settings, SimulatedCluster
 
 
-def set_round_trip(process, round_trip_s):
+def set_round_trip(process, round_trip_s, role=Role.HOLDER):
     process.world.access_links[process.node] = LinkClass("slow", round_trip_s, 0, 0)
     for peer, end in process.links.items():
-        if peer.role is Role.HOLDER:
+        if peer.role is role:
             end.site = end.other.site = process.node
 
 
@@ -289,3 +290,14 @@ def test_election_timeout_grows_with_general_overload(slowdown, gap_s, is_replac
     cluster.get_leader().pause(gap_s)
     cluster.world.run_for(8)
     assert (cluster.get_epoch() != epoch) == is_replaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only holders' round trips count")
+def test_leader_that_is_distant_only_from_the_aggregators_hands_over():
+    cluster = SimulatedCluster(0, Settings(is_full=True))
+    cluster.start_processes()
+    cluster.world.run_for(3)
+    (leader,) = [p for p in cluster.list_processes(Role.COORDINATOR) if p.machine._proposer.epoch]
+    set_round_trip(leader, 0.06, Role.AGGREGATOR)
+    cluster.world.run_for(3)
+    assert leader.machine._proposer.epoch is None
