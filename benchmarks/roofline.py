@@ -92,9 +92,11 @@ def measure_fsync(directory: Path) -> tuple[float, float]:
         return measure_median_s(write_block, 300), (time.process_time() - before_s) / 300
 
 
-def measure_arithmetic(receiver_count: int, seed: int) -> tuple[list[int], float, float]:
+def measure_arithmetic(
+    receiver_count: int, seed: int, scenario: str = "mixed"
+) -> tuple[list[int], float, float]:
     """Return iteration counts, and the seconds per frame of a receiver and of the fusion."""
-    radios = RadioArray(Scenario("mixed", seed), range(receiver_count))
+    radios = RadioArray(Scenario(scenario, seed), range(receiver_count))
     frames = np.array([radios.generate_measurements(frame) for frame in range(FRAME_COUNT)])
     solutions = Fleet(radios.matrices).solve_stream(frames)
     step_s, fusion_s = np.median([(s.receiver_s, s.coordinator_s) for s in solutions], axis=0)
