@@ -68,8 +68,8 @@ def add_overlapping_sums(exchange, original, shape, aggregator, contributors, da
     return original(exchange, shape, aggregator, contributors, data)
 
 
-def omit_orphans(pool, original):
-    original(pool)
+def omit_orphans(pool, original, now):
+    original(pool, now)
     return []
 
 

@@ -18,8 +18,8 @@ MAX_ADDED_LATENCY_S = 0.03
 SETTLING_TIME_S = 2
 
 
-def run_overload(cluster, saved_maps, accuracy):
-    """Every node gets a half or a quarter of the CPU time that it used before."""
+def run_overload(cluster, saved_maps, accuracy, share):
+    """The nodes get `share` of the CPU time that they used before."""
     world, host = cluster.world, Host(cluster.world, CORE_COUNT)
     for process in world.processes.values():
         process.host = None if process.node.role is Role.RADIO else host
@@ -38,7 +38,6 @@ def run_overload(cluster, saved_maps, accuracy):
 
     saved_maps.record_observers.append(check_record)
     baseline_s = np.median(run_for(BASELINE_S))
-    share = world.random.choice((0.5, 0.5, 0.25))
     host.slowdown = CORE_COUNT * BASELINE_S / host.used_s / share
     world.log_event(f"FAULT the cores have {share:.0%} of the CPU time that is needed")
     world.send_observers[SolverPoll].append(lambda *event: views.append(event[-1].view))

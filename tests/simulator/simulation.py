@@ -97,7 +97,7 @@ def run_seed(mode, seed, transcript=None):
         settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)
         constants = []
     elif mode == "overload":
-        run_script, constants = run_overload, []
+        run_script, constants = partial(run_overload, share=0.5 if seed % 5 else 0.25), []
         receiver_count = 24 if seed % 4 else 48
         settings = replace(settings, receiver_count=receiver_count)
         settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)

@@ -1,12 +1,19 @@
 """What the saved log shows while solvers fail, or hear more than the leader does."""
 
+from random import Random
+
 import pytest
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.records import Status
 from tests.coordinator.scripted_fleet import SOLVERS, ScriptedCluster
-from tests.coordinator.test_lasting_defects import RECEIVER_COUNT, create_cluster
+from tests.coordinator.test_lasting_defects import (
+    RECEIVER_COUNT,
+    create_cluster,
+    get_backlog_s,
+    restart_coordinator,
+)
 from tests.coordinator.test_scheduler import check_maps
 from tests.peers import COORDINATOR
 
@@ -57,6 +64,30 @@ def test_frames_that_awaited_a_quorum_outlast_a_pause_of_every_solver():
     cluster.set_connected(range(RECEIVER_COUNT))
     cluster.run_for(4)
     assert {record.status for record in cluster.observer.records} == {Status.OK}
+
+
+@pytest.mark.parametrize(("pause_s", "is_repeated"), [(0.5, False), (60, True)])
+def test_backlog_is_repeated_only_if_its_solver_stays_silent(pause_s, is_repeated):
+    cluster = create_cluster()
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.05)
+    restart_coordinator(cluster, 5)
+    cluster.run_for(0.6)
+    cluster.world.processes[SOLVERS[0]].pause(pause_s)
+    cluster.run_for(4)
+    check_frames(cluster, 0.5, 0.2)
+    assert ("coordinator_repeated_attempts" in cluster.observer.status.counters) == is_repeated
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_outage_keeps_pace_while_solvers_fail_in_turns(seed):
+    cluster, random = create_cluster(), Random(seed)
+    cluster.set_connected(range(10))
+    for step in range(20):
+        solver = cluster.world.processes[SOLVERS[step % 2]]
+        solver.pause(random.uniform(0.05, 0.2)) if step % 4 else solver.cut_link(COORDINATOR, 0)
+        cluster.run_for(random.uniform(0.05, 0.2))
+    cluster.run_for(1.5)
+    assert get_backlog_s(cluster) < 0.3
 
 
 @pytest.mark.parametrize("stall_s", [0.04, 0.3, 1.5])

@@ -69,9 +69,9 @@ class Injector:
             time.sleep(0.05)
         time.time = lambda: read_clock() + float(control["clock_offset_s"])
         if node.role is Role.COORDINATOR:
-            _intercept_sockets(control, lambda _: True)
+            _intercept_sockets(control, 1e-4, lambda _: True)
         if node.role is Role.SOLVER:
-            _intercept_sockets(control, lambda item: self._is_port_cut[item.getpeername()[1]])
+            _intercept_sockets(control, 1e-3, lambda x: self._is_port_cut[x.getpeername()[1]])
         if node.role is Role.RECEIVER:
             _filter_dialed_sockets(control)
         if control["corrupts_answers"]:
@@ -270,11 +270,13 @@ class Injector:
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
 
 
-def _intercept_sockets(control: Any, is_cut: Callable[[socket.socket], bool]) -> None:
+def _intercept_sockets(
+    control: Any, sleep_s: float, is_cut: Callable[[socket.socket], bool]
+) -> None:
     def wrap_method(method: Callable[..., Any], direction: str) -> Callable[..., Any]:
         def call_unless_cut(*arguments: Any) -> Any:
             if control[direction] and is_cut(arguments[0]):
-                time.sleep(1e-4)  # epoll still reports the socket ready, so the caller spins.
+                time.sleep(sleep_s)  # epoll still reports the socket ready, so the caller spins.
                 raise BlockingIOError
             return method(*arguments)
 

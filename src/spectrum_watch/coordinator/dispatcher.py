@@ -73,11 +73,10 @@ class Dispatcher:
             self._queued[job] = None
 
     def start_attempts(self, now: float) -> None:
-        for job in self._pool.take_orphans():
+        for job in self._pool.take_orphans(now):
             if self._pool.needs_attempt(job) and not job.is_removed:
                 self._counters["repeated_attempts"] += 1
-                self.without_quorum.pop(job, None)
-                job.waiting_tick = None  # The wait so far may have been the solver's fault.
+                job.waiting_tick = self._outage_timer.tick_count  # The fault was the solver's.
                 self._queued[job] = None
         if not (self._queued and self._pool.usable):
             return
@@ -86,6 +85,7 @@ class Dispatcher:
             if self._pool.needs_attempt(job) and not job.is_removed:
                 if job.waiting_tick is None:
                     job.waiting_tick = self._outage_timer.tick_count
+                self.without_quorum.pop(job, None)
                 job.presumed_duplicates = 0 if job.is_old else self._health.duplicates
                 job.timeline.enter_stage(Stage.MEASUREMENT, now, 1)
                 self._pool.start_attempt(job, partial(self._create_order, job, now))
@@ -99,7 +99,7 @@ class Dispatcher:
             contributors = decode_bitmap(report.contributors)
             if self._check_duplicates(job, contributors):
                 self._record_quorum(job, Replies(0, contributors), report.hint)
-        elif job.record is None and type(report) is NoQuorum and solver in self._pool.usable:
+        elif not job.record and type(report) is NoQuorum and report.attempt == job.latest_attempt:
             job.replies, self.without_quorum[job] = Replies.decode(report.replies), None
             job.overdue_since = (job.overdue_since or now) if report.is_overdue else None
             if job.waiting_tick is None:

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import Ranges, convert_to_ranges
+from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.replies import Replies
@@ -26,6 +27,8 @@ class Job:
     is_recovery: bool = False
     attempts: dict[int, int] = field(default_factory=dict)
     """The solver of each."""
+    latest_attempt: int = -1
+    """Any attempt may solve the frame, but only this one may report that it lacks a quorum."""
     deferred: list["Job"] | None = None
     """Set on a key frame until it has a hint: the jobs that await that (`hint_history.py`)."""
     replies: Replies = field(default_factory=Replies)
@@ -67,6 +70,10 @@ class Job:
     @property
     def duplicates(self) -> int:
         return self.presumed_duplicates | self.proven_duplicates
+
+    def is_late(self, budget_s: float, now: float) -> bool:
+        """Return whether it is old, or has become so."""
+        return self.ended_at is None or is_old_frame(now - self.ended_at, budget_s)
 
     def is_quorum(self, receivers: int) -> bool:
         return receivers.bit_count() >= self.roster.quorum

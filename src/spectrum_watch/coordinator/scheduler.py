@@ -88,7 +88,7 @@ class Scheduler:
         job = self._jobs[0] if self._jobs else None
         if job is None or job in self.dispatcher.without_quorum:
             return False
-        return job.ended_at is None or is_old_frame(now - job.ended_at, self._budget_s)
+        return job.is_late(self._budget_s, now)
 
     def run_tick(
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
@@ -100,7 +100,10 @@ class Scheduler:
             self._outage_timer.reset()  # This coordinator may be the one that is cut off.
         for job in sorted(self.dispatcher.without_quorum, key=lambda job: job.frame):
             self._pool_live_results(now)
-            self._handle_shortfall(job, now)
+            if self._pool.needs_attempt(job):  # Its solver may be what lacks the answers.
+                job.waiting_tick = self._outage_timer.tick_count
+            else:
+                self._handle_shortfall(job, now)
         if self._jobs and self._jobs[0].is_quorum(self._jobs[0].replies.contributors):
             self._outage_timer.record_quorum(self._jobs[0])
         self._collect_recovered_maps(now)

@@ -1,7 +1,8 @@
 """The solvers that a coordinator may use, and the attempts that it has given them. No I/O.
 
-One rule covers every failure of a solver: an unfinished job needs an attempt at a usable solver.
-Its earlier attempts go on, and the first result wins.
+One rule covers every failure of a solver: a job's latest attempt must be at a usable solver. Its
+earlier attempts go on, and the first result wins. A backlog has no latency to protect, and
+repeating it prolongs the overload that caused it, so it is repeated only after an `OLD` wait.
 """
 
 import itertools
@@ -13,6 +14,7 @@ from dataclasses import dataclass, field
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.silence import SilenceDetector
+from spectrum_watch.protocol.deadlines import OLD
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.solving import Cancel, SolverState
 
@@ -27,6 +29,8 @@ class _SolverView:
     load: int = 0
     """How many of them are unfinished."""
     last_attempt: int = -1
+    abandon_time: float | None = math.inf
+    """When its jobs are repeated, unless it is usable by then. None if it has just failed."""
     silences_s: dict[int, float] = field(default_factory=dict)
     clock_offset_s: float = -math.inf
     """Its monotonic clock minus this coordinator's."""
@@ -37,6 +41,7 @@ class SolverPool:
     """Solvers and aggregators are named by their ids."""
 
     def __init__(self, budget_s: float, send: Callable[[NodeId, Message], None]) -> None:
+        self._budget_s = budget_s
         self._send = send
         self._solvers: dict[int, _SolverView] = {}
         self._attempt_ids = itertools.count()
@@ -93,7 +98,7 @@ class SolverPool:
         unreachable = min(choices, key=lambda x: (len(x), -choices[x]), default=frozenset[int]())
         usable = frozenset(key for key, item in missing.items() if item == unreachable)
         for key in sorted(self.usable - usable):
-            self._orphans += self._solvers[key].jobs.values()
+            self._solvers[key].abandon_time = None
         self.usable, self._unreachable = usable, unreachable
         return unreachable
 
@@ -108,13 +113,21 @@ class SolverPool:
             for aggregator, silence_s in self._solvers[solver].silences_s.items()
         )
 
-    def take_orphans(self) -> list[Job]:
+    def take_orphans(self, now: float) -> list[Job]:
         """Return the unfinished jobs that may have lost their last usable attempt."""
+        for key, view in self._solvers.items():
+            if view.abandon_time is None:
+                jobs = [job for job in view.jobs.values() if not (job.is_recovery or job.record)]
+                is_behind = any(job.is_late(self._budget_s, now) for job in jobs)
+                view.abandon_time = now + is_behind * OLD.query_budgets * self._budget_s
+            if now >= view.abandon_time and key not in self.usable:
+                view.abandon_time = math.inf
+                self._orphans += view.jobs.values()
         orphans, self._orphans = self._orphans, []
         return [job for job in orphans if job.record is None]
 
     def needs_attempt(self, job: Job) -> bool:
-        return job.record is None and self.usable.isdisjoint(job.attempts.values())
+        return job.record is None and job.attempts.get(job.latest_attempt) not in self.usable
 
     def start_attempt(self, job: Job, create_order: Callable[[int], Message]) -> None:
         """Choose the usable solver with the fewest unfinished jobs. They take turns on a tie."""
@@ -122,7 +135,7 @@ class SolverPool:
         solver = min(self.usable, key=lambda key: (solvers[key].load, solvers[key].last_attempt))
         view = solvers[solver]
         view.jobs[attempt], view.last_attempt, job.attempts[attempt] = job, attempt, solver
-        view.load += 1
+        view.load, job.latest_attempt = view.load + 1, attempt
         self._send(NodeId(Role.SOLVER, solver), create_order(attempt))
 
     def get_job(self, solver: int, attempt: int) -> Job | None:
