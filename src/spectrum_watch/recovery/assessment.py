@@ -238,9 +238,10 @@ def _list_fitted_channels(query: Query) -> list[set[int]]:
 
 def _find_nearest_scan(iterations: Sequence[Iteration], state: set[int]) -> tuple[Iteration, int]:
     """Return the iteration and the index of the latest and smallest scan that fitted `state`, or
-    else the most of it. An unfitted channel would raise those that are correlated with it."""
+    else the most of it. An unfitted channel would raise those that are correlated with it.
+    Narrow scans do not count."""
     scans = []
-    for iteration in reversed(iterations):
+    for iteration in reversed([item for item in iterations if not item.query.is_narrow]):
         fitted_sets = enumerate(_list_fitted_channels(iteration.query))
         scans += [((len(state - item), len(item)), iteration, index) for index, item in fitted_sets]
         if scans and not (nearest := min(scans, key=itemgetter(0)))[0][0]:

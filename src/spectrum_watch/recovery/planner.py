@@ -56,6 +56,8 @@ _MIN_DEPTH = 3
 """With coherent matrices, a query covers this many steps more than twice the last one verified."""
 _MAX_STALLED_COUNT = 2
 """After this many iterations without progress, the next step is found by elimination."""
+_DEFERRED_WIDTH_INDEX = 4
+"""The second query leaves a state's own scan to the third if this narrow width would serve."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 # Common random numbers make a plan a pure function of the iterations.
 _NORMALS = np.random.default_rng(0).standard_normal(2039)
@@ -97,21 +99,28 @@ class Budget:
         return self.second_stage if iteration_number == 2 else self.middle_stage
 
 
-_CHEAP_STAGE = Stage(Effort(1.2, 8, 80, 12), 600)
-_COSTLY_STAGES = (
-    Stage(Effort(3.0, 128, 800, 96), 1000),
-    Stage(Effort(3.0, 128, 800, 96, noise_scale=1.5, min_result_probability=0.01), 1500, 0.03),
-)
-CHEAP_ROUND_TRIP_BUDGET = Budget(400, 3, 1 / 128, 3.1, 0.005, _CHEAP_STAGE, _CHEAP_STAGE)
-COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, *_COSTLY_STAGES)
+_CHEAP_STAGE = Stage(Effort(2.0, 48, 600, 64, 0.9), 800)
+_SECOND_STAGE = Stage(Effort(2.2, 128, 2000, 128, 0.9), 1000)
+_MIDDLE_STAGE = Stage(Effort(1.5, 256, 4000, 256, 0.9, min_result_probability=0.01), 1500, 0.03)
+CHEAP_ROUND_TRIP_BUDGET = Budget(1000, 3, 1 / 45, 3.1, 0.005, _CHEAP_STAGE, _CHEAP_STAGE)
+COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, _SECOND_STAGE, _MIDDLE_STAGE)
 _LARGE_FLEET_BUDGET = replace(
     COSTLY_ROUND_TRIP_BUDGET,
-    second_stage=_COSTLY_STAGES[0]._replace(state_price_factor=0.5, scan_price_factor=8.0),
+    second_stage=_SECOND_STAGE._replace(state_price_factor=0.5, scan_price_factor=10.0),
 )
+"""A large fleet's second query nearly always holds the result, and fails by an idle vote."""
 _MIN_LARGE_FLEET_COUNT = 500
-"""Those factors save third iterations with 800 receivers, and add some with 100."""
+_SMALL_FLEET_BUDGET = replace(
+    COSTLY_ROUND_TRIP_BUDGET,
+    second_stage=_SECOND_STAGE._replace(state_price_factor=0.1, scan_price_factor=0.15),
+    middle_stage=_MIDDLE_STAGE._replace(state_price_factor=0.5, scan_price_factor=0.3),
+)
+"""A small fleet's second query fails at any price, and its wide scans would fill the uplinks."""
+_MAX_SMALL_FLEET_COUNT = 128
+_OVERFULL_STAGE = Stage(Effort(1.5, 1, 1, 1), 200)
+"""A second query cannot verify so many channels. It only has to count them."""
 _FIRST_LATE_ITERATION = 6
-_LATE_STAGE = Stage(Effort(3.0, 64, 800, 96), 2000)
+_LATE_STAGE = Stage(Effort(3.0, 64, 1600, 128), 2000)
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,6 +133,8 @@ class Policy:
     def budget(self) -> Budget:
         if not self.is_round_trip_costly:
             return CHEAP_ROUND_TRIP_BUDGET
+        if self.expected_count <= _MAX_SMALL_FLEET_COUNT:
+            return _SMALL_FLEET_BUDGET
         is_large = self.expected_count >= _MIN_LARGE_FLEET_COUNT
         return _LARGE_FLEET_BUDGET if is_large else COSTLY_ROUND_TRIP_BUDGET
 
@@ -186,21 +197,31 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     effort, max_byte_count, min_presence, state_factor, scan_factor = budget.get_stage(number)
     state_price, scan_price = state_factor * price, scan_factor * price
     model = _build_model(shape, criterion, iterations, budget, 0.0 if start else budget.turnover)
+    if number == 2 and model.candidates["presence"].sum() > shape.max_support_size + 1:
+        effort, max_byte_count, *_ = _OVERFULL_STAGE
     candidates, paths = forecast_paths(
         criterion, model, np.array(start.channels if start else (), np.int64),
         _NORMALS[number % _NOISE_OFFSET_COUNT :], effort, _STATE_BYTE_COUNT / state_price,
     )  # fmt: skip
     if criterion.is_coherent and start and (previous := iterations[-1].query.start):
         _limit_depth(paths, 3 * len(start.channels) - 2 * len(previous.channels) + _MIN_DEPTH)
-    widths, width_table = get_widths(shape, count)
+    # With coherent matrices each state needs a scan, and a query has one width. So the second
+    # query has the few wide scans, and later ones may be narrow.
+    allows_narrow = criterion.is_coherent and number > 2
+    widths, width_table = get_widths(shape, count, allows_narrow)
+    deferred_width = get_widths(shape, count, True)[1][_DEFERRED_WIDTH_INDEX]
     channels, states, reports, width_index = assemble_query(
         criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
         shape.channel_count, state_price, scan_price, max_byte_count, number > 2, min_presence,
+        deferred_width,
     )  # fmt: skip
     members = predict_members(candidates, paths, count) if number == 2 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)
     sketch_count = choose_sketch_count(len(query.ordered_candidates), count)
-    query = replace(query, sketch_count=sketch_count, start=start, timely_counts=timely_counts)
+    query = replace(
+        query, sketch_count=sketch_count, start=start, timely_counts=timely_counts,
+        is_narrow=widths[width_index] not in get_widths(shape, count)[0],
+    )  # fmt: skip
     while len(query.states) > MAX_STATE_COUNT or query.layout.term_byte_count > MAX_TERM_BYTE_COUNT:
         query = replace(query, states=query.states[1:])
     return query

@@ -36,7 +36,7 @@ from spectrum_watch.recovery.progress import Progress
 MAX_ORDERED_COUNT = 255
 MAX_UNORDERED_COUNT = 512
 MAX_STATE_COUNT = 255
-MAX_SCAN_COUNT = 24
+MAX_SCAN_COUNT = 32
 MAX_SKETCH_COUNT = 8
 MAX_TERM_BYTE_COUNT = 16384
 MAX_RICE_BITS = 14
@@ -116,6 +116,8 @@ class Query:
     """See `elimination.py`."""
     is_audit: bool = field(default=False, compare=False)
     """It serves only the crowding test. See `assessment.py`."""
+    is_narrow: bool = field(default=False, compare=False)
+    """Its scans propose too few channels for the crowding test."""
 
     @cached_property
     def layout(self) -> Layout:

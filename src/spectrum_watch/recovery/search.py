@@ -33,16 +33,21 @@ def choose_width(shape: Shape, count: int, price: float) -> ProposalWidth:
     return widths[int(index)]
 
 
-def get_widths(shape: Shape, count: int) -> tuple[list[ProposalWidth], Floats]:
-    """Return the widths for `count` voters, and their table for `choose_scans`."""
+def get_widths(
+    shape: Shape, count: int, allows_narrow: bool = False
+) -> tuple[list[ProposalWidth], Floats]:
+    """Return the widths for `count` voters, and their table for `choose_scans`. With
+    `allows_narrow`, they include those that are too narrow for the crowding test."""
     shift = max(count.bit_length() - 5, 0)  # A changing fleet rarely needs a new table.
-    return _tabulate_widths(shape, count >> shift << shift)
+    return _tabulate_widths(shape, count >> shift << shift, allows_narrow)
 
 
 @lru_cache(maxsize=256)
-def _tabulate_widths(shape: Shape, count: int) -> tuple[list[ProposalWidth], Floats]:
+def _tabulate_widths(
+    shape: Shape, count: int, allows_narrow: bool
+) -> tuple[list[ProposalWidth], Floats]:
     criterion = create_criterion(shape, count)
-    min_fraction = min(_MIN_PROPOSALS_PER_CHANNEL / count, 0.12)
+    min_fraction = 0 if allows_narrow else min(_MIN_PROPOSALS_PER_CHANNEL / count, 0.12)
     widths = [w for w in list_widths(shape.projection_count) if w.fraction >= min_fraction]
     rows = [
         (width.bits_per_channel * shape.channel_count / 8, *describe_width(criterion, width.law))

@@ -18,7 +18,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_leaf,
     compile_subroutine,
 )
-from spectrum_watch.recovery.kernels.arrays import count_flags, find_value
+from spectrum_watch.recovery.kernels.arrays import count_flags, find_value, list_flagged
 from spectrum_watch.recovery.kernels.bounds import (
     Criterion,
     compute_drift_variance,
@@ -34,7 +34,7 @@ from spectrum_watch.recovery.kernels.model import (
 from spectrum_watch.recovery.kernels.trunk import Trunk, plan_trunk, predict_order
 
 _MAX_HYPOTHESIS_COUNT = 48
-_MAX_TARGET_COUNT = 6  # Only a path's last states are tried as the target of a skip.
+_MAX_TARGET_COUNT = 6  # Off the trunk, only a path's last states are targets of a skip.
 _TAIL_LENGTH = 4  # The steps that decide the result if the earlier ones can be skipped.
 _NOISE_PERSISTENCE = 0.85  # The correlation of a prediction's error between consecutive states.
 _NOISE_SCALES = (1.0, 1.0, 1.8)  # A mixture, so that few samples reach rare states.
@@ -96,6 +96,8 @@ class _Sampler(NamedTuple):
     noise: Floats
     normals: Floats
     scratch: Floats
+    contenders: Integers
+    """The columns that are predicted off the trunk. The others keep the trunk's terms."""
 
 
 @compile_entry_point
@@ -118,7 +120,7 @@ def forecast_paths(
     trunk = plan_trunk(criterion, terms, deviations, presences, len(start), effort.base_sigma)
     hypotheses, weights = _list_hypotheses(criterion, trunk, presences, min_probability)
     max_row_count = len(terms) - trunk.base_size + effort.state_count
-    sampler = _create_sampler(criterion, trunk, max_row_count, normals)
+    sampler = _create_sampler(criterion, trunk, hypotheses, max_row_count, normals)
     workspace = create_workspace(model)
     # By kind of path, and by state: visits, stops, summed ceilings, contests and results.
     counts = np.zeros((3, 5, len(sampler.keys)))
@@ -235,16 +237,20 @@ def _draw_index(weights: Floats, total: float, sample: int) -> int:
 
 @compile_subroutine
 def _create_sampler(
-    criterion: Criterion, trunk: Trunk, max_row_count: int, normals: Floats
+    criterion: Criterion, trunk: Trunk, hypotheses: Flags, max_row_count: int, normals: Floats
 ) -> _Sampler:
     """Return a sampler that holds the trunk's states from the base on."""
     column_count, max_length = trunk.terms.shape[1], criterion.max_support_size + 1
     size = max_row_count + 2 * max_length, column_count
+    is_contender = np.zeros(column_count, np.bool_)
+    for is_present in hypotheses:
+        for column in range(trunk.base_size, column_count):
+            is_contender[column] |= is_present[column]
     sampler = _Sampler(
         np.empty(size, np.bool_), np.empty(size), np.empty(size), np.empty(size[0], np.int64),
         np.zeros(2, np.int64), np.empty(max_length - trunk.base_size, np.int64),
         np.zeros((max_length + 1, column_count), np.bool_), np.empty((max_length, column_count)),
-        np.empty(column_count), normals, np.zeros((3, column_count)),
+        np.empty(column_count), normals, np.zeros((3, column_count)), list_flagged(is_contender),
     )  # fmt: skip
     for column in range(trunk.start_size):
         sampler.path_members[-1, column] = True
@@ -292,9 +298,12 @@ def _follow_path(
         if row < 0:
             row, totals[0] = totals[0], totals[0] + 1
             sampler.keys[row] = key
-            predict_terms(
-                criterion, model, workspace, state, sampler.terms[row], sampler.deviations[row]
-            )
+            terms, deviations = sampler.terms[row], sampler.deviations[row]
+            trunk_row = min(size, len(trunk.terms) - 1)
+            for column in range(column_count):
+                terms[column] = trunk.terms[trunk_row, column]
+                deviations[column] = trunk.deviations[trunk_row, column]
+            predict_terms(criterion, model, workspace, state, sampler.contenders, terms, deviations)
         if size >= forced_size or not length:
             persistence = _NOISE_PERSISTENCE if length else 0.0
             innovation = scale * math.sqrt(1 - persistence * persistence)
@@ -377,13 +386,14 @@ def _count_visits(
             best_term = max(best_term, 0.0 if members[step, column] else terms[step, column])
         size, is_stop = trunk.base_size + step, is_target or step == length - 1
         target, skip_ceiling = length, 0.0
-        first_target = max(step + 2, length - _MAX_TARGET_COUNT)
-        while target > first_target and not skip_ceiling:
+        while target > step + 2 and not skip_ceiling:
             target -= 1
-            skip_ceiling = compute_skip_ceiling(
-                criterion, members[step], terms[step], members[target], terms[target],
-                trunk.prefix_terms,
-            )  # fmt: skip
+            is_on_trunk = trunk.base_size + sampler.rows[target] < len(trunk.terms)
+            if is_on_trunk or target >= length - _MAX_TARGET_COUNT:
+                skip_ceiling = compute_skip_ceiling(
+                    criterion, members[step], terms[step], members[target], terms[target],
+                    trunk.prefix_terms,
+                )  # fmt: skip
         if size > trunk.start_size or not skip_ceiling:  # A first skip needs no start terms.
             is_contested = best_term - 1 > (criterion.threshold - 1) / 2
             ceiling = min(ceiling, max(best_term, criterion.threshold))

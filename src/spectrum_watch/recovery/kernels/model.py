@@ -327,13 +327,14 @@ def predict_terms(
     model: Model,
     workspace: Workspace,
     state: Flags,
+    columns: Integers,
     terms: Floats,
     deviations: Floats,
 ) -> None:
-    """Write each channel's term at `state`, leave-one-out for a member, and its deviation."""
+    """Write the terms of `columns` at `state`, leave-one-out for a member, and their deviations."""
     state_dimension = _describe_state(criterion, model, workspace, state)
-    for column, candidate in enumerate(model.candidates):
-        dimension = state_dimension + state[column]
+    for column in columns:
+        candidate, dimension = model.candidates[column], state_dimension + state[column]
         _, spread = _write_features(criterion, model, workspace, column, dimension)
         mean, variance = _project_features(model, workspace, column)
         factor = math.exp(min(mean, _MAX_LOGARITHM))

@@ -21,7 +21,12 @@ from spectrum_watch.recovery.kernels.arrays import (
 )
 from spectrum_watch.recovery.kernels.bounds import VOTE_SIGMA, Criterion
 from spectrum_watch.recovery.kernels.forecast import Paths
-from spectrum_watch.recovery.kernels.scans import SCAN_PRICE_FACTOR, choose_own_scans, choose_scans
+from spectrum_watch.recovery.kernels.scans import (
+    SCAN_PRICE_FACTOR,
+    choose_own_scans,
+    choose_scans,
+    estimate_failure,
+)
 from spectrum_watch.recovery.kernels.selection import Selection, select_states
 from spectrum_watch.recovery.kernels.votes import (
     SCAN_TYPE,
@@ -55,11 +60,14 @@ def assemble_query(
     max_state_byte_count: int,
     is_trunk_likely: bool,
     min_presence: float,
+    deferred_width: Floats,
 ) -> tuple[Integers, Flags, Integers, int]:
     """Return the ordered and then the unordered candidates, the states' members among the ordered
     and their reports, and the index of the scans' width. The first state is the predicted result.
 
     Old scans rule out the other channels where few exceed their floor, and new scans elsewhere.
+    With coherent matrices and without `is_trunk_likely`, a state gets no scan if a later one of
+    `deferred_width` would serve.
     """
     channels = np.empty(len(candidates), np.int64)
     occupied_count = 0.0
@@ -80,6 +88,9 @@ def assemble_query(
         if open_rows[row] == 0:  # However unlikely the predicted result is, a scan there informs.
             stakes[row] = max(stakes[row], _MIN_RESULT_PROBABILITY)
         stakes[row] *= _OWN_SCAN_PRICE if criterion.is_coherent else SCAN_PRICE_FACTOR * scan_price
+        if criterion.is_coherent and not is_trunk_likely and open_rows[row]:
+            offset = selection.ceilings[open_rows[row]], 0.0
+            stakes[row] *= estimate_failure(criterion, offset, deferred_width, channel_count)
     requirements = (
         criterion, take_rows(selection.states, open_rows),
         take_items(selection.ceilings, open_rows), stakes, widths, channel_count,

@@ -94,7 +94,7 @@ def choose_scans(
                     criterion, states[row], ceilings[row], fitted, count_flags(fitted)
                 )
                 for width in range(len(widths)):
-                    losses[index, row, width] *= _estimate_failure(
+                    losses[index, row, width] *= estimate_failure(
                         criterion, offset, widths[width], channel_count
                     )
 
@@ -138,8 +138,8 @@ def choose_own_scans(
         for row, stake in enumerate(stakes):
             offset = ceilings[row], 0.0
             # A scan that leaves suspects still serves the next iteration, which measures them.
-            failure = _estimate_failure(criterion, offset, widths[width], channel_count) / 2
-            failure += _estimate_failure(criterion, offset, widths[width], _RESCAN_ODDS) / 2
+            failure = estimate_failure(criterion, offset, widths[width], channel_count) / 2
+            failure += estimate_failure(criterion, offset, widths[width], _RESCAN_ODDS) / 2
             gains[width, row] = max(stake * (1 - failure) - widths[width, 0] - _SCAN_OVERHEAD, 0)
             total += gains[width, row]
         if total > best_gain:
@@ -153,7 +153,7 @@ def choose_own_scans(
 
 
 @compile_leaf
-def _estimate_failure(
+def estimate_failure(
     criterion: Criterion, offset: tuple[float, float], width: Floats, channel_count: int
 ) -> float:
     """Return about the probability that one of `channel_count` idle votes passes the floor."""

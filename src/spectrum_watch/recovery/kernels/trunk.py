@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_subroutine
-from spectrum_watch.recovery.kernels.arrays import find_value
+from spectrum_watch.recovery.kernels.arrays import find_value, list_flagged
 from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
 from spectrum_watch.recovery.kernels.model import Model, create_workspace, predict_terms
 
@@ -38,6 +38,7 @@ def predict_order(
     column_count = len(model.candidates)
     terms = np.zeros((2, min(column_count, criterion.max_support_size) + 1, column_count))
     state, workspace = np.zeros(column_count, np.bool_), create_workspace(model)
+    columns = list_flagged(np.ones(column_count, np.bool_))
     order, length, has_stopped = np.empty(column_count, np.int64), len(start), False
     for column, candidate in enumerate(model.candidates):
         index = find_value(start, candidate["channel"])
@@ -45,7 +46,9 @@ def predict_order(
             order[index], state[column], candidate["presence"] = column, True, 1.0
     for size in range(len(start), column_count + 1):
         if not has_stopped:
-            predict_terms(criterion, model, workspace, state, terms[0, size], terms[1, size])
+            predict_terms(
+                criterion, model, workspace, state, columns, terms[0, size], terms[1, size]
+            )
             length += 1
         best, best_rank, best_term = -1, -math.inf, -math.inf
         for column, candidate in enumerate(model.candidates):
