@@ -12,7 +12,8 @@ which their votes overstate. An audit is an iteration that changes only the stat
 
 Votes also overstate spurs: after a local step the next spur is weighted as if it were alone, and
 the votes' variance omits receivers with an exact fit. If there are such receivers, and only single
-receivers' weights make a frame look crowded, its audit is one scan without steps.
+receivers' weights make a frame look crowded, its audit is one scan without steps. So is the
+audit of a state that has only a narrow scan.
 """
 
 import math
@@ -48,7 +49,7 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from spectrum_watch.recovery.search import find_width
+from spectrum_watch.recovery.search import find_width, get_widths
 from spectrum_watch.recovery.statistics import Shape
 
 _PROBE_COUNT = 8
@@ -79,6 +80,14 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
     channels = sorted(table.channels[table.members[row]].tolist())
     size = len(channels)
     scanned, index = _find_nearest_scan(searches, set(channels))
+    if scanned.query.is_narrow:
+        if wide_scan := find_wide_scan(searches, set(channels)):
+            scanned, index = wide_scan
+        elif audit := _find_audit(iterations, channels, _SPUR_AUDIT_SCANS):
+            scanned, index = audit, 0
+        else:
+            width = get_widths(shape, count)[0][0]
+            return _create_spur_audit_query(channels, width.threshold_code, width.rice_bits)
     record = scanned.decode_evidence(shape).scans[index * SCAN_TYPE.itemsize :]
     votes = scanned.total.votes.reshape(-1, shape.channel_count)[index]
     terms, deviations = describe_others(table, row, record[: SCAN_TYPE.itemsize], votes)
@@ -87,7 +96,8 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
         spread = measure_spread(deviations)
         if size < shape.max_support_size and _has_local_spread(shape, spread, scanned, index):
             if (audit := _find_audit(iterations, channels, _SPUR_AUDIT_SCANS)) is None:
-                return _create_spur_audit_query(channels, scanned.query)
+                query = scanned.query
+                return _create_spur_audit_query(channels, query.proposal_threshold, query.rice_bits)
             spread = _measure_audited_spread(shape, audit)
         return assess_crowding(shape, count, spread, share, VOTE_SENSITIVITY)
 
@@ -119,6 +129,17 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
     return assess_scan(audit, 0, terms, math.inf, imbalance)
 
 
+def find_wide_scan(searches: Sequence[Iteration], state: set[int]) -> tuple[Iteration, int] | None:
+    """Return the iteration and the index of a scan of exactly `state` that is not narrow, and in
+    which all of the last iteration's contributors voted."""
+    contributors = searches[-1].total.contributors
+    for iteration in reversed(searches):
+        is_usable = not (iteration.query.is_narrow or contributors & ~iteration.total.contributors)
+        if is_usable and state in (fitted_sets := _list_fitted_channels(iteration.query)):
+            return iteration, fitted_sets.index(state)
+    return None
+
+
 def _has_local_spread(shape: Shape, spread: Spread, iteration: Iteration, index: int) -> bool:
     """Return whether scan `index`'s `spread` shows crowding only because of large single weights.
 
@@ -148,12 +169,10 @@ def _compute_idle_variances(
     return voter_count * variance, iteration.total.contributors.bit_count() * variance
 
 
-def _create_spur_audit_query(channels: list[int], scanned: Query) -> Query:
-    """Fit `channels`, and scan with the width of `scanned` but without local steps."""
+def _create_spur_audit_query(channels: list[int], threshold_code: int, rice_bits: int) -> Query:
+    """Fit `channels`, and scan without local steps."""
     states = _create_audit_states(channels, _SPUR_AUDIT_SCANS)
-    return Query(
-        tuple(channels), (), states, scanned.proposal_threshold, scanned.rice_bits, is_audit=True
-    )
+    return Query(tuple(channels), (), states, threshold_code, rice_bits, is_audit=True)
 
 
 def _measure_audited_spread(shape: Shape, audit: Iteration) -> Spread:
@@ -238,10 +257,9 @@ def _list_fitted_channels(query: Query) -> list[set[int]]:
 
 def _find_nearest_scan(iterations: Sequence[Iteration], state: set[int]) -> tuple[Iteration, int]:
     """Return the iteration and the index of the latest and smallest scan that fitted `state`, or
-    else the most of it. An unfitted channel would raise those that are correlated with it.
-    Narrow scans do not count."""
+    else the most of it. An unfitted channel would raise those that are correlated with it."""
     scans = []
-    for iteration in reversed([item for item in iterations if not item.query.is_narrow]):
+    for iteration in reversed(iterations):
         fitted_sets = enumerate(_list_fitted_channels(iteration.query))
         scans += [((len(state - item), len(item)), iteration, index) for index, item in fitted_sets]
         if scans and not (nearest := min(scans, key=itemgetter(0)))[0][0]:

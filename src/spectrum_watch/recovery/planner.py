@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from spectrum_watch.recovery.assessment import exclude_audits
+from spectrum_watch.recovery.assessment import exclude_audits, find_wide_scan
 from spectrum_watch.recovery.calibration import calibrate_evidence
 from spectrum_watch.recovery.coherence import choose_sketch_count
 from spectrum_watch.recovery.elimination import create_elimination_query
@@ -206,8 +206,11 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     if criterion.is_coherent and start and (previous := iterations[-1].query.start):
         _limit_depth(paths, 3 * len(start.channels) - 2 * len(previous.channels) + _MIN_DEPTH)
     # With coherent matrices each state needs a scan, and a query has one width. So the second
-    # query has the few wide scans, and later ones may be narrow.
-    allows_narrow = criterion.is_coherent and number > 2
+    # query has the few wide scans. Later ones may be narrow once the result has a wide one.
+    allows_narrow = False
+    if criterion.is_coherent and number > 2:
+        result = set(candidates["channel"][paths.members[paths.last_row]].tolist())
+        allows_narrow = find_wide_scan(iterations, result) is not None
     widths, width_table = get_widths(shape, count, allows_narrow)
     deferred_width = get_widths(shape, count, True)[1][_DEFERRED_WIDTH_INDEX]
     channels, states, reports, width_index = assemble_query(
