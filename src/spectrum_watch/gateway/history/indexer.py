@@ -69,6 +69,8 @@ def follow_log(
         yield _describe_progress(database, position, reader.get_end_frame())
         while True:
             if position.end_frame < (end_frame := reader.get_end_frame()):
+                if position.end_frame == reader.configuration.first_frame:
+                    position = load_position(reader, database)  # The cut is known only now.
                 position = index_batch(reader, database, position, end_frame, migration)
                 yield _describe_progress(database, position, end_frame)
             if position.end_frame >= end_frame:
