@@ -396,3 +396,21 @@ def test_message_before_a_tls_shutdown_is_delivered(tls_cluster, start_server):
             peer.connection.unwrap()
     wait_until(lambda: (RECEIVER, "disconnect") in events)
     assert events[1] == (RECEIVER, HEALTH)
+
+
+def test_server_sleeps_after_a_write_has_emptied_the_backlog(cluster):
+    with (
+        closing(Server(cluster, AGGREGATOR, Recorder(), listen=True)) as server,
+        Peer.connect(cluster, AGGREGATOR) as peer,
+    ):
+        peer.send_hello(RECEIVER)
+        wait_until(lambda: server.step(0.01) and RECEIVER in server.peers)
+        link = server.peers[RECEIVER]
+        while not link.unsent:
+            server.send_data(link, HEARTBEAT * 4096, 0.0)
+        while link.unsent:
+            peer.connection.recv(2**20)
+            server.send_data(link, HEARTBEAT, 0.0)
+        while select.select([peer.connection], [], [], 0.1)[0]:
+            peer.connection.recv(2**20)
+        assert not select.select([server], [], [], 0)[0]

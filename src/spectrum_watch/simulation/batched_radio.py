@@ -50,7 +50,10 @@ class BatchedRadio(Radio):
         data = self._prepared.popleft()
         if link := self._link:
             try:
+                had_unsent = bool(link.unsent)
                 Link.write(link, data)
+                if had_unsent or link.unsent:
+                    self._server.update_interest(link)
             except OSError as error:
                 self._close_link(link, error)
 

@@ -315,8 +315,9 @@ class Server:
         link.sent_bytes += len(data)
         link.sent_messages += message_count
         try:
+            had_unsent = bool(link.unsent)
             link.write(data)
-            if link.unsent:
+            if had_unsent or link.unsent:  # An event for an empty backlog would repeat forever.
                 self.update_interest(link)
         except OSError as error:
             self.close_link(link, error, now)
