@@ -64,6 +64,7 @@ class State(NamedTuple):
     unclosed_count: int = 0
     """Saved frames that are `insufficient`, and so still accept measurements."""
     has_requests: bool = True
+    has_aggregators: bool = True
 
 
 STATES = {
@@ -73,6 +74,7 @@ STATES = {
     "closed": State(radio_delay=300),
     "insufficient": State(radio_delay=300, unclosed_count=10_000),
     "no-leader": State(has_requests=False),
+    "no-aggregators": State(has_aggregators=False),
 }
 
 
@@ -109,7 +111,7 @@ class _Load(StateMachine):
         self, cluster: Cluster, node: NodeId, recording: Recording, period: int, state: State
     ) -> None:
         super().__init__()
-        self._state = state
+        self.state = state
         self.frames = range(0)
         self.delays: list[tuple[int, int, float]] = []
         self._band, self._recording, self._period = cluster.configuration.band, recording, period
@@ -139,7 +141,7 @@ class _Load(StateMachine):
 
     def _read_clock_ms(self) -> int:
         """The radios are late because this clock is ahead of theirs."""
-        return round(1000 * (time.time() + self._state.radio_delay * TICK_PERIOD_S))
+        return round(1000 * (time.time() + self.state.radio_delay * TICK_PERIOD_S))
 
     def _handle_answers(
         self, numbers: NDArray[np.int64], answers: list[fusion.Answer], now: float
@@ -156,7 +158,7 @@ class _Load(StateMachine):
                 self.counters["payload_bytes"] += len(payload)
 
     def _send_tick(self, tick: int, now: float) -> None:
-        self._tick, state = tick, self._state
+        self._tick, state = tick, self.state
         if not state.has_requests and tick in self.frames:
             return
         tick += state.radio_delay - state.task_delay
@@ -201,6 +203,10 @@ def _run_load(create_load: "partial[_Load]", pipe: Connection) -> None:
     while not load.frames or time.time() < (load.frames.stop + 50) * TICK_PERIOD_S:
         if not load.frames and pipe.poll():
             load.frames = pipe.recv()
+            if not load.state.has_aggregators:
+                load.server.close()
+                time.sleep(load.frames.stop * TICK_PERIOD_S - time.time() + 1)
+                break
         time.sleep(min(max(deadline - time.monotonic(), 0), 0.001))
         deadline = load.server.step()
     pipe.send((load.delays, load.counters))

@@ -90,7 +90,7 @@ class KernelDriver(Driver):
         if peer == AGGREGATOR:
             self.sequence += 1
             messages = [Request(self.sequence, item.progress, item.tasks) for item in messages]
-        if machine.is_steady:
+        if machine.is_steady and machine.queues[AGGREGATOR].activity[1]:
             queue, pursuit = machine.queues[AGGREGATOR], machine.ingest.pursuit
             data = HEARTBEAT + b"".join(map(encode_message, messages))
             offset = accept_input(machine, queue, peer, data, self.now)

@@ -76,3 +76,25 @@ def test_prepared_measurements_are_resent_on_the_next_link(pair):
     exchange_until(radio, server, lambda: len(server.machine.measurements) >= len(FRAMES))
     assert server.machine.measurements == EXPECTED
     assert radio.counters["sent"] == len(FRAMES)
+
+
+def test_late_measurements_leave_together(pair):
+    radio, server = pair
+    radio.prepare_measurements(FRAMES, ROWS, is_late=True)
+    radio.send(FRAMES[0], ROWS[0])
+    exchange_until(radio, server, lambda: server.machine.measurements)
+    assert server.machine.measurements == EXPECTED
+    for frame, row in zip(FRAMES[1:], ROWS[1:], strict=True):
+        radio.send(frame, row)
+    assert radio.counters["sent"] == len(FRAMES)
+
+
+def test_measurements_that_are_prepared_without_a_link_are_sent_on_the_next(pair):
+    radio, server = pair
+    server.close_link(server.peers[RADIO], ConnectionResetError(), 0.0)
+    wait_until(lambda: radio.poll() or not radio.is_ready)
+    radio.prepare_measurements(FRAMES, ROWS)
+    for frame, row in zip(FRAMES, ROWS, strict=True):
+        radio.send(frame, row)
+    exchange_until(radio, server, lambda: len(server.machine.measurements) >= len(FRAMES))
+    assert server.machine.measurements == EXPECTED

@@ -99,9 +99,12 @@ def follow_requests(
             data = buffers[len(links) - 1, : radio.unread_size]
             size = accept_measurements(ring, data, raw_time)
             has_other_work |= _keep_unread(radio, data, size, now)
+        is_first = False
         if request_size > 0:
             data = buffers[requester, : links[requester].unread_size]
+            is_first = queues[requester][0][0].sequence < 0
             size = accept_requests(ring, queues[requester], data, raw_time)
+            is_first &= queues[requester][0][0].sequence >= 0
             has_other_work |= _keep_unread(links[requester], data, size, now)
 
         status = IDLE
@@ -113,6 +116,8 @@ def follow_requests(
                 has_news = radio_size > 0 or link.status == OUTPUT_FULL
                 if state.is_answer_due or (state.task_count and has_news):
                     size, link.status = answer_tasks(ring, queues[index], pursuit, output)
+                if is_first and index == requester:  # A clock probe may await this link.
+                    link.status = NEEDS_LOOKUP
                 status = max(status, link.status)
             if not size and link.unread_size >= 0 and now >= link.sent_at + heartbeat_period_s:
                 size = write_big_endian(output, 0, HEADER_BYTES, 0)

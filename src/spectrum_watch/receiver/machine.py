@@ -208,10 +208,11 @@ class Receiver(StateMachine):
 
     @property
     def is_steady(self) -> bool:
-        """Whether requests and measurements need only the kernels. Any event ends that."""
-        has_requester = any(queue.activity[1] for queue in self.queues.values())
-        is_open = self.ring.is_window_open or self.ring.is_gap_open
-        return has_requester and is_open and not self.has_events
+        """Whether requests and measurements need only the kernels, until any event.
+
+        A link's first request is one.
+        """
+        return (self.ring.is_window_open or self.ring.is_gap_open) and not self.has_events
 
     def finish_commit(self, writes: list[Write], error: str | None) -> None:
         self.is_committing = self._is_write_stalled = False

@@ -59,6 +59,7 @@ class _ReceiverServer(Server):
         self._is_loop_allowed = False
         self._handles: dict[Link, Handle] = {}
         """The links of the compiled loop: the aggregators', and then the radio's, if any."""
+        self._no_queue = TaskQueue(self._receiver.ring)
         self._has_handles = True
         self._buffers = _create_buffers()
         self._deadline = self._wake_time = 0.0
@@ -98,7 +99,7 @@ class _ReceiverServer(Server):
         """The loop sends the heartbeats, so only a timeout is due while it has all links."""
         if len(self.links) > len(self._handles) or self.dialers.keys() - self.peers.keys():
             return self.maintenance_time
-        received_at = min(link.received_at for link in self._handles)
+        received_at = min((link.received_at for link in self._handles), default=0.0)
         return max(self.maintenance_time, received_at + self._link_timeout_s)
 
     def _follow_requests(self, deadline: float) -> None:
@@ -112,7 +113,7 @@ class _ReceiverServer(Server):
             rows.append((*handle, link.received_at, link.sent_at, unread_size, 0, 0, 0, 0, 0))
         if receiver.radio not in self.peers:
             rows.append(_ABSENT_LINK)
-        table, queues = np.array(rows, LINK_TYPE), list(receiver.queues.values())
+        table, queues = np.array(rows, LINK_TYPE), [*receiver.queues.values()] or [self._no_queue]
         # The loop would have noticed a pause before its last wait.
         self._maintained_at = follow_requests(
             *(receiver.ring.arrays, (queues[0].arrays, queues[-1].arrays)),
@@ -183,7 +184,7 @@ class _ReceiverServer(Server):
         links = [*map(self.peers.__getitem__, self._receiver.queues), *filter(None, [radio])]
         if links != list(self._handles):
             self._handles = {link: handle for link in links if (handle := get_handle(link))}
-        if not self._handles:
+        if len(self._handles) < len(links):
             logger.info("this Python hides its OpenSSL, so requests take twice the CPU time")
             self._has_handles = False
         return self._has_handles

@@ -25,30 +25,39 @@ class BatchedRadio(Radio):
         """The link that `_prepared` is for, until it fails."""
         super().__init__(cluster, receiver_id, matrix)
 
-    def prepare_measurements(self, frames: Sequence[int], rows: NDArray[np.float32]) -> None:
-        """Encode the next calls of `send`, unless the link is down or has a backlog."""
-        machine, self._link = self._machine, self._server.peers.get(self._receiver)
-        if (link := self._link) is None or not machine.is_ready or machine.unsent:
+    def prepare_measurements(
+        self, frames: Sequence[int], rows: NDArray[np.float32], *, is_late: bool = False
+    ) -> None:
+        """Encode the next calls of `send`, unless the link has a backlog.
+
+        If `is_late`, all of `frames` have ended, and the first call sends them together.
+        """
+        machine = self._machine
+        if not machine.is_ready:
+            self.poll()
+        if machine.unsent or not machine.unacknowledged.keys().isdisjoint(frames):
             return
-        if not machine.unacknowledged.keys().isdisjoint(frames):
-            return
-        data, link.sent_at = rows.astype("<f4", copy=False).tobytes(), time.monotonic()
-        size = len(data) // len(frames)
+        data = rows.astype("<f4", copy=False).tobytes()
+        size, records = len(data) // len(frames), self._prepared
         for index, frame in enumerate(frames):
             machine.submit(Measurement(frame, data[index * size : (index + 1) * size]))
-        try:
-            self._prepared.extend([link.encrypt(encode_message(item)) for item in machine.unsent])
-        except OSError as error:
-            self._prepared.extend([b""] * len(frames))
-            self._close_link(link, error)
+        messages = list(map(encode_message, machine.unsent))
         machine.unsent.clear()
+        self._link = link = self._server.peers.get(self._receiver)
+        if link and messages:
+            link.sent_at = time.monotonic()
+            try:
+                records.extend(map(link.encrypt, [b"".join(messages)] if is_late else messages))
+            except OSError as error:
+                self._close_link(link, error)
+        records.extend([b""] * (len(frames) - len(records)))
 
     def send(self, frame: int, values: ArrayLike) -> None:
         if not self._prepared:
             super().send(frame, values)
             return
         data = self._prepared.popleft()
-        if link := self._link:
+        if data and (link := self._link):
             try:
                 had_unsent = bool(link.unsent)
                 Link.write(link, data)

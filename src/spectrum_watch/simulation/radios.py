@@ -132,12 +132,12 @@ class RadioFleet:
             indices = [self._source.get_index(frame, frames.start) for frame in batch]
             measurements = np.stack([signals.get_measurements(index) for index in indices], 1)
             _wait_until(radios, band.get_start_time(batch[0]))
-            is_near = band.get_start_time(batch[-1] + 1) - time.time() < MAX_SLEEP_S
+            remaining_s = band.get_start_time(batch[-1] + 1) - time.time()
             for radio, rows in zip(radios, measurements, strict=True):
                 if batch_index % POLL_BATCH_INTERVAL == 0:
                     radio.poll()
-                if is_near and isinstance(radio, BatchedRadio):
-                    radio.prepare_measurements(batch, rows)
+                if remaining_s < MAX_SLEEP_S and isinstance(radio, BatchedRadio):
+                    radio.prepare_measurements(batch, rows, is_late=remaining_s <= 0)
             for index, frame in enumerate(batch):
                 pairs = list(zip(radios, measurements[:, index], strict=True))
                 _wait_until(radios, band.get_start_time(frame + 1))
