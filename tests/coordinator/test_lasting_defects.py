@@ -363,7 +363,7 @@ def test_aggregator_with_slow_links_to_its_receivers_loses_them_until_they_are_f
 def test_receivers_with_slow_primary_links_move_to_their_backup(cluster):
     aggregator = cluster.world.processes[NodeId(Role.AGGREGATOR, 0)].machine
     aggregator.link_delays_s.update(dict.fromkeys(range(6), 1.0))
-    cluster.run_for(MAX_BACKOFF_S)
+    cluster.run_for(1)
     check_maps(cluster.run_for(2), ((0, 19),))
 
 

@@ -395,6 +395,8 @@ def test_aggregator_regains_its_receivers_soon_after_isolated_pauses(cluster, pa
     for _ in range(3):
         cluster.world.processes[NodeId(Role.AGGREGATOR, 1)].pause(pause_s)
         cluster.run_for(1)
+        if pause_s < 0.5:  # Otherwise the third pause and its backoff fill the second.
+            assert cluster.observer.status.slow_aggregators == []
     cluster.run_for(0.5)
     assert cluster.observer.status.slow_aggregators == []
     check_history(cluster)
