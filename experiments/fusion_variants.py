@@ -19,7 +19,7 @@ from spectrum_watch.recovery import planner
 
 
 def change_budgets(**changes: float) -> list[tuple[object, str, object]]:
-    names = "CHEAP_ROUND_TRIP_BUDGET", "COSTLY_ROUND_TRIP_BUDGET"
+    names = [name for name in vars(planner) if name.endswith("_BUDGET")]
     return [(planner, name, replace(getattr(planner, name), **changes)) for name in names]
 
 
