@@ -1,7 +1,7 @@
 """A `Radio` that does the work of several `send` calls at once, except for the system calls.
 
 A process that drives 50 radios finds each one's objects and TLS state outside the caches in every
-frame. See journal/decisions/testing/benchmark-harness.md.
+frame. See journal/decisions/receiver/site-cost.md.
 """
 
 import time
