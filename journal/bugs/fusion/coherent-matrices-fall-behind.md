@@ -24,5 +24,8 @@ The times are of a Python prototype, but its answers were also as large or large
 samples, more bytes, more rivals, a later elimination and deeper queries each changed the iterations by under 5%. None was kept.
 A longer `frame_period_ms` lets such a fleet keep pace.
 
+Planning now runs in a pool of solvers, and most scans are [narrow](../../decisions/fusion/regression-model.md#coherent-matrices). The limits that
+remain are the receivers' scans, about 25 per frame, and their uplinks.
+
 **Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` (expected to fail) counts
 iterations with sub-band matrices: about 20, where 10 fit a frame period.

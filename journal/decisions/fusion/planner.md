@@ -1,5 +1,7 @@
 # The planner's CPU time, and the third iteration
 
+`regression-model.md` replaces the model and the budgets.
+
 **Problem.** The coordinator is one process, and planning and verifying took 2.3 ms of a `mixed` frame's 10 ms.
 On field links a third iteration costs 50 ms and delays the following maps, and 6% of `mixed` frames took one.
 Figures are offline, on a shared machine whose speed varied by a factor of 1.7 between runs.
