@@ -9,11 +9,13 @@ A variant is `default`, or comma-separated NAME=VALUE pairs with the names of `S
 """
 
 import mmap
+import os
 import secrets
 import sys
 import tempfile
 from collections import defaultdict
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -35,10 +37,13 @@ from spectrum_watch.solver import attempt
 from spectrum_watch.solver.machine import Solver
 
 SLICE_FRAME_COUNT, SETTLING_FRAME_COUNT = 400, 60
+host = SimpleNamespace(spread_ms=0, shift_ms=0, policy=os.SCHED_BATCH, pinned_count=0)
+"""The aggregators' phases; the receivers' scheduling policy, and how many cores each may use."""
 SETTINGS = {
+    **{name.partition("_")[0]: (host, name) for name in vars(host)},
     "early": (tasks, "EARLY_REPORT_FRACTION"),
     "plan": (attempt, "PLANNING_FRACTION"),
-    "missing": (attempt, "MAX_MISSING_FRACTION"),
+    "later": (attempt, "LATER_PLANNING_FRACTION"),
     "cheap": (attempt, "MAX_CHEAP_PATH_DELAY_S"),
     "quantile": (delays, "ROUND_TRIP_QUANTILE"),
     "level": (pacing.Pacing, "level"),
@@ -47,6 +52,22 @@ SETTINGS = {
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}
 shared = np.frombuffer(mmap.mmap(-1, 24), np.float64)
 """The current variant's index, and an aggregator's latest pacing level and queueing time."""
+
+
+def apply_variant(variant: str) -> None:
+    pairs = [item.split("=") for item in variant.split(",") if "=" in item]
+    for name, value in (DEFAULTS | {key: float(x) for key, x in pairs}).items():
+        setattr(*SETTINGS[name], value)
+
+
+def place_receivers(pids: list[int], variant: str) -> None:
+    apply_variant(variant)
+    cores = sorted(os.sched_getaffinity(0))
+    size = int(host.pinned_count) or len(cores)
+    for index, pid in enumerate(pids):
+        start = index * size % len(cores)
+        os.sched_setaffinity(pid, cores[start : start + size])
+        os.sched_setscheduler(pid, int(host.policy), os.sched_param(0))
 
 
 def follow_variants(variants: list[str]) -> None:
@@ -59,9 +80,10 @@ def follow_variants(variants: list[str]) -> None:
         def advance_with_variant(self, now):
             if applied[0] != (index := int(shared[0])):
                 applied[0] = index
-                pairs = [item.split("=") for item in variants[index].split(",") if "=" in item]
-                for name, value in (DEFAULTS | {key: float(x) for key, x in pairs}).items():
-                    setattr(*SETTINGS[name], value)
+                apply_variant(variants[index])
+                if machine_type is Aggregator:
+                    phase = (self._assigned & -self._assigned).bit_length() % 8 / 8
+                    self._ingest_delay_s = (1 + host.shift_ms - phase * host.spread_ms) / 1000
             return advance(self, now)
 
         machine_type.advance = advance_with_variant
@@ -97,6 +119,8 @@ def compare_variants(count: int, scenario: str, links: str, rounds: int, variant
             simulation.wait_until_ready()
             pids = {"links": network.forwarder_pids, "radios": simulation.radios.pids}
             before_s = usage.measure_cpu_seconds(cluster, pids) | usage.read_unused_seconds()
+            processes = usage.find_processes(cluster).items()
+            receiver_pids = [int(path.name) for node, path in processes if node.role == "receiver"]
             frames = simulation.start_radios((rounds * len(variants) + 1) * SLICE_FRAME_COUNT)
             for item, latency_ms in simulation.follow_maps(frames):
                 used_count = sum(last - first + 1 for first, last in item.contributors)
@@ -105,6 +129,8 @@ def compare_variants(count: int, scenario: str, links: str, rounds: int, variant
                 )
                 rows.append((latency_ms, used_count / count, item.iterations, *shared[1:], idle_s))
                 shared[0] = max(len(rows) // SLICE_FRAME_COUNT - 1, 0) % len(variants)
+                if len(rows) % SLICE_FRAME_COUNT == 0:
+                    place_receivers(receiver_pids, variants[int(shared[0])])
             after_s = usage.measure_cpu_seconds(cluster, pids) | usage.read_unused_seconds()
             table, indexes = np.array(rows), defaultdict(list)
             print(

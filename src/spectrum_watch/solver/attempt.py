@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.deadlines import EXTENDED, NORMAL, OLD, SHORT, WAITS, Wait
 from spectrum_watch.protocol.framing import Message
-from spectrum_watch.protocol.fusion import EARLY_REPORT_FRACTION, Outcome
+from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solve, Solved, View
 from spectrum_watch.protocol.traces import Stage, Timeline
@@ -29,12 +29,16 @@ from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.solver.exchange import Exchange
-from spectrum_watch.solver.mismatch_budget import MismatchBudget
+from spectrum_watch.solver.exclusion_budget import (
+    ExclusionBudget,
+    create_mismatch_budget,
+    create_participation_budget,
+)
 
-PLANNING_FRACTION = 0.87 * EARLY_REPORT_FRACTION
-"""Of the awaited receivers. It lets one aggregator in eight be behind."""
-MAX_MISSING_FRACTION = 0.025
-"""The most that a `SHORT` wait may exclude."""
+PLANNING_FRACTION = 0.8
+"""Of the awaited receivers. Fewer give more third iterations, and more take longer."""
+LATER_PLANNING_FRACTION = 0.95
+"""For the third query, which must predict close contests."""
 MAX_UNPINNED_ITERATION_COUNT = 4
 """The verifier starts again whenever the contributors change, so later ones only shrink."""
 MAX_CHEAP_PATH_DELAY_S = 0.005
@@ -54,7 +58,8 @@ class Context:
     connected: int = 0
     sending: int = 0
     suspects: dict[Wait, int] = field(default_factory=dict)
-    mismatch_budget: MismatchBudget = field(default_factory=MismatchBudget)
+    mismatch_budget: ExclusionBudget = field(default_factory=create_mismatch_budget)
+    participation_budget: ExclusionBudget = field(default_factory=create_participation_budget)
     evaluation_count: int = 0
 
     def set_view(self, view: View) -> None:
@@ -135,12 +140,15 @@ class Attempt:
         if self._wait is NORMAL:
             short_deadline = self._get_deadline(SHORT, exchange)
         is_due, is_overdue = not awaited or now >= deadline, now >= short_deadline
-        has_most = count >= PLANNING_FRACTION * (count + missing_count)
-        if is_due or (is_overdue and missing_count <= MAX_MISSING_FRACTION * count):
+        missing_fraction = missing_count / (count + missing_count)
+        fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
+        has_most = 1 - missing_fraction >= fraction
+        is_affordable = self._context.participation_budget.can_afford(missing_fraction)
+        if is_due or (is_overdue and is_affordable):
             self._evaluate_answers(exchange, awaited, now, is_early=False)
             if self._result:
                 self._enter_stage(Stage.VERIFICATION, now)
-                self._finish_frame(exchange, self._result)
+                self._finish_frame(exchange, self._result, missing_fraction)
                 return math.inf if self.is_solved else now
         elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
             self._evaluate_answers(exchange, awaited, now, is_early=True)
@@ -199,7 +207,7 @@ class Attempt:
         self._context.evaluation_count += 1
         return [item.iteration for item in self.exchanges if item.iteration]
 
-    def _finish_frame(self, exchange: Exchange, result: Occupancy) -> None:
+    def _finish_frame(self, exchange: Exchange, result: Occupancy, missing_fraction: float) -> None:
         """Report `result`, unless the healthy receivers that it lacks must be awaited."""
         context, first = self._context, self.exchanges[0].replies
         healthy = context.connected & ~context.suspects[EXTENDED]
@@ -210,6 +218,7 @@ class Attempt:
             self._wait = EXTENDED
             return
         context.mismatch_budget.record_map(probability)
+        context.participation_budget.record_map(missing_fraction)
         self.is_solved = True
         self.is_done = self._is_old or not self._get_awaited_receivers(exchange)
         self._report_result(result)
