@@ -457,6 +457,23 @@ def test_single_or_shared_disconnects_demote_none(monkeypatch, cluster, numbers,
         assert cluster.observer.status.slow_aggregators == []
 
 
+@pytest.mark.parametrize("silent_count", [9, 15])
+def test_outage_of_silent_receivers_keeps_pace(cluster, silent_count):
+    cluster.delays_s = dict.fromkeys(range(silent_count), math.inf)
+    records = cluster.run_for(6)
+    assert max(get_backlog_s(cluster), *map(cluster.get_latency_s, records)) < 0.7
+
+
+def test_aggregators_that_starve_in_turns_keep_their_receivers(cluster):
+    aggregators = [cluster.world.processes[NodeId(Role.AGGREGATOR, n)].machine for n in (0, 1)]
+    for step in range(1, 16):
+        for index, aggregator in enumerate(aggregators):
+            aggregator.link_delay_s = 0.02 if step % 8 == 4 * index else 0.3
+        for _ in range(4):
+            cluster.run_for(0.1)
+            assert cluster.observer.status.slow_aggregators == []
+
+
 def test_stalled_receivers_of_every_aggregator_demote_none(cluster):
     cluster.delays_s = dict.fromkeys(range(14), math.inf)
     cluster.run_for(2)

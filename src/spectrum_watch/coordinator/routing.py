@@ -4,6 +4,7 @@ Every receiver has links to two aggregators, and is assigned to exactly one. It 
 link when that is closed, silent or slow, and returns once probes have shown it sound for a backoff.
 """
 
+import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from statistics import median_low
@@ -13,7 +14,7 @@ import numpy as np
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration, NodeId, Role
 from spectrum_watch.coordinator.delays import FleetDelays
 from spectrum_watch.coordinator.roster import Roster
-from spectrum_watch.coordinator.silence import SilenceDetector
+from spectrum_watch.coordinator.silence import PEAK_DECAY_S, SilenceDetector
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmap_arrays import pack_flags, unpack_flags, unpack_ids
 from spectrum_watch.protocol.deadlines import NORMAL
@@ -51,6 +52,8 @@ class _AggregatorView:
     """The members that prefer this aggregator."""
     membership_count: int = 0
     median_delay_s: float | None = None
+    median_sample_s: float = 0.0
+    """Unlike a delay, a sample does not grow while its receiver is cut off."""
     path_delay_s: float = 0.0
     is_congested: bool = False
 
@@ -67,6 +70,8 @@ class Routing:
         self._owners = np.full(MAX_RECEIVER_COUNT, -1)
         self._usable: frozenset[int] = frozenset()
         self._is_stale = False
+        self._judged_at = self._peak_s = 0.0
+        """The typical aggregator's longest recent median round trip. Starved ones take turns."""
         self._displaced = 0
         """The receivers that prefer their backup links."""
         self.silence = SilenceDetector(self._budget_s)
@@ -90,9 +95,9 @@ class Routing:
 
     @property
     def queueing_s(self) -> float:
-        """Return by how much the median receiver's delay exceeds that of its path."""
+        """Return by how much the median receiver's round trip exceeds its path's delay."""
         views = self._list_busy_views()
-        return median_low([(x.median_delay_s or 0) - x.path_delay_s for x in views] or [0.0])
+        return median_low([x.median_sample_s - x.path_delay_s for x in views] or [0.0])
 
     @property
     def is_congested(self) -> bool:
@@ -155,7 +160,11 @@ class Routing:
         )
         receivers["mean_s"] += _MEAN_WEIGHT * (receivers["sample_s"] - receivers["mean_s"])
         medians_s = [view.median_delay_s for view in self._views.values() if view.median_delay_s]
-        limit_s = max(self._budget_s / 2, SLOW_FACTOR * median_low(medians_s or [0.0]))
+        decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
+        samples_s = [view.median_sample_s for view in self._views.values() if view.median_delay_s]
+        self._peak_s = max(decay * self._peak_s, median_low(samples_s or [0.0]))
+        usual_s = max(self._peak_s, median_low(medians_s or [0.0]))
+        limit_s = max(self._budget_s / 2, SLOW_FACTOR * usual_s)
         receivers["fast_at"][(receivers["delay_s"] <= limit_s) | ~is_connected] = now
         slow = pack_flags(receivers["fast_at"] < now - limit_s)
         sound = self._get_usable_primaries() & pack_flags(receivers["probe_delay_s"] <= limit_s)
@@ -210,13 +219,13 @@ class Routing:
         delays = np.frombuffer(data, DELAY_FIELDS)
         ids, delays_s = delays["id"] % MAX_RECEIVER_COUNT, delays["delay_ms"] / 1000 + poll_delay_s
         is_assigned, receivers = self._owners[ids] == aggregator, self._receivers
-        receivers["sample_s"][ids[is_assigned]] = (
-            delays["sample_ms"][is_assigned] / 1000 + poll_delay_s
-        )
+        samples_s = delays["sample_ms"][is_assigned] / 1000 + poll_delay_s
+        receivers["sample_s"][ids[is_assigned]] = samples_s
         receivers["delay_s"][ids[is_assigned]] = delays_s[is_assigned]
         receivers["probe_delay_s"][ids[~is_assigned]] = delays_s[~is_assigned]
         median_s = np.sort(delays_s).item(len(ids) // 2) if len(ids) else None
-        self._views[aggregator].median_delay_s = median_s
+        view = self._views[aggregator]
+        view.median_delay_s, view.median_sample_s = median_s, median_low(samples_s.tolist() or [0])
 
     def _displace_receivers(self, receivers: int, now: float) -> None:
         if not (added := receivers & ~self._displaced):
