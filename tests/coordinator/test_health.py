@@ -1,6 +1,9 @@
 """The fleet's part of a coordinator's status."""
 
-from spectrum_watch.configuration import NodeId, Role
+from random import Random
+
+from spectrum_watch.configuration import NodeId, ReceiverSite, Role
+from spectrum_watch.coordinator.fleet_summary import FleetSummary
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.protocol.control import CoordinatorStatus
 from spectrum_watch.protocol.fusion import Health, Membership
@@ -31,3 +34,30 @@ def test_status_follows_each_report_and_disconnection(tmp_path):
     assert get_status(0b11).versions["2"] == {"receiver": ((1, 1),), "holder": ((0, 0),)}
     status = get_status(0b01)
     assert (status.radio_faults, status.problems) == ({}, {0: "disk full"})
+
+
+def test_summary_after_any_changes_equals_one_of_the_final_reports():
+    random, reports = Random(1), {}
+    sites = [ReceiverSite("localhost", 1, region=str(number % 3)) for number in range(40)]
+
+    def describe_summary(summary):
+        faults = summary.conditions.find_faults()
+        return faults, summary.problems, summary.clock_offsets_ms, summary.list_versions()
+
+    summary = FleetSummary(sites)
+    for _ in range(500):
+        health = Health(
+            None,
+            random.choice([None, "disk full"]),
+            {},
+            clock_offset_ms=random.choice([None, 0, 7]),
+            radio_condition=random.choice([None, "noise_only", "spur:5", *["signal"] * 5]),
+            package_version=random.choice(["", "1", "2"]),
+        )
+        receiver_id = random.randrange(len(sites))
+        reports[receiver_id] = health if random.random() < 0.7 else None
+        summary.set_report(receiver_id, reports[receiver_id])
+        expected = FleetSummary(sites)
+        for item in reports.items():
+            expected.set_report(*item)
+        assert describe_summary(summary) == describe_summary(expected)

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.duplicates import MatrixHistory
-from spectrum_watch.coordinator.radio_faults import RadioFault, find_radio_faults
+from spectrum_watch.coordinator.fleet_summary import FleetSummary
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.fusion import Health, Membership
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
-from spectrum_watch.protocol.versions import VersionGroups, group_versions
+from spectrum_watch.protocol.versions import group_versions
 
 STABILITY_PERIOD_S = 1.0
 """Longer than the longest delay between a running node's attempts to connect."""
@@ -30,7 +30,6 @@ class FleetHealth:
     """Every set of receivers is a bitmap."""
 
     def __init__(self, configuration: Configuration) -> None:
-        self._sites = configuration.receivers
         self._reports: dict[NodeId, dict[int, Health]] = {}
         """The latest report on each link, by aggregator and receiver id."""
         self._assignments: Mapping[NodeId, int] = {}
@@ -48,11 +47,9 @@ class FleetHealth:
         self._map_count = 0
         self.matrices = MatrixHistory()
         self._compared: int | None = None
-        self._diagnosed: int | None = None
-        """The receivers that the next three attributes describe, or None if those are stale."""
-        self._connected_receivers: dict[int, Health] = {}
-        self._faults: dict[int, RadioFault] = {}
-        self._versions: VersionGroups = {}
+        self._summary = FleetSummary(configuration.receivers)
+        self._summarized = self._updated = 0
+        """The receivers that were connected at the last status, and those with a later report."""
         self._link_counts: deque[tuple[float, int]] = deque()
         self._with_matrix = 0
         self.sending = 0
@@ -105,8 +102,7 @@ class FleetHealth:
     def _apply_health(self, receiver_id: int, health: Health) -> None:
         previous = self._receivers.get(receiver_id, Health(None, None, {}))
         self._receivers[receiver_id] = health
-        if receiver_id in self._connected_receivers:
-            self._connected_receivers[receiver_id] = health
+        self._updated |= 1 << receiver_id
         if health.counters:
             self._with_counters |= 1 << receiver_id
         if health.counters != previous.counters or health.instance != previous.instance:
@@ -120,12 +116,6 @@ class FleetHealth:
         self.sending_valid |= is_valid << receiver_id
         self.with_radio &= ~(1 << receiver_id)
         self.with_radio |= (health.is_radio_sending or health.is_radio_connected) << receiver_id
-        if (
-            previous.fingerprint is None
-            or previous.radio_condition != health.radio_condition
-            or previous.package_version != health.package_version
-        ):
-            self._diagnosed = None
         if previous.fingerprint != health.fingerprint:
             self._compared = None
         self._with_matrix &= ~(1 << receiver_id)
@@ -190,41 +180,28 @@ class FleetHealth:
         self, status: CoordinatorStatus, connected: int, peer_versions: Mapping[NodeId, str]
     ) -> CoordinatorStatus:
         """Return `status` with what the `connected` receivers and the aggregators report."""
-        if connected != self._diagnosed:
-            self._diagnose_receivers(connected)
-        receivers = self._connected_receivers
-        kinds = {key: fault.kind for key, fault in self._faults.items()}
+        summary = self._summary
+        for key in iterate_bits(connected & self._updated | connected ^ self._summarized):
+            summary.set_report(key, self._receivers.get(key) if connected >> key & 1 else None)
+        self._summarized, self._updated = connected, 0
+        faults = summary.conditions.find_faults()
+        kinds = {key: fault.kind for key, fault in faults.items()}
         lagging = convert_to_bitmap(status.lagging)
         problems = {
             key: _SLOW_PROBLEM if lagging >> key & 1 else _SILENT_RADIO_PROBLEM
             for key in iterate_bits(connected & (lagging | ~self.sending))
             if self._late_shares.get(key, 0) >= MIN_REPORTED_LATE_SHARE
         }
-        problems |= {key: fault.description for key, fault in self._faults.items()}
-        problems |= {key: item.problem for key, item in receivers.items() if item.problem}
+        problems |= {key: fault.description for key, fault in faults.items()}
+        problems |= summary.problems
         for receiver_id in iterate_bits(self.duplicates):
             problems[receiver_id] = "another receiver has the same matrix, or nearly the same"
             kinds[receiver_id] = "duplicate_matrix"
         return replace(
             status,
-            versions=group_versions(peer_versions, self._versions),
+            versions=group_versions(peer_versions, summary.list_versions()),
             problems=problems,
             late_shares=self._late_shares,
             radio_faults=kinds,
-            clock_offsets_ms={
-                key: item.clock_offset_ms
-                for key, item in receivers.items()
-                if item.clock_offset_ms is not None
-            },
+            clock_offsets_ms=summary.clock_offsets_ms.copy(),
         )
-
-    def _diagnose_receivers(self, connected: int) -> None:
-        """At 4,000 receivers this outlasts a tick, so it runs only after a change."""
-        receivers = {key: item for key, item in self._receivers.items() if connected >> key & 1}
-        conditions = {key: item.radio_condition for key, item in receivers.items()}
-        versions = {
-            NodeId(Role.RECEIVER, key): item.package_version for key, item in receivers.items()
-        }
-        self._diagnosed, self._connected_receivers = connected, receivers
-        self._faults = find_radio_faults(self._sites, conditions)
-        self._versions = group_versions(versions, {})

@@ -32,24 +32,57 @@ class RadioFault(NamedTuple):
     description: str
 
 
+class RadioConditions:
+    """Takes each connected receiver's `Health.radio_condition`."""
+
+    def __init__(self, sites: Sequence[ReceiverSite]) -> None:
+        self._sites = sites
+        self._groups: defaultdict[tuple[str, str], dict[int, str]] = defaultdict(dict)
+        """By region and kind: each receiver's channel, if the kind names one."""
+
+    def add_receiver(self, receiver_id: int, condition: str | None) -> None:
+        key, channel = self._parse_condition(receiver_id, condition)
+        self._groups[key][receiver_id] = channel
+
+    def remove_receiver(self, receiver_id: int, condition: str | None) -> None:
+        """`condition` is the one that it was added with."""
+        key, _ = self._parse_condition(receiver_id, condition)
+        del self._groups[key][receiver_id]
+        if not self._groups[key]:
+            del self._groups[key]
+
+    def find_faults(self) -> dict[int, RadioFault]:
+        """Return the faults by receiver id."""
+        region_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        fleet_counts: Counter[str] = Counter()
+        for (region, kind), channels in self._groups.items():
+            region_counts[region][kind] = len(channels)
+            fleet_counts[kind] += len(channels)
+        faults = {}
+        for (region, kind), channels in self._groups.items():
+            counts = region_counts[region]
+            counts = counts if counts.total() >= MIN_REGION_SIZE else fleet_counts
+            if kind in _DESCRIPTIONS and _is_fault(kind, counts):
+                for receiver_id, channel in channels.items():
+                    faults[receiver_id] = RadioFault(kind, _DESCRIPTIONS[kind].format(channel))
+        return faults
+
+    def _parse_condition(
+        self, receiver_id: int, condition: str | None
+    ) -> tuple[tuple[str, str], str]:
+        kind, _, channel = (condition or "").partition(":")
+        region = self._sites[receiver_id].region if receiver_id < len(self._sites) else ""
+        return (region, kind), channel
+
+
 def find_radio_faults(
     sites: Sequence[ReceiverSite], conditions: Mapping[int, str | None]
 ) -> dict[int, RadioFault]:
-    """Return the faults by receiver id, from each connected receiver's `Health.radio_condition`."""
-    region_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    candidates = []
+    """Return the faults of a whole fleet, given each receiver's condition."""
+    fleet = RadioConditions(sites)
     for receiver_id, condition in conditions.items():
-        kind, _, channel = (condition or "").partition(":")
-        region = sites[receiver_id].region if receiver_id < len(sites) else ""
-        region_counts[region][kind] += 1
-        if kind in _DESCRIPTIONS:
-            candidates.append((receiver_id, kind, channel, region_counts[region]))
-    fleet_counts = sum(region_counts.values(), Counter[str]())
-    return {
-        receiver_id: RadioFault(kind, _DESCRIPTIONS[kind].format(channel))
-        for receiver_id, kind, channel, counts in candidates
-        if _is_fault(kind, counts if counts.total() >= MIN_REGION_SIZE else fleet_counts)
-    }
+        fleet.add_receiver(receiver_id, condition)
+    return fleet.find_faults()
 
 
 def _is_fault(kind: str, counts: Counter[str]) -> bool:
