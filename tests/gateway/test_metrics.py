@@ -1,5 +1,6 @@
 """The counters of `/metrics` follow Prometheus's rule: only their own process's restart resets."""
 
+import asyncio
 import time
 from collections import Counter, deque
 from random import Random
@@ -9,8 +10,11 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.health import FleetHealth
+from spectrum_watch.gateway import event_metrics, metrics
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.metrics import encode_metrics
+from spectrum_watch.gateway.metrics_snapshot import encode_snapshot
+from spectrum_watch.gateway.routes.operations import get_metrics
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.fusion import Health, Membership
 from tests.peers import create_tiny_cluster
@@ -22,9 +26,10 @@ MAX_DELAY_STEPS = 3
 
 
 def scrape_counters(gateway):
+    text = encode_metrics(None, encode_snapshot(gateway, time.monotonic())).decode()
     return {
         (sample.labels["node"], sample.labels["event"]): sample.value
-        for family in text_string_to_metric_families(encode_metrics(gateway).decode())
+        for family in text_string_to_metric_families(text)
         if family.name == "spectrum_watch_events"
         for sample in family.samples
         if sample.labels["event"].endswith("_link_timeouts")
@@ -94,6 +99,22 @@ def test_restart_resets_a_series_before_its_next_event(tmp_path):
         ("receiver-0", "receiver_link_timeouts"): 0,
         ("coordinator-0", "coordinator_link_timeouts"): 0,
     }
+
+
+def test_scrape_is_encoded_outside_the_gateways_process(tmp_path, monkeypatch):
+    for module in metrics, event_metrics:
+        monkeypatch.delattr(module, "generate_latest")
+
+    async def scrape_metrics():
+        gateway = Gateway(create_tiny_cluster(tmp_path), NodeId(Role.GATEWAY, 0))
+        try:
+            return (await get_metrics(gateway)).body
+        finally:
+            gateway.metrics_pool.close()
+
+    lines = asyncio.run(scrape_metrics()).decode().splitlines()
+    assert "spectrum_watch_roster_size 10.0" in lines
+    assert 'spectrum_watch_events_total{event="holder_reads",node="gateway-0"} 0.0' in lines
 
 
 def test_listed_counters_follow_each_report_and_connection(tmp_path):

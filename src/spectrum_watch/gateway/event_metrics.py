@@ -12,8 +12,6 @@ from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from spectrum_watch.configuration import Role
-from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.ingest import RefusalReason
 
 LINK_EVENTS = "duplicate_identities", "link_timeouts", "refused_connections", "refused_settings"
@@ -46,29 +44,13 @@ class _NodeCollector(Collector):
         yield family
 
 
-def encode_event_counts(gateway: Gateway, now: float) -> bytes:
-    """A scrape pauses the map stream, so nodes with equal counts share one encoding."""
+def encode_event_counts(counts_by_node: Mapping[str, Mapping[str, int]]) -> bytes:
+    """Nodes with equal counts share one encoding."""
     chunks = [_HEADER]
-    for node, counts in _collect_counts(gateway, now).items():
+    for node, counts in counts_by_node.items():
         samples = _encode_samples(node.partition("-")[0], tuple(counts.items()))
         chunks.append(samples.replace(b'node=""', f'node="{node}"'.encode()))
     return b"".join(chunks)
-
-
-def _collect_counts(gateway: Gateway, now: float) -> dict[str, Mapping[str, int]]:
-    follower = gateway.log.follower
-    counts: dict[str, Mapping[str, int]] = {str(gateway.node): follower.counters}
-    coordinators, connected = follower.get_coordinators(now), 0
-    for number, status in coordinators.items():
-        counts[f"coordinator-{number}"] = status.counters
-        connected |= convert_to_bitmap(status.connected)
-    for number, holder in enumerate(follower.holders):
-        if holder.status is not None and holder.is_reachable(now):
-            counts[f"holder-{number}"] = holder.status.counters
-    # A status omits the receivers without events.
-    counts |= {f"receiver-{number}": {} for number in iterate_bits(connected)}
-    follower.fleet_counters.merge_statuses(coordinators.values())
-    return counts | {name: item.counts for name, item in follower.fleet_counters.processes.items()}
 
 
 @lru_cache(maxsize=4096)

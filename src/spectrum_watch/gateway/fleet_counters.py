@@ -1,6 +1,5 @@
 """The event counts of the receivers and aggregators, which reach a gateway on several paths."""
 
-from collections import defaultdict
 from collections.abc import Iterable
 
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
@@ -15,11 +14,15 @@ class FleetCounters:
 
     def merge_statuses(self, statuses: Iterable[CoordinatorStatus]) -> None:
         """Keep each process's highest counts, and replace it once no coordinator reports it."""
-        reports: defaultdict[str, list[ProcessCounters]] = defaultdict(list)
-        for status in sorted(statuses, key=lambda item: not item.active):
-            for name, report in status.fleet_counters.items():
-                reports[name].append(report)
-        for name, copies in reports.items():
+        ordered = [item.fleet_counters for item in sorted(statuses, key=lambda s: not s.active)]
+        changed_names = dict.fromkeys(
+            name
+            for reports in ordered
+            for name, report in reports.items()
+            if report != self.processes.get(name)
+        )
+        for name in changed_names:
+            copies = [reports[name] for reports in ordered if name in reports]
             process = self.processes.get(name)
             if process is None or all(item.instance != process.instance for item in copies):
                 process = self.processes[name] = ProcessCounters(copies[0].instance, {})

@@ -33,9 +33,10 @@ class Gateway:
         self.subscriber_count = 0
         context = WorkerContext(self.log, cluster.get_data_directory(node), self.load_configuration)
         self.index = Index(context, migration)
-        # Separate pools, so that an export cannot block a report, nor a report a stream.
+        # Separate pools, so that an export cannot block a report, nor a report a stream or scrape.
         self.stream_pool = WorkerPool(context, size=3)
         self.report_pool = WorkerPool(context, size=4)
+        self.metrics_pool = WorkerPool(context, size=1)
         self.export_pool = WorkerPool(context, size=exports.WORKER_COUNT)
         self.exporter = exports.Exporter(self.export_pool)
         self.maps = MapFeed(self.log, self.stream_pool)
@@ -71,7 +72,7 @@ class Gateway:
         self._token_task.cancel()
         self.index.stop()
         self.log.settings.close()
-        for pool in (self.stream_pool, self.report_pool, self.export_pool):
+        for pool in (self.stream_pool, self.report_pool, self.metrics_pool, self.export_pool):
             pool.close()
 
     def load_configuration(self) -> Configuration:

@@ -1,10 +1,10 @@
-"""Prometheus metrics, computed at each scrape from the status and the peers' counters."""
+"""Prometheus metrics, encoded in a worker from a snapshot of the gateway's state."""
 
-import time
 from collections.abc import Iterator, Mapping
 from itertools import accumulate
 from typing import Any
 
+import msgspec
 from prometheus_client import generate_latest
 from prometheus_client.core import (
     CounterMetricFamily,
@@ -18,47 +18,58 @@ from spectrum_watch.api import (
     STAGE_NAMES,
     STATUS_NAMES,
     ClusterStatus,
+    Fleet,
     LatencyReport,
     ReceiverReport,
     RegionCoverage,
 )
-from spectrum_watch.configuration import NodeId, Role
-from spectrum_watch.gateway.certificate_expiry import read_expiries
 from spectrum_watch.gateway.event_metrics import encode_event_counts
-from spectrum_watch.gateway.fleet import build_fleet
-from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.status import build_status
-from spectrum_watch.gateway.tail import Tail
+from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol.records import Status
 from spectrum_watch.protocol.traces import BUCKET_BOUNDS_S, Histograms
 
 PREFIX = "spectrum_watch_"
 
 
+class MetricsSnapshot(msgspec.Struct):
+    unix_time: float
+    status: ClusterStatus
+    fleet: Fleet
+    histograms: Histograms
+    aggregators: list[int]
+    solvers: list[int]
+    frame_counts: dict[Status, int]
+    recovered_count: int
+    expiry_times: dict[str, float]
+    """Unix times, by the certificate's name."""
+    latency_budget_s: float
+    event_counts: dict[str, Mapping[str, int]]
+    """By node name."""
+
+
 class ClusterCollector(Collector):
-    def __init__(self, gateway: Gateway) -> None:
-        self._gateway = gateway
+    def __init__(self, snapshot: MetricsSnapshot) -> None:
+        self._snapshot = snapshot
 
     def collect(self) -> Iterator[Metric]:
-        now = time.monotonic()
-        status = build_status(self._gateway, now)
-        for name, description, value in _list_gauges(status):
+        snapshot = self._snapshot
+        status, fleet = snapshot.status, snapshot.fleet
+        for name, description, value in _list_gauges(status, snapshot.unix_time):
             if value is not None:
                 yield GaugeMetricFamily(PREFIX + name, description, value)
         statuses = {name: name == status.last_map_status for name in STATUS_NAMES.values()}
         yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
         if latency := status.latency:
             yield _create_latency_summary(latency)
-        yield _create_stage_histograms(self._gateway.log.follower.traces.histograms)
-        fleet = build_fleet(self._gateway, now)
+        yield _create_stage_histograms(snapshot.histograms)
         yield from _collect_radios(fleet.receivers)
         coverage = {item.region: item.coverage for item in fleet.regions}
         yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
         yield from _collect_delays("region", {item.region: item for item in fleet.regions})
         yield from _collect_delays("receiver", {item.id: item for item in fleet.receivers})
-        aggregators = [node.number for node in self._gateway.log.list_servers(Role.AGGREGATOR)]
-        slow = {number: number in status.slow_aggregators for number in aggregators}
+        slow = {number: number in status.slow_aggregators for number in snapshot.aggregators}
         yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
-        yield from _collect_solvers(self._gateway.log.list_servers(Role.SOLVER), status)
+        yield from _collect_solvers(snapshot.solvers, status)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
@@ -67,35 +78,35 @@ class ClusterCollector(Collector):
         reachable = {item.id: item.state != "unreachable" for item in status.coordinators}
         description = "1 if it is active or a standby."
         yield _create_gauge("coordinator_reachable", description, "coordinator", reachable)
-        yield from _collect_frames(self._gateway.log.tail)
-        expiries = read_expiries(self._gateway.cluster, self._gateway.node)
-        times = {name: expiry.timestamp() for name, expiry in expiries.items()}
+        yield from _collect_frames(snapshot)
         description = "Of this gateway, and of the authority, which no other node's precedes."
         yield _create_gauge(
-            "certificate_expiry_timestamp_seconds", description, "certificate", times
+            "certificate_expiry_timestamp_seconds",
+            description,
+            "certificate",
+            snapshot.expiry_times,
         )
-        budget_s = self._gateway.log.configuration.timing.latency_budget_ms / 1000
+        budget_s = snapshot.latency_budget_s
         yield GaugeMetricFamily(PREFIX + "latency_budget_seconds", "As configured.", budget_s)
 
 
-def encode_metrics(gateway: Gateway) -> bytes:
-    events = encode_event_counts(gateway, time.monotonic())
-    return generate_latest(ClusterCollector(gateway)) + events
+def encode_metrics(_reader: LogReader, encoded_snapshot: bytes) -> bytes:
+    snapshot = msgspec.msgpack.decode(encoded_snapshot, type=MetricsSnapshot)
+    return generate_latest(ClusterCollector(snapshot)) + encode_event_counts(snapshot.event_counts)
 
 
-def _collect_frames(tail: Tail) -> Iterator[Metric]:
+def _collect_frames(snapshot: MetricsSnapshot) -> Iterator[Metric]:
     description = "Saved frames that this gateway has followed, by their live status."
     frames = CounterMetricFamily(PREFIX + "frames", description, labels=["status"])
-    for status, count in tail.frame_counts.items():
+    for status, count in snapshot.frame_counts.items():
         frames.add_metric([STATUS_NAMES[status]], count)
     yield frames
     description = "Recovered maps in the records that this gateway has followed."
-    yield CounterMetricFamily(PREFIX + "recovered_maps", description, tail.recovered_count)
+    yield CounterMetricFamily(PREFIX + "recovered_maps", description, snapshot.recovered_count)
 
 
-def _collect_solvers(solvers: list[NodeId], status: ClusterStatus) -> Iterator[Metric]:
-    numbers = {node.number for node in solvers}
-    numbers.update(status.usable_solvers, status.slow_solvers)
+def _collect_solvers(solvers: list[int], status: ClusterStatus) -> Iterator[Metric]:
+    numbers = {*solvers, *status.usable_solvers, *status.slow_solvers}
     for name, description, members in (
         ("solver_usable", "1 if the active coordinator assigns it frames.", status.usable_solvers),
         ("solver_slow", "1 if it is connected, but avoided.", status.slow_solvers),
@@ -125,9 +136,9 @@ def _collect_delays(
     yield _create_gauge(f"{label}_round_trip_seconds", "From the aggregator.", label, times)
 
 
-def _list_gauges(status: ClusterStatus) -> list[tuple[str, str, float | None]]:
+def _list_gauges(status: ClusterStatus, unix_time: float) -> list[tuple[str, str, float | None]]:
     saved, indexed = status.last_saved_frame, status.last_indexed_frame or status.first_frame - 1
-    age_s = None if saved is None else time.time() - status.band.get_start_time(saved + 1)
+    age_s = None if saved is None else unix_time - status.band.get_start_time(saved + 1)
     standby_count = sum(item.state == "standby" for item in status.coordinators)
     return [
         ("serving", "1 if this gateway reaches a serving holder.", status.serving),

@@ -9,6 +9,7 @@ from spectrum_watch.api import FROM_FRAME_HEADER, ClusterStatus, Fleet
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.fleet import build_fleet
 from spectrum_watch.gateway.metrics import encode_metrics
+from spectrum_watch.gateway.metrics_snapshot import encode_snapshot
 from spectrum_watch.gateway.routes.parameters import refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses
 from spectrum_watch.gateway.status import build_status
@@ -42,7 +43,9 @@ async def get_fleet(gateway: CurrentGateway) -> Response:
 @router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
 async def get_metrics(gateway: CurrentGateway) -> Response:
     """Return the cluster's metrics in the Prometheus text format."""
-    return Response(encode_metrics(gateway), media_type=CONTENT_TYPE_LATEST)
+    snapshot = encode_snapshot(gateway, time.monotonic())
+    text = await gateway.metrics_pool.call(encode_metrics, snapshot)
+    return Response(text, media_type=CONTENT_TYPE_LATEST)
 
 
 @health_router.head("/healthz", include_in_schema=False)

@@ -1,0 +1,50 @@
+"""Reads a gateway's state for one scrape. Only this part of a scrape runs on the event loop."""
+
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from spectrum_watch.configuration import Role
+from spectrum_watch.gateway.certificate_expiry import read_expiries
+from spectrum_watch.gateway.fleet import build_fleet
+from spectrum_watch.gateway.follower import Follower
+from spectrum_watch.gateway.gateway import Gateway
+from spectrum_watch.gateway.metrics import MetricsSnapshot
+from spectrum_watch.gateway.status import build_status
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
+
+
+def encode_snapshot(gateway: Gateway, now: float) -> bytes:
+    """Return a `MetricsSnapshot` as MessagePack, which encodes much faster than a pickle."""
+    log, follower = gateway.log, gateway.log.follower
+    expiries = read_expiries(gateway.cluster, gateway.node)
+    snapshot = MetricsSnapshot(
+        unix_time=time.time(),
+        status=build_status(gateway, now),
+        fleet=build_fleet(gateway, now),
+        histograms=follower.traces.histograms,
+        aggregators=[node.number for node in log.list_servers(Role.AGGREGATOR)],
+        solvers=[node.number for node in log.list_servers(Role.SOLVER)],
+        frame_counts=follower.tail.frame_counts,
+        recovered_count=follower.tail.recovered_count,
+        expiry_times={name: expiry.timestamp() for name, expiry in expiries.items()},
+        latency_budget_s=log.configuration.timing.latency_budget_ms / 1000,
+        event_counts={str(gateway.node): follower.counters} | _collect_counts(follower, now),
+    )
+    return msgspec.msgpack.encode(snapshot)
+
+
+def _collect_counts(follower: Follower, now: float) -> dict[str, Mapping[str, int]]:
+    counts: dict[str, Mapping[str, int]] = {}
+    coordinators, connected = follower.get_coordinators(now), 0
+    for number, status in coordinators.items():
+        counts[f"coordinator-{number}"] = status.counters
+        connected |= convert_to_bitmap(status.connected)
+    for number, holder in enumerate(follower.holders):
+        if holder.status is not None and holder.is_reachable(now):
+            counts[f"holder-{number}"] = holder.status.counters
+    # A status omits the receivers without events.
+    counts |= {f"receiver-{number}": {} for number in iterate_bits(connected)}
+    follower.fleet_counters.merge_statuses(coordinators.values())
+    return counts | {name: item.counts for name, item in follower.fleet_counters.processes.items()}
