@@ -18,7 +18,7 @@ from spectrum_watch.cli.queries import iterate_pages
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.location.locator import Ellipse
 from spectrum_watch.simulation.geography import AREA_SIDE_DEGREES, Terrain, create_locations
-from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber, follow_maps
+from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
 from spectrum_watch.simulation.scenarios import SCENARIOS, Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 
@@ -33,7 +33,7 @@ def collect_emissions(
         with SimulatedCluster(cluster, ScenarioSource(scenario)) as running:
             running.wait_until_ready()
             frames = running.start_radios(frame_count + REPORT_DELAY_FRAMES)
-            for _ in follow_maps(cluster, frames):
+            for _ in running.follow_maps(frames):
                 pass
             query = {"from_frame": frames[100], "to_frame": frames[frame_count]}
             parameters = query | {"min_duration_s": 0.9, "locate": True}

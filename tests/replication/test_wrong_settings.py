@@ -22,7 +22,7 @@ def test_clocks_ahead_at_a_cold_start_close_no_future_frame(ahead_count):
     assert 0 <= UNIX_OFFSET_S + world.now - end_time < 3
 
 
-SERVERS = Role.HOLDER, Role.COORDINATOR, Role.AGGREGATOR
+SERVERS = Role.HOLDER, Role.COORDINATOR, Role.SOLVER, Role.AGGREGATOR
 
 
 def start_cluster(clock_steps_s, processes_filter):

@@ -142,6 +142,7 @@ def test_receiver_matrix_and_measurement_log(cluster, expected):
     receiver = Receiver(cluster.configuration, 0, read_receiver_files(cluster, RECEIVER), float)
     assert receiver.ingest.describe_setup().matrix_digest.hex() == expected["matrix_sha256"]
     frame = expected["to_frame"] - 1
+    receiver.handle_connect(AGGREGATOR, 0)
     receiver.handle_message(
         AGGREGATOR, create_request([frame], clock_frame=frame + 1, query=Query((5, 6))), 0
     )
