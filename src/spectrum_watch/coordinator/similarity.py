@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
-from spectrum_watch.protocol.bitmaps import decode_bitmap
+from spectrum_watch.protocol.bitmap_arrays import pack_ids
 from spectrum_watch.recovery.matrix import ENTRY_HASH_BYTES, GEOMETRY_HASH_BYTES
 
 MIN_DEVIATION_COUNT = 8
@@ -23,7 +23,9 @@ class SimilarityIndex:
     def __init__(self) -> None:
         self._fingerprints: dict[int, bytes] = {}
         self._words = np.zeros((_HASH_BYTES // 8, MAX_RECEIVER_COUNT), np.uint64)
-        self._known = 0
+        self._ids = np.zeros(MAX_RECEIVER_COUNT, np.int64)
+        self._columns: dict[int, int] = {}
+        """Each receiver's index in both arrays. Without gaps, a new fleet takes half the time."""
         self._matches: dict[int, int] = {}
         """By receiver: the similar receivers that were added before it, if there are any."""
 
@@ -32,25 +34,26 @@ class SimilarityIndex:
         if self._fingerprints.get(receiver_id) == fingerprint:
             return
         bit = 1 << receiver_id
-        if self._known & bit:
+        if receiver_id in self._columns:
             self._matches.pop(receiver_id, None)
             self._matches = {key: item & ~bit for key, item in self._matches.items() if item != bit}
         self._fingerprints[receiver_id] = fingerprint
-        self._known |= bit
+        column = self._columns.setdefault(receiver_id, len(self._columns))
         hashes, channel_count = fingerprint[:-2], int.from_bytes(fingerprint[-2:], "little")
         words = np.frombuffer(hashes[:_HASH_BYTES].ljust(_HASH_BYTES, b"\0"), np.uint64)
-        self._words[:, receiver_id] = words
-        differences = self._words[:, : self._known.bit_length()] ^ words[:, None]
+        self._words[:, column], self._ids[column] = words, receiver_id
+        differences = self._words[:, : len(self._columns)] ^ words[:, None]
         counts = np.bitwise_count(differences)
         entry_distances = counts[: ENTRY_HASH_BYTES // 8].sum(axis=0, dtype=np.int16)
         # Both tails count: a negated matrix gives the same terms.
         deviations = np.abs(entry_distances - 4 * ENTRY_HASH_BYTES)
         is_similar = deviations > _compute_max_deviation(channel_count)
         if len(hashes) == _HASH_BYTES:
-            is_similar |= counts[ENTRY_HASH_BYTES // 8 :].sum(axis=0) <= MAX_GEOMETRY_DISTANCE
-        similar = decode_bitmap(np.packbits(is_similar, bitorder="little").tobytes())
-        if matches := similar & self._known & ~bit:
-            self._matches[receiver_id] = matches
+            distances = counts[ENTRY_HASH_BYTES // 8 :].sum(axis=0, dtype=np.int16)
+            is_similar |= distances <= MAX_GEOMETRY_DISTANCE
+        is_similar[column] = False
+        if is_similar.any():
+            self._matches[receiver_id] = pack_ids(self._ids[np.flatnonzero(is_similar)])
 
     def find_duplicates(self, receivers: int) -> int:
         """Return the members of `receivers` that are similar to a member with a lower id."""
