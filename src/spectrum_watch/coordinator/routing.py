@@ -217,7 +217,8 @@ class Routing:
         if len(data) % np.dtype(DELAY_FIELDS).itemsize:
             raise ProtocolError(f"{len(data)} bytes are no array of delays")
         delays = np.frombuffer(data, DELAY_FIELDS)
-        ids, delays_s = delays["id"] % MAX_RECEIVER_COUNT, delays["delay_ms"] / 1000 + poll_delay_s
+        ids = (delays["id"] % MAX_RECEIVER_COUNT).astype(np.intp)  # Or each indexing converts it.
+        delays_s = delays["delay_ms"] / 1000 + poll_delay_s
         is_assigned, receivers = self._owners[ids] == aggregator, self._receivers
         samples_s = delays["sample_ms"][is_assigned] / 1000 + poll_delay_s
         receivers["sample_s"][ids[is_assigned]] = samples_s
@@ -225,7 +226,8 @@ class Routing:
         receivers["probe_delay_s"][ids[~is_assigned]] = delays_s[~is_assigned]
         median_s = np.sort(delays_s).item(len(ids) // 2) if len(ids) else None
         view = self._views[aggregator]
-        view.median_delay_s, view.median_sample_s = median_s, median_low(samples_s.tolist() or [0])
+        view.median_delay_s, count = median_s, len(samples_s)
+        view.median_sample_s = np.sort(samples_s).item((count - 1) // 2) if count else 0
 
     def _displace_receivers(self, receivers: int, now: float) -> None:
         if not (added := receivers & ~self._displaced):
