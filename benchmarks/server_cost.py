@@ -51,7 +51,7 @@ from spectrum_watch.simulation.links import assign_links
 from spectrum_watch.solver.machine import Solver
 
 HOP_S = 0.0002
-CONNECTION_TIME_S, FIRST_FRAME_TIME_S, WARM_UP_END_S = 0.5, 2.5, 3.5
+CONNECTION_TIME_S, FIRST_FRAME_TIME_S, WARM_UP_END_S = 0.5, 4.5, 5.5
 UPTIME_S, RESTART_TIME_S = 3600, 0.5
 """Each receiver loses its links once an hour."""
 GATEWAY = NodeId(Role.GATEWAY, 0)
