@@ -1,6 +1,7 @@
 """Elections and the cluster's clock with production timers. All times are simulated."""
 
 from functools import partial
+from itertools import pairwise
 
 import pytest
 
@@ -239,6 +240,21 @@ def test_recurring_long_steps_of_every_leader_cause_few_elections():
         cluster.world.run_for(2)
         epochs.add(cluster.get_epoch())
     assert len(epochs) <= len(cluster.coordinators)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_elections_do_not_prolong_recurring_suspensions_of_every_leader(seed):
+    cluster, save_times = LogCluster(seed), []
+    cluster.saved_maps.record_observers.append(lambda _: save_times.append(cluster.world.now))
+    cluster.world.run_for(2)
+    normal_gap_s = max(end - start for start, end in pairwise(save_times))
+    for _ in range(8):
+        counter = cluster.get_epoch()[0]
+        cluster.get_leader().pause(0.25)
+        cluster.world.run_for(2)
+        assert cluster.get_epoch()[0] <= counter + 1
+    save_times.append(cluster.world.now)
+    assert max(end - start for start, end in pairwise(save_times)) <= 0.25 + normal_gap_s
 
 
 def test_one_sample_with_a_stale_arrival_time_does_not_move_the_clock():

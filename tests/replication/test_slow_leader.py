@@ -157,11 +157,25 @@ def test_leadership_does_not_circulate_when_leading_causes_the_delay(cause):
     assert len(epochs) == len(cluster.coordinators)
 
 
-def test_stalled_and_distant_coordinators_do_not_alternate():
-    """The leader's pauses are no longer than the standbys' round trips."""
+@pytest.mark.parametrize("round_trip_s", [0.015, 0.03, 0.06])
+def test_stalled_and_distant_coordinators_do_not_alternate(round_trip_s):
+    cluster = LogCluster()
+    standbys = cluster.list_standbys()
+    for process in standbys:
+        set_round_trip(process, round_trip_s)
+    cluster.throttle(cluster.get_leader(), 8)
+    cluster.world.run_for(2)
+    epoch = cluster.get_epoch()
+    cluster.world.run_for(6)
+    assert cluster.get_leader() in standbys
+    assert cluster.get_epoch() == epoch
+
+
+def test_throttled_leader_keeps_leading_beside_standbys_with_a_much_longer_delay():
     cluster = LogCluster()
     for process in cluster.list_standbys():
-        set_round_trip(process, 0.06)
+        set_round_trip(process, 0.2)
+    cluster.world.run_for(2)
     cluster.throttle(cluster.get_leader(), 8)
     assert count_terms(cluster, 8) == 1
 

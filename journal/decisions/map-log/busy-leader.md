@@ -31,5 +31,10 @@ counts if every probe has it, and a pause if every interval has one. A timeout t
 The 378 ms run, like the 503 ms one, also took over 2 s to return under 200 ms. Before solvers existed, and with a busier host, the first version of this
 monitor once had 814 ms. The simulator's `log` campaign passed 600 seeds. A starved leader was tested only in the simulator.
 
-**Cost.** The round trip to the aggregators and the backlog are no longer measured. A leader that is suspended for over T is replaced each time, even if every leader is. A leader with pauses of 60 ms
-keeps leading beside standbys that are 60 ms away. A standby whose slowdown is higher by 3 does not replace a distant leader.
+**Cost.** The round trip to the aggregators and the backlog are no longer measured. A leader that is suspended for over T is replaced each time, even if every leader is.
+Eight suspensions of 0.25 s cause 5 to 8 terms instead of at most 3, but no gap in the log is longer than a suspension and a normal gap.
+A standby whose slowdown is higher by 3 does not replace a distant leader.
+
+**A third figure.** With the delay alone, a leader with pauses of 60 ms in every 100 kept leading beside standbys only 15 ms from the holders
+(5 of 5 seeds; at 10 ms it was replaced), because their round trip counted twice against its pauses. The pauses are now also compared by themselves.
+It is replaced at 15, 30 and 60 ms, and stays at 200 ms. This was tested in the simulator.

@@ -40,6 +40,8 @@ class Responsiveness(NamedTuple):
     """The time of a probe in which the process was not runnable: pauses and the round trip."""
     slowdown: Annotated[float, Meta(ge=1, le=MAX_SLOWDOWN)] = 1.0
     """The time spent running or waiting for a CPU, per unit of CPU time."""
+    pause_s: Seconds = 0.0
+    """The part of `delay_s` that only some of the probes had."""
 
 
 class Probe(Message, frozen=True, tag=30):

@@ -322,7 +322,8 @@ class Proposer(StateMachine):
         if self._log is not None:
             self._last_term = now, self._monitor.best
             logger.warning(
-                "%s resigns epoch %s: %s (delay %.3f s, slowdown %.1f, lease %.2f s, eligible %s)",
+                "%s resigns epoch %s: %s "
+                "(delay %.3f s, slowdown %.1f, pause %.3f s, lease %.2f s, eligible %s)",
                 self._node,
                 term.epoch,
                 reason,

@@ -1,6 +1,6 @@
 """Times a coordinator's probes, from when one is due until a majority of the holders has answered.
 
-Leader and standbys send the same probes, and neither figure of `Responsiveness` grows with a
+Leader and standbys send the same probes, and no figure of `Responsiveness` grows with a
 coordinator's own work. So a leader that is only busy compares as equal to an idle standby.
 """
 
@@ -39,11 +39,20 @@ def read_idle_times(now: float) -> ProcessTimes:
 def is_much_slower(leader: Responsiveness, standby: Responsiveness) -> bool:
     """The slowdown decides first: a lack of CPU builds a backlog, and a delay only adds latency.
 
-    Between the two limits of the slowdown neither coordinator replaces the other.
+    Between the two limits of the slowdown neither coordinator replaces the other. Pauses delay
+    every step and a round trip only the save, so they decide between comparable delays.
     """
     if leader.slowdown > 3 * standby.slowdown + 2:
         return True
-    return standby.slowdown < leader.slowdown + 3 and leader.delay_s > 2 * standby.delay_s + 0.025
+    if standby.slowdown >= leader.slowdown + 3 or _is_much_longer(standby.delay_s, leader.delay_s):
+        return False
+    return _is_much_longer(leader.delay_s, standby.delay_s) or _is_much_longer(
+        leader.pause_s, standby.pause_s
+    )
+
+
+def _is_much_longer(duration_s: float, other_duration_s: float) -> bool:
+    return duration_s > 2 * other_duration_s + 0.025
 
 
 def _compute_slowdown(start: ProcessTimes, end: ProcessTimes) -> float:
@@ -51,13 +60,13 @@ def _compute_slowdown(start: ProcessTimes, end: ProcessTimes) -> float:
     return min(max(runnable_s / running_s, 1), MAX_SLOWDOWN) if running_s > 0 else 1.0
 
 
-def _compute_sustained_delay(delays_s: list[float], interval: int) -> float:
-    """Return the delay that every probe had, plus the pause that every interval had."""
+def _compute_sustained_pause(delays_s: list[float], interval: int) -> float:
+    """Return the pause that every interval had."""
     recent_s = delays_s[-INTERVAL_COUNT * interval :]
     intervals_s = (
         recent_s[index : index + interval] for index in range(0, len(recent_s), interval)
     )
-    return min(delays_s[-LONG_INTERVAL:]) + min(max(item) - min(item) for item in intervals_s)
+    return min(max(item) - min(item) for item in intervals_s)
 
 
 class ResponsivenessMonitor:
@@ -95,14 +104,14 @@ class ResponsivenessMonitor:
         self._times.append(end)
         delays_s, times = list(self._delays_s), list(self._times)[::LONG_INTERVAL]
         slowdowns = [_compute_slowdown(*pair) for pair in pairwise(times)]
-        sustained_s = (
-            _compute_sustained_delay(delays_s, n) for n in (SHORT_INTERVAL, LONG_INTERVAL)
+        pause_s = max(
+            _compute_sustained_pause(delays_s, n) for n in (SHORT_INTERVAL, LONG_INTERVAL)
         )
-        self.best = Responsiveness(max(sustained_s), min(slowdowns))
+        round_trip_s = min(delays_s[-LONG_INTERVAL:])
+        self.best = Responsiveness(round_trip_s + pause_s, min(slowdowns), pause_s)
         # It outlasts the leader's last interval, so that a shared delay's end causes no election.
-        self.worst = Responsiveness(
-            max(delays_s[-LONG_INTERVAL - SHORT_INTERVAL :]), max(slowdowns)
-        )
+        recent_s = delays_s[-LONG_INTERVAL - SHORT_INTERVAL :]
+        self.worst = Responsiveness(max(recent_s), max(slowdowns), max(recent_s) - min(recent_s))
 
     def compute_timeout(self, base_timeout_s: float, now: float, *, is_standby: bool) -> float:
         """Return for how long a leader that is as slow as this coordinator may be silent.
