@@ -18,7 +18,7 @@ MIN_REPORTED_ERROR_MS = 1.0
 
 _ACTIVITIES: dict[StageName, str] = {
     "election": "waiting for this coordinator to take over; earlier attempts are unknown",
-    "opening": "waiting for the coordinator to send the first query, at a tick or after a backlog",
+    "opening": "waiting for the coordinator to assign the frame to a solver",
     "measurement": "waiting for 60% of the receivers to get their measurements and answer",
     "quorum": "waiting for 60% of the receivers to answer a further query",
     "stragglers": "waiting for more receivers after 60% had answered",
