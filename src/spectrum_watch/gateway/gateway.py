@@ -14,6 +14,7 @@ from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
+from spectrum_watch.gateway.logged_settings import restore_settings
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.retention import RetentionKeeper
 from spectrum_watch.gateway.revocation import TokenWatcher
@@ -58,6 +59,8 @@ class Gateway:
         self._retention_task = asyncio.create_task(self.retention.run_forever())
         self._site_task = asyncio.create_task(self.sites.seed_until_saved())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
+        restoration = restore_settings(self.log, self.index, self.report_pool)
+        self._setting_task = asyncio.create_task(restoration)
         preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),
             self.report_pool.preload("spectrum_watch.gateway.history.occupancy"),
@@ -70,6 +73,7 @@ class Gateway:
         self._retention_task.cancel()
         self._site_task.cancel()
         self._token_task.cancel()
+        self._setting_task.cancel()
         self.index.stop()
         self.log.settings.close()
         for pool in (self.stream_pool, self.report_pool, self.metrics_pool, self.export_pool):

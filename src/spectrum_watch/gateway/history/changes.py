@@ -117,6 +117,14 @@ def read_changes(reader: LogReader, end_frame: int, all_kinds: bool = False) -> 
     return encode_json(api.ChangeList(changes[::-1]))
 
 
+def read_signed_settings(reader: LogReader, end_frame: int) -> dict[str, SignedSetting]:
+    """Return the last saved version of each setting, by name."""
+    query = "SELECT attachment FROM changes WHERE licence_count IS NULL ORDER BY rowid"
+    with open_snapshot(reader, end_frame) as database:
+        settings = (decode_attachment(data).setting for (data,) in database.execute(query))
+        return {setting.name: setting for setting in settings if setting}
+
+
 def _is_listed_by_default(change: api.SavedChange) -> bool:
     """Return whether `change` loads licences, or changes the roster's members or their states."""
     if change.roster_change:
