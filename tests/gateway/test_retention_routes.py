@@ -2,16 +2,26 @@
 
 import pytest
 
+from spectrum_watch.api import RetentionSetting, TokenEntry
+from spectrum_watch.client.subscriber import RequestRefusedError, Subscriber
+from spectrum_watch.cluster.settings import sign_settings
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, TRUST, Trust
+from spectrum_watch.simulation.harness import connect_subscriber
+from spectrum_watch.tokens import hash_token
+from spectrum_watch.transport.settings import read_setting_file
 from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, create_record, wait_until
 from tests.gateway.test_http import ADMIN, create_client, get_when_available
+from tests.gateway.test_snapshots import create_truncated_reader, truncate_log
 from tests.live_cluster import run_command
 
 CUT_FRAME, AWAITED_FRAME = FIRST_FRAME + 5000, FIRST_FRAME + 8000
 OLD = {"from_frame": FIRST_FRAME + 5, "to_frame": FIRST_FRAME + 500}
 ARCHIVE_PATHS = "maps", "recovered-maps", "checkpoints", "exports/csv", "exports/jsonl"
 INDEX_PATHS = "occupancy", "emissions", "alerts", "origin", "waterfall", "receivers/3"
+TOKEN, GATEWAY_FILE = "officer-token-0123456789abc", f"data/gateway-0/{FILE_NAME}"
+REVOCATION = Trust(revoked_before={"holder-2": 2**40})
 
 
 def create_log(mock):
@@ -73,6 +83,16 @@ def test_stream_does_not_resume_across_the_cut(truncated, name):
     assert response.status_code == 410
 
 
+def test_subscriber_reads_removed_maps_from_whichever_gateway_has_the_archive(truncated):
+    urls = [str(client.base_url).rstrip("/") for client in truncated[:2]]
+    with Subscriber(urls) as subscriber:
+        assert len(subscriber.get_maps(**OLD)) == 495
+    with Subscriber(urls) as subscriber:
+        assert next(subscriber.stream_maps(OLD["from_frame"])).frame == OLD["from_frame"]
+        with pytest.raises(RequestRefusedError, match="removed by a retention order"):
+            subscriber.open_response("GET", "/v1/occupancy", OLD)
+
+
 def test_incident_outlives_its_maps_and_has_evidence_only_from_an_archive(truncated):
     client, archive_client, _ = truncated
     page = get_when_available(client, "/v1/incidents", order="asc", **OLD)
@@ -126,3 +146,46 @@ def test_retention_removes_nothing_until_its_archive_can_be_written(tmp_path):
         state = get_when_available(client, "/v1/retention")
         assert 6000 <= mock.log.end_frame - state["oldest_frame"] < 6250
         assert len(client.get("/v1/maps", params=OLD).json()["maps"]) == 495
+
+
+def test_status_reports_a_retention_period_that_no_gateway_can_apply(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        mock.log.append(attachments=[encode_attachment(retention=RetentionSetting(60))])
+        mock.start_gateways(0)
+        wait_until(lambda: "no archive_directory" in client.get("/v1/status").text)
+
+
+def test_verify_names_the_removed_maps_that_an_archive_lacks(tmp_path):
+    archive = tmp_path / "maps"
+    with MockCluster(tmp_path) as mock:
+        create_log(mock)
+        mock.start_gateways(0)
+        for frame in CUT_FRAME, CUT_FRAME + 1000:
+            run_command("truncate", "--before-frame", frame, "--archive", archive, "-C", tmp_path)
+        assert "lacks" not in run_command("retention", "verify", archive, "-C", tmp_path).stdout
+        min(archive.glob("*.archive")).unlink()
+        assert "It lacks" in run_command("retention", "verify", archive, "-C", tmp_path).stdout
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_settings_return_from_the_log_after_every_node_has_lost_its_file(tmp_path, is_truncated):
+    with MockCluster(tmp_path, tls=True) as mock:
+        mock.coordinator.saves_sites = True
+        token = TokenEntry("officer", "officer")
+        for values in {TOKENS: {}}, {TOKENS: {hash_token(TOKEN): token}, TRUST: REVOCATION}:
+            for setting in sign_settings(mock.cluster, values, "test"):
+                mock.log.append(attachments=[encode_attachment(setting=setting)])
+        (tmp_path / FILE_NAME).unlink()
+        create_log(mock)
+        if is_truncated:
+            reader = create_truncated_reader(mock.log, tmp_path / "snapshot")
+            truncate_log(mock.log, reader, CUT_FRAME)
+        mock.start_gateways(0)
+        wait_until(lambda: len(read_setting_file(mock.cluster.directory / GATEWAY_FILE)) == 2)
+        wait_until(lambda: not mock.holders[2].peers)
+        with connect_subscriber(mock.cluster, 30, mock.urls[:1]) as subscriber:
+            assert (subscriber.get_status().oldest_frame == CUT_FRAME) == is_truncated
+        authority_path = mock.cluster.authority_path
+        with Subscriber(mock.urls[:1], token=TOKEN, authority_path=authority_path) as subscriber:
+            assert subscriber.get_status().serving

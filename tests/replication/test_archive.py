@@ -44,6 +44,7 @@ def test_interrupted_writer_leaves_only_whole_files(archive):
         with pytest.raises(ArchiveBusyError):
             list(archive.add_segments(list_segments(0, 10)))
     assert archive.find_end_frame(GENESIS.frame) == GENESIS.frame + 30
+    assert not (archive.directory / ".partial").exists()
     list(archive.add_segments(list_segments(30, 100)))
     assert list(archive.verify_frames(FRAMES))[-1] == LOG.end
 
@@ -77,9 +78,48 @@ def test_missing_file_is_a_gap(archive):
         list(archive.verify_frames(FRAMES))
 
 
+def test_reader_follows_the_deletion_of_files(archive):
+    list(archive.add_segments(list_segments(0, 100)))
+    list(archive.add_segments(list_segments(35, 45)))
+    assert archive.read_segment(GENESIS.frame + 36) == list_segments(35, 45)[0]
+    for path in sorted(archive.directory.glob("*.archive"))[:3:2]:
+        path.unlink()
+    assert archive.read_segment(GENESIS.frame + 36) == list_segments(30, 40)[0]
+    assert archive.read_segment(GENESIS.frame) is None
+
+
 def test_file_of_a_superseded_log_breaks_the_chain(archive):
     superseded = LogWindow(GENESIS, map(encode_record, generate_records(100, seed=1)))
     list(archive.add_segments(list_segments(0, 30, superseded)))
     list(archive.add_segments(list_segments(30, 100)))
     with pytest.raises(ArchiveError, match="does not continue the hash chain"):
         list(archive.verify_frames(FRAMES))
+
+
+@pytest.mark.parametrize("frames", [(5, 15), (10, 20), (15, 45), (25, 35), (85, 95)])
+def test_overlapping_file_that_a_gateway_would_read_is_verified(archive, frames):
+    superseded = LogWindow(GENESIS, map(encode_record, generate_records(100, seed=1)))
+    list(archive.add_segments(list_segments(0, 100)))
+    list(archive.add_segments(list_segments(*frames, superseded)))
+    assert archive.read_segment(GENESIS.frame + frames[0]) == list_segments(*frames, superseded)[0]
+    with pytest.raises(ArchiveError, match="does not continue the hash chain"):
+        list(archive.verify_frames(FRAMES))
+
+
+def test_file_inside_a_block_of_another_is_verified(archive):
+    list(archive.add_segments([Segment(0, GENESIS.hash, LOG.records)]))
+    (original,) = archive.directory.glob("*.archive")
+    list(archive.add_segments(list_segments(20, 30)))
+    assert list(archive.verify_frames(FRAMES))[-1] == LOG.end
+    (path,) = set(archive.directory.glob("*.archive")) - {original}
+    path.write_bytes(path.read_bytes()[:5000])
+    with pytest.raises(ArchiveError, match=path.name):
+        list(archive.verify_frames(FRAMES))
+
+
+def test_second_writer_of_the_same_frames_replaces_no_file(archive):
+    list(archive.add_segments(list_segments(0, 30)))
+    (path,) = archive.directory.glob("*.archive")
+    content = path.read_bytes()
+    list(archive.add_segments([Segment(0, GENESIS.hash, LOG.records[:30])]))
+    assert path.read_bytes() == content

@@ -121,6 +121,9 @@ def verify_archive(
         raise ArchiveError(f"the records in {directory} are not those of this cluster's log")
     start_time, end_time = map(status.band.format_time, (frames.start, frames.stop))
     print(f"{directory} has the log's records from {start_time} to {end_time}.")
+    if status.first_frame < (lacked_end := min(frames.start, status.oldest_frame)):
+        start_time, end_time = map(status.band.format_time, (status.first_frame, lacked_end))
+        print(f"It lacks the maps from {start_time} to {end_time}, which the cluster has removed.")
 
 
 def parse_retention(text: str) -> float | None:

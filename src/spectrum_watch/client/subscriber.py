@@ -283,7 +283,7 @@ class Subscriber:
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + self._retry_timeout_s
         while True:
-            failures = []
+            failures, truncated_body = [], None
             for _ in self._urls:
                 url = self._urls[self._url_index % len(self._urls)]
                 request = self._client.build_request(
@@ -299,12 +299,16 @@ class Subscriber:
                     if response.is_success:
                         return response
                     failure = f"{url}: {_read_error(response)}"
-                    if not response.is_server_error:
+                    if response.status_code == httpx.codes.GONE:  # Another may have an archive.
+                        truncated_body = response.content
+                    elif not response.is_server_error:
                         raise RequestRefusedError(failure, response.content)
                 except httpx.TransportError as error:
                     failure = f"{url}: {error}"
                 failures.append(failure)
                 self._url_index += 1
+            if truncated_body is not None:
+                raise RequestRefusedError("; ".join(failures), truncated_body)
             if all("CERTIFICATE_VERIFY_FAILED" in failure for failure in failures):
                 raise InputError("; ".join([*failures, "check authority_path"]))
             if time.monotonic() >= deadline:

@@ -24,7 +24,7 @@ from spectrum_watch.protocol import cuts
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.protocol.replication import Position
-from spectrum_watch.replication.archive import ArchiveBusyError
+from spectrum_watch.replication.archive import SUPERSEDED_LOG_ADVICE, ArchiveBusyError
 
 POLL_INTERVAL_S = 0.5
 MAX_RETRY_DELAY_S = 60.0
@@ -78,7 +78,10 @@ class RetentionKeeper:
         segment = await log.read_segment(order.archive_to_frame - 1)
         end = Position(order.archive_to_frame, bytes.fromhex(order.archive_hash))
         if LogWindow.from_records(segment.previous_hash, segment.records).contradicts(end):
-            raise InputError(f"the archive's records before frame {end.frame} are not the log's")
+            raise InputError(
+                f"the archive's records before frame {end.frame} are not the log's: "
+                + SUPERSEDED_LOG_ADVICE
+            )
         attachment = encode_attachment(
             client.id if client else b"", truncation=order, author=author
         )
@@ -109,11 +112,7 @@ class RetentionKeeper:
             await self._execute_order(state.ordered_frame)
         elif self._index.end_frame and self._work_directory.exists():
             await asyncio.to_thread(shutil.rmtree, self._work_directory)
-        elif (
-            state.duration_s is not None
-            and self._log.archive is not None
-            and self._log.tail.entries
-        ):
+        elif state.duration_s is not None and self._log.tail.entries:
             await self._apply_setting(state.duration_s)
 
     def _is_pending(self, frame: int) -> bool:
@@ -134,12 +133,19 @@ class RetentionKeeper:
         log, end_frame = self._log, self._log.tail.end_frame
         frame_count = round(1000 * duration_s / log.configuration.band.frame_period_ms)
         step = max(frame_count // STEPS_PER_DURATION, 1)
+        due_frame, removable_frame = end_frame - frame_count, self._get_removable_frame()
+        if log.archive is None:
+            if log.oldest_frame < min(due_frame - 2 * step, removable_frame - step):
+                raise InputError(
+                    f"frame {log.oldest_frame} is past the retention period, but this gateway has "
+                    "no archive_directory in its cluster.toml, and no other has archived it yet"
+                )
+            return
         # Every gateway's archive runs ahead, so that another gateway's order leaves it no gap.
         if (archive_frame := end_frame // step * step) > self._archived_frame:
             frames = range(log.oldest_frame, archive_frame)
             await self._pool.call(retention_jobs.extend_archive, frames)
             self._archived_frame = archive_frame
-        due_frame, removable_frame = end_frame - frame_count, self._get_removable_frame()
         frame = min(due_frame, removable_frame) // step * step
         if frames := range(log.oldest_frame, frame):
             self._archived_frame = 0  # After a failure, look for missing files again.

@@ -10,7 +10,7 @@ import re
 import sqlite3
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from itertools import chain, islice
 from operator import attrgetter
 from pathlib import Path
@@ -34,6 +34,10 @@ from spectrum_watch.replication.blocks import (
 FORMAT_VERSION = 8
 FILE_BLOCK_COUNT = 1024
 """About 87 minutes, or 40 MB, of 10 ms maps."""
+SUPERSEDED_LOG_ADVICE = (
+    "if the log was restored from a backup, move the files that end after the backup out of the "
+    "archive"
+)
 
 _FILE_NAME = re.compile(r"maps-(\d{15})-(\d{15})\.archive")
 _PARTIAL_NAME = ".partial"
@@ -80,7 +84,11 @@ class Archive:
         return frame
 
     def find_file(self, frame: int) -> range | None:
-        return _find_file(self._files, frame) or _find_file(self.list_files(), frame)
+        """An operator can add and delete files at any time, so the last listing is only a hint."""
+        file = _find_file(self._files, frame)
+        if file and os.access(self._get_path(file), os.F_OK):
+            return file
+        return _find_file(self.list_files(), frame)
 
     def read_segment(self, frame: int) -> Segment | None:
         """Return the verified block that holds `frame`, or None if no file has it."""
@@ -93,25 +101,37 @@ class Archive:
     def verify_frames(self, frames: range) -> Iterator[Position]:
         """Check that one hash chain covers `frames`, and yield the end of each of its blocks.
 
-        The caller compares the last one with the log, which authenticates all of the others.
+        The caller compares the last one with the log, which authenticates all of the others, and
+        every block that `read_segment` returns for `frames`.
         """
-        files, frame, position = self.list_files(), frames.start, None
+        files, frame, chain = self.list_files(), frames.start, None
         while frame < frames.stop:
             if not (file := _find_file(files, frame)):
                 raise ArchiveError(f"no file in {self.directory} has frame {frame}")
+            # `read_segment` changes to the next file at its start, even inside this one.
+            next_starts = (item.start for item in files if item.start > frame)
+            stop = min(file.stop, frames.stop, next(next_starts, file.stop))
             with self._open_file(file) as database:
-                while frame < min(file.stop, frames.stop):
+                while frame < stop:
                     block = _read_block(database, frame)
                     window = LogWindow(block.start, decode_block(block))
-                    if window.end != block.end or (position and window.contradicts(position)):
+                    if window.end != block.end:
                         raise DamagedBlockError(block, "it does not continue the hash chain")
-                    frame, position = block.end.frame, block.end
-                    yield position
+                    if chain and (window.contradicts(chain.end) or chain.contradicts(window.end)):
+                        raise ArchiveError(
+                            f"{self._get_path(file)} does not continue the hash chain at frame "
+                            f"{frame}: {SUPERSEDED_LOG_ADVICE}"
+                        )
+                    if chain is None or window.end.frame > chain.end.frame:
+                        chain = window
+                        yield block.end
+                    frame = min(block.end.frame, stop)
 
     def add_segments(self, segments: Iterable[Segment]) -> Iterator[int]:
         """Store consecutive `segments` in new files, and yield the end frame of each block."""
-        with self._lock_directory():
-            blocks, partial = _encode_blocks(segments), self.directory / _PARTIAL_NAME
+        blocks, partial = _encode_blocks(segments), self.directory / _PARTIAL_NAME
+        with self._lock_directory(), ExitStack() as stack:
+            stack.callback(partial.unlink, missing_ok=True)  # It may have filled the disk.
             for first in blocks:
                 partial.unlink(missing_ok=True)
                 with _translate_errors(partial), closing(sqlite3.connect(partial)) as database:
@@ -123,7 +143,9 @@ class Archive:
                         yield end.frame
                     database.commit()
                 _flush_file(partial)
-                partial.rename(self._get_path(range(first.start.frame, end.frame)))
+                path = self._get_path(range(first.start.frame, end.frame))
+                if not path.exists():  # The caller listed the files before it held the lock.
+                    partial.rename(path)
                 sync_path(self.directory)
 
     def check_identity(self) -> None:
