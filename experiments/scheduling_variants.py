@@ -37,8 +37,8 @@ from spectrum_watch.solver import attempt
 from spectrum_watch.solver.machine import Solver
 
 SLICE_FRAME_COUNT, SETTLING_FRAME_COUNT = 400, 60
-host = SimpleNamespace(spread_ms=0, shift_ms=0, policy=os.SCHED_BATCH, pinned_count=0)
-"""The aggregators' phases; the receivers' scheduling policy, and how many cores each may use."""
+host = SimpleNamespace(policy=os.SCHED_BATCH, pinned_count=0)
+"""The receivers' scheduling policy, and how many cores each may use."""
 SETTINGS = {
     **{name.partition("_")[0]: (host, name) for name in vars(host)},
     "early": (tasks, "EARLY_REPORT_FRACTION"),
@@ -47,6 +47,8 @@ SETTINGS = {
     "cheap": (attempt, "MAX_CHEAP_PATH_DELAY_S"),
     "quantile": (delays, "ROUND_TRIP_QUANTILE"),
     "level": (pacing.Pacing, "level"),
+    "min_lead": (pacing, "MIN_LEAD_FRACTION"),
+    "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}
@@ -81,9 +83,6 @@ def follow_variants(variants: list[str]) -> None:
             if applied[0] != (index := int(shared[0])):
                 applied[0] = index
                 apply_variant(variants[index])
-                if machine_type is Aggregator:
-                    phase = (self._assigned & -self._assigned).bit_length() % 8 / 8
-                    self._ingest_delay_s = (1 + host.shift_ms - phase * host.spread_ms) / 1000
             return advance(self, now)
 
         machine_type.advance = advance_with_variant

@@ -13,7 +13,7 @@ IDS = np.arange(len(PATH_DELAYS_S))
 
 def list_due_links(queueing_s):
     """Return, for each of 60 ticks, whether each link gets a request."""
-    pacing = Pacing(TICK_S)
+    pacing = Pacing(TICK_S, len(IDS))
     for _ in range(SUSTAINED_SAMPLE_COUNT):
         pacing.add_queueing_sample(queueing_s, 0)
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
@@ -38,7 +38,7 @@ def test_no_link_skips_a_tick_without_queueing():
 
 
 def test_level_rises_with_sustained_queueing_and_falls_slowly():
-    pacing, levels = Pacing(TICK_S), []
+    pacing, levels = Pacing(TICK_S, len(IDS)), []
     for now, queueing_s in [(0, 0.002), (1, 1.0), (1.02, 1.0), (1.04, 1.0), (1.1, 0), (30, 0)]:
         pacing.add_queueing_sample(queueing_s, now)
         levels.append(pacing.level)

@@ -73,7 +73,7 @@ class Aggregator(StateMachine):
         self._table = TaskTable(Shape(band.projection_count, band.channel_count), self.counters)
         self._levels = LevelMerger(self.send)
         self._credits = CreditTable()
-        self._pacing = Pacing(self._tick_period_s)
+        self._pacing = Pacing(self._tick_period_s, len(configuration.receivers))
         self._healths: dict[int, Health] = {}
         self._linked = 0
         """The keys of `_healths`."""
@@ -91,6 +91,7 @@ class Aggregator(StateMachine):
         self._has_planned_query = self._was_urgent_sent = False
         self._sequence = self._tick = 0
         self._idle_request_time = 0.0
+        self._generations: dict[NodeId, int] = {}
         self._acknowledgement_times: dict[NodeId, float] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -101,6 +102,7 @@ class Aggregator(StateMachine):
         if peer.role is Role.SOLVER:
             self._table.close_attempts(peer)
             self._acknowledgement_times.pop(peer, None)
+            self._generations.pop(peer, None)
         elif peer.role is Role.COORDINATOR:
             del self._logs[peer]
             if peer == self._leader:  # Holders restored from a backup may issue lower epochs.
@@ -157,7 +159,8 @@ class Aggregator(StateMachine):
             if solver in messages or now >= time:
                 del self._acknowledgement_times[solver]
                 messages.setdefault(solver, Sums([], [], []))
-        self.outbox += messages.items()
+        for solver, sums in messages.items():
+            self.send(solver, replace(sums, generation=self._generations[solver]))
         times = self._table.report_time, *self._acknowledgement_times.values()
         return min(tick_time, self._levels.advance(now), *times)
 
@@ -202,6 +205,9 @@ class Aggregator(StateMachine):
             if bool(order.query and decode_query(order.query)) != (order.frame_count == 1):
                 raise ProtocolError(f"task {order.task_id} needs one frame and a query, or neither")
         self._acknowledgement_times.setdefault(solver, now + self._acknowledgement_s)
+        if self._generations.get(solver) != message.generation:
+            self._generations[solver] = message.generation
+            self._table.close_attempts(solver)
         if message.withdrawn:
             self._table.return_receivers(decode_bitmap(message.withdrawn), solver)
         usable = 0
@@ -216,11 +222,13 @@ class Aggregator(StateMachine):
             self._table.close_attempt(solver, first_task_id)
 
     def _run_tick(self, assignment: Assignment, now: float) -> float:
-        """Ticks are aligned to frame ends, `ingest_delay_ms` later. Return the next one's time."""
+        """Requests arrive at least `ingest_delay_ms` after a frame's end. Return the next tick."""
         clock_time, pacing = now + max(self._clock_offsets_s), self._pacing
-        ticks = (clock_time - self._ingest_delay_s) / self._tick_period_s
+        ticks = (
+            clock_time + pacing.get_lead_s(assignment.phase) - self._ingest_delay_s
+        ) / self._tick_period_s
         tick, due = int(ticks + _ROUNDING_TICKS), 0
-        if tick != self._tick:
+        if tick > self._tick or tick < self._tick - 1:  # A new lead can repeat one.
             if self._table.tasks:
                 skipping = pacing.get_skipping(self._tick, tick)
                 due = self._assigned & ~skipping & ~(pacing.urgent * self._was_urgent_sent)

@@ -21,12 +21,19 @@ iteration, and jitter and the answers' size alone give half a tick."""
 SUSTAINED_SAMPLE_COUNT = 3
 MAX_PERIOD = 5
 RELEASE_TIME_S = 2.0
+MAX_UNPACED_RECEIVER_COUNT = 500
+"""Level 0 nearly doubles the requests. It saved 14 ms with 400 receivers on one machine, and cost
+20 to 50 ms with 800 (journal/decisions/scheduling/request-timing.md)."""
+MIN_LEAD_FRACTION, MAX_LEAD_FRACTION = 0.3, 0.9
+"""Of the shortest one-way delay, by which a tick precedes a frame's end."""
 
 
 class Pacing:
     """Periods are in ticks, and sets of receivers are bitmaps."""
 
-    def __init__(self, tick_period_s: float) -> None:
+    def __init__(self, tick_period_s: float, receiver_count: int) -> None:
+        self._min_level = int(receiver_count > MAX_UNPACED_RECEIVER_COUNT)
+        self._max_lead_s = 0.0
         self._tick_period_s = tick_period_s
         self._queueing_s = self._sampled_at = 0.0
         self._samples_s = deque([0.0], SUSTAINED_SAMPLE_COUNT)
@@ -38,11 +45,17 @@ class Pacing:
     @property
     def level(self) -> int:
         """The period of a link with the reference path delay. One with slack has one more."""
-        return int(self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)).bit_length()
+        ratio = self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)
+        return max(int(ratio).bit_length(), self._min_level)
 
     @property
     def is_congested(self) -> bool:
         return self.level == MAX_PERIOD - 1
+
+    def get_lead_s(self, phase: float) -> float:
+        """`phase`, from 0 to 1, spreads the aggregators' ticks."""
+        fraction = MIN_LEAD_FRACTION + phase * (MAX_LEAD_FRACTION - MIN_LEAD_FRACTION)
+        return fraction * self._max_lead_s
 
     def add_queueing_sample(self, queueing_s: float, now: float) -> None:
         """Follow a rise soon and a fall slowly, since each longer period lowers the queue."""
@@ -57,6 +70,7 @@ class Pacing:
         `awaited_s` has the path delays of the measured links that frames wait for, in order.
         """
         ordered = awaited_s / self._tick_period_s if len(awaited_s) else np.zeros(1)
+        self._max_lead_s = min(ordered.item(0) / 2, 1) * self._tick_period_s
         reference = ordered[int(REFERENCE_QUANTILE * len(ordered))]
         slowest = ordered[int(SLOWEST_QUANTILE * len(ordered))]
         ticks = np.where(path_delays_s < math.inf, path_delays_s / self._tick_period_s, slowest)

@@ -163,8 +163,8 @@ class Coordinator(StateMachine):
         routing, health, roster = self._routing, self._health, self._saved_roster.roster
         if self._scheduler:
             roster = self._changes.get_roster(self._scheduler.next_frame)
-        routing.silence.judge_peers(now)
-        self._pool.silence.judge_peers(now)
+        routing.silence.judge_peers(now, routing.queueing_s)
+        self._pool.silence.judge_peers(now, routing.queueing_s)
         if now >= self._poll_time:
             routing.judge_links(roster, now)
         unreachable = self._pool.update_usable_solvers(routing.silence)
@@ -186,15 +186,22 @@ class Coordinator(StateMachine):
     def _poll_aggregators(self, now: float) -> None:
         routing, saved_end_frame = self._routing, self._proposer.saved_end_frame
         clock_time = self._proposer.get_cluster_time(now)
-        for number in routing.silence.start_poll(now):
+        numbers = routing.silence.start_poll(now)
+        for rank, number in enumerate(sorted(numbers)):
             node, assignment = NodeId(Role.AGGREGATOR, number), None
             membership_count, probed = routing.get_poll_fields(number)
             if self._scheduler and self._epoch and clock_time is not None:
                 closed_end_frame = self._scheduler.backfill.get_closed_end_frame(saved_end_frame)
                 assigned = routing.assignments.get(node, 0)
-                bitmaps = map(encode_bitmap, (assigned, probed, assigned & routing.suspects))
                 assignment = Assignment(
-                    self._epoch, clock_time, saved_end_frame, closed_end_frame, *bitmaps
+                    self._epoch,
+                    clock_time,
+                    saved_end_frame,
+                    closed_end_frame,
+                    encode_bitmap(assigned),
+                    encode_bitmap(probed),
+                    encode_bitmap(assigned & routing.suspects),
+                    rank / len(numbers),
                 )
             self.send(node, Poll(now, membership_count, assignment))
 

@@ -78,6 +78,8 @@ class Routing:
         self.delays = FleetDelays(self._budget_s)
         self.assignments: dict[NodeId, int] = {}
         """By usable aggregator. It is replaced, never modified."""
+        self.queueing_s = 0.0
+        """By how much the median receiver's delay exceeds that of its path."""
         self.connected = 0
         """The union of `assignments`, in the roster or not."""
         self.linked = 0
@@ -92,12 +94,6 @@ class Routing:
     @property
     def path_delay_s(self) -> float:
         return median_low([view.path_delay_s for view in self._list_busy_views()] or [0.0])
-
-    @property
-    def queueing_s(self) -> float:
-        """Return by how much the median receiver's round trip exceeds its path's delay."""
-        views = self._list_busy_views()
-        return median_low([x.median_sample_s - x.path_delay_s for x in views] or [0.0])
 
     @property
     def is_congested(self) -> bool:
@@ -152,6 +148,8 @@ class Routing:
 
     def judge_links(self, roster: Roster, now: float) -> None:
         """Call at each poll."""
+        delays_s = [(x.median_delay_s or 0) - x.path_delay_s for x in self._list_busy_views()]
+        self.queueing_s = median_low(delays_s or [0.0])
         count = self.linked.bit_length()
         receivers, is_connected = self._receivers[:count], unpack_flags(self.connected, count)
         is_enabled = unpack_flags(self.connected & roster.enabled, count)

@@ -45,8 +45,11 @@ class SilenceDetector:
         """Return whether `peer` is within the timeout that applies without an overload."""
         return now - self._unanswered_since.get(peer, -math.inf) <= self.min_timeout_s
 
-    def judge_peers(self, now: float) -> None:
-        """Call after the peers' messages have been read."""
+    def judge_peers(self, now: float, queueing_s: float = 0.0) -> None:
+        """Call after the peers' messages have been read.
+
+        Repeated work would wait for `queueing_s` at the receivers, so a shorter silence is ignored.
+        """
         if now < self._judged_at + JUDGEMENT_PERIOD_S:
             return
         decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
@@ -58,6 +61,7 @@ class SilenceDetector:
         max_timeout_s = MAX_TIMEOUT_FACTOR * self.min_timeout_s
         if any(self._late_at[peer] < now - max_timeout_s for peer in self.responsive):
             self.timeout_s = min(self.timeout_s, max_timeout_s)
+        self.timeout_s = max(self.timeout_s, 2 * queueing_s)
         for peer, since in self._unanswered_since.items():
             if now - since > self.timeout_s:
                 self.responsive -= {peer}

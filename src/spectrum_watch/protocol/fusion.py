@@ -108,6 +108,8 @@ class Orders(Message, frozen=True, tag=20):
     orders: list[Order]
     closed: list[Number]
     """The `first_task_id` of each attempt that needs no further answer."""
+    generation: Number = 0
+    """A new value closes all of this solver's earlier orders."""
 
 
 class Request(Message, frozen=True, tag=21):
@@ -133,6 +135,8 @@ class Sums(Message, frozen=True, tag=23):
     """(task id, outcome, receiver bitmap)."""
     returned: list[tuple[Number, bytes]]
     """(task id, bitmap of the receivers that this aggregator can no longer ask)."""
+    generation: Number = 0
+    """That of the latest `Orders`."""
 
 
 Counters = Annotated[
@@ -189,6 +193,8 @@ class Assignment(Struct, array_like=True, frozen=True, gc=False):
     """The receivers that return to this aggregator once their links are fast."""
     suspects: bytes
     """The receivers that no live frame waits for."""
+    phase: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """Differs between the aggregators, so that their receivers do not wake together."""
 
 
 class Poll(Message, frozen=True, tag=25):

@@ -26,6 +26,7 @@ class _AggregatorLink:
     assigned: int = 0
     """The receivers that are routed through it."""
     is_in_view: bool = False
+    generation: int = 0
     unanswered_since: float = math.inf
     withdrawn: int = 0
     orders: list[Order] = field(default_factory=list)
@@ -129,13 +130,14 @@ class Solver(StateMachine):
         """Withdraw the receivers that have moved.
 
         They are asked on their new routes once the aggregator has returned them, so that none of
-        its sums is refused. An aggregator that the view lacks is not waited for.
+        its sums is refused. An aggregator that the view lacks is not waited for, and starts afresh.
         """
         for number, link in self._links.items():
             assigned = decode_bitmap(view.assignments.get(number, b""))
             link.withdrawn |= link.assigned & ~assigned
             if link.is_in_view > (number in view.assignments):
                 self._remove_routes(number)
+                link.generation += 1
             link.is_in_view = number in view.assignments
             link.assigned = self._assignments[number] = assigned
         for key, attempt in list(self._attempts.items()):
@@ -150,6 +152,8 @@ class Solver(StateMachine):
 
     def _add_sums(self, aggregator: int, message: Sums) -> None:
         self._links[aggregator].unanswered_since = math.inf
+        if message.generation != self._links[aggregator].generation:
+            return
         for task_id, bitmap, data in message.sums:
             if task := self._tasks.get(task_id):
                 self._mark_ready(task[0])
@@ -211,7 +215,7 @@ class Solver(StateMachine):
 
     def _send_orders(self, view: View, number: int, link: _AggregatorLink, now: float) -> None:
         withdrawn = encode_bitmap(link.withdrawn)
-        orders = Orders(view.epoch, withdrawn, link.orders, link.closed)
+        orders = Orders(view.epoch, withdrawn, link.orders, link.closed, link.generation)
         self.send(NodeId(Role.AGGREGATOR, number), orders)
         link.withdrawn, link.orders, link.closed = 0, [], []
         link.unanswered_since = min(link.unanswered_since, now)
