@@ -9,6 +9,7 @@ from benchmarks.worlds import World, create_frames, create_matrix
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.planner import Policy, get_prediction, plan_first_query, plan_query
 from spectrum_watch.recovery.verifier import verify_frame
+from spectrum_watch.recovery.votes import build_width
 from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 from tests.recovery.test_fusion import run_iterations
 
@@ -56,7 +57,7 @@ def test_state_with_only_narrow_scans_is_audited_with_a_wide_one():
     assert verify_frame(shape, narrow) is None
     audit = plan_query(shape, narrow, policy)
     assert audit.is_audit and not audit.is_narrow
-    assert audit.proposal_threshold < iterations[-1].query.proposal_threshold
+    assert 100 * build_width(shape.projection_count, audit.proposal_threshold).fraction >= 4
     result = verify_frame(shape, [*narrow, Iteration(audit, fleet.collect(audit, measurements))])
     assert (result.channels, result.saturated) == (expected.channels, False)
 

@@ -91,3 +91,7 @@ would do. A query has one width, so the second now scans the result and the low 
 
 "Before" already has the regression, and "after" also has the new prices and 32 scans per query. The first version let the crowding test fall back to a wide scan of another state, and two
 tests caught `ok` maps of a crowded band. A final state without a wide scan of its own is now audited.
+
+Fresh worlds then showed a loss: with one entry per column, 6.4 iterations became 12.4, since narrow scans rule out few heavy-tailed votes and mislead
+the calibration. Now only the third query may be narrow, never with such matrices, and the model ignores its votes. That moved the table's bytes by under 8%.
+Over 19 coherent worlds the mean is 5.9 iterations, where the old planner had 6.5, at about twice the solver's time. The worst still takes 17, and up to 48.

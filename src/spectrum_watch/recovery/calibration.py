@@ -22,6 +22,8 @@ def calibrate_evidence(shape: Shape, iteration: Iteration) -> Evidence:
     evidence = iteration.decode_evidence(shape)
     count, table, records, *_ = evidence
     scale = 1.0
+    if iteration.query.is_narrow:  # Its votes are too sparse to measure their spread.
+        records = b""
     if records:
         scans = np.frombuffer(records, SCAN_TYPE)
         index = scans["fitted_count"].argmax()

@@ -58,6 +58,10 @@ _MAX_STALLED_COUNT = 2
 """After this many iterations without progress, the next step is found by elimination."""
 _DEFERRED_WIDTH_INDEX = 4
 """The second query leaves a state's own scan to the third if this narrow width would serve."""
+_LAST_NARROW_ITERATION = 3
+"""A frame that needs more has close contests, which need wide scans."""
+_MAX_NARROW_SPARSITY = 0.5
+"""Sparser matrices have heavy-tailed votes, of which a narrow scan rules out too few."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 # Common random numbers make a plan a pure function of the iterations.
 _NORMALS = np.random.default_rng(0).standard_normal(2039)
@@ -206,11 +210,12 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     if criterion.is_coherent and start and (previous := iterations[-1].query.start):
         _limit_depth(paths, 3 * len(start.channels) - 2 * len(previous.channels) + _MIN_DEPTH)
     # With coherent matrices each state needs a scan, and a query has one width. So the second
-    # query has the few wide scans. Later ones may be narrow once the result has a wide one.
+    # query has the few wide scans. The third's may be narrow if the result has a wide one.
     allows_narrow = False
-    if criterion.is_coherent and number > 2:
+    if criterion.is_coherent and 2 < number <= _LAST_NARROW_ITERATION:
         result = set(candidates["channel"][paths.members[paths.last_row]].tolist())
-        allows_narrow = find_wide_scan(iterations, result) is not None
+        sparsity = max(item.decode_evidence(shape).sparsity for item in iterations)
+        allows_narrow = sparsity < _MAX_NARROW_SPARSITY and bool(find_wide_scan(iterations, result))
     widths, width_table = get_widths(shape, count, allows_narrow)
     deferred_width = get_widths(shape, count, True)[1][_DEFERRED_WIDTH_INDEX]
     channels, states, reports, width_index = assemble_query(
