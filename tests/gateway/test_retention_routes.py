@@ -1,10 +1,16 @@
 """Orders, status 410 and archive reads, at real gateways."""
 
+from contextlib import suppress
+from itertools import islice
+from threading import Thread
+
+import httpx
 import pytest
 
 from spectrum_watch.api import RetentionSetting, TokenEntry
 from spectrum_watch.client.subscriber import RequestRefusedError, Subscriber
 from spectrum_watch.cluster.settings import sign_settings
+from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.protocol.records import Status
 from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, TRUST, Trust
@@ -189,3 +195,46 @@ def test_settings_return_from_the_log_after_every_node_has_lost_its_file(tmp_pat
         authority_path = mock.cluster.authority_path
         with Subscriber(mock.urls[:1], token=TOKEN, authority_path=authority_path) as subscriber:
             assert subscriber.get_status().serving
+
+
+def test_idle_stream_resumes_after_a_cut_has_passed_its_last_event(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        mock.start_gateways(0)
+        get_when_available(client, "/v1/occupancy")
+        last_ids, alerts, frame = {}, [], mock.log.end_frame
+
+        def follow_stream(name):
+            with suppress(httpx.TransportError), client.stream("GET", f"/v1/{name}/stream") as body:
+                for line in body.iter_lines():
+                    if line.startswith("id: "):
+                        last_ids[name] = line.removeprefix("id: ")
+
+        def follow_alerts():
+            with Subscriber(mock.urls[:1]) as subscriber:
+                alerts.extend(islice(subscriber.stream_alerts(frame), 1))
+
+        Thread(target=follow_alerts, daemon=True).start()
+        for name in "alerts", "recovered-maps":
+            Thread(target=follow_stream, args=[name], daemon=True).start()
+        wait_until(lambda: len(last_ids) == 2)
+        for _ in range(300):
+            mock.log.append()
+        options = "--before-frame", frame + 200, "--archive", tmp_path / "maps", "-C", tmp_path
+        run_command("truncate", *options)
+
+        def has_advanced():
+            mock.log.append()
+            return all(parse_key(item)[0] > frame + 300 for item in last_ids.values())
+
+        wait_until(has_advanced)
+        mock.gateways[0].kill()
+        mock.gateways[0].wait()
+        for _ in range(100):
+            mock.log.append([20])
+        mock.start_gateways(0)
+        for name, event_id in last_ids.items():
+            headers = {"last-event-id": event_id}
+            with client.stream("GET", f"/v1/{name}/stream", headers=headers) as response:
+                assert response.status_code == 200
+        assert wait_until(lambda: alerts)[0].first_channel == 20

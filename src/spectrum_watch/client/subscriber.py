@@ -238,9 +238,11 @@ class Subscriber:
             events = _EventReader(response, ends_when_steady=is_long and not was_steady)
             with closing(response):
                 for event_id, data in events:
-                    if event_id != last_id:
-                        last_id, timeout_s = event_id, MIN_STALL_TIMEOUT_S
-                    yield data
+                    if data and event_id != last_id:
+                        timeout_s = MIN_STALL_TIMEOUT_S
+                    last_id = event_id
+                    if data:
+                        yield data
             if was_steady := events.is_steady:
                 timeout_s = MIN_STALL_TIMEOUT_S
             else:
@@ -355,7 +357,7 @@ class _EventReader:
         self._response, self._ends_when_steady = response, ends_when_steady
 
     def __iter__(self) -> Iterator[tuple[str, bytes]]:
-        """Yield each event's id and data until the connection ends, fails or stalls."""
+        """Yield each id and its data, if any, until the connection ends, fails or stalls."""
         partial_event = b""
         stalled_at = read_at = time.monotonic()
         with suppress(httpx.TransportError):
@@ -364,8 +366,8 @@ class _EventReader:
                     stalled_at = now
                 *events, partial_event = (partial_event + chunk).split(b"\n\n")
                 for event in events:
-                    id_line, separator, data = event.partition(b"\ndata: ")
-                    if separator:
+                    id_line, _, data = event.partition(b"\ndata: ")
+                    if data or id_line.startswith(b"id: "):
                         yield id_line.removeprefix(b"id: ").decode(), data
                 if self._ends_when_steady and now - stalled_at > MAX_STALL_TIMEOUT_S:
                     self.is_steady = True

@@ -1,6 +1,7 @@
 """Streams read from the index. A subscriber is a log position; those at one share a job."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Callable
 
 from spectrum_watch.gateway.errors import UnavailableError
@@ -13,7 +14,7 @@ from spectrum_watch.gateway.worker import LogReader
 
 PROGRESS_TIMEOUT_S = 10.0
 """Longer than the default `insufficient_timeout_ms`, during which no frame is saved."""
-
+POSITION_INTERVAL_S = 1.0
 
 EventJob = Callable[[LogReader, Key, int], tuple[bytes, Key]]
 """Takes a cursor and an end frame, and returns events and the cursor after them."""
@@ -26,8 +27,14 @@ class IndexFeed:
         self._pool = pool
         self._jobs: dict[Key, asyncio.Future[tuple[bytes, Key]]] = {}
 
-    async def generate_events(self, cursor: Key) -> AsyncGenerator[bytes]:
-        """Yield events from `cursor`, or a comment for progress. Ends if the index stalls."""
+    async def generate_events(
+        self, cursor: Key, encode_cursor: Callable[[Key], bytes] = lambda _: HEARTBEAT
+    ) -> AsyncGenerator[bytes]:
+        """Yield events from `cursor`, or a comment for progress. Ends if the index stalls.
+
+        An idle stream repeats its position, since a cut can pass the id of its last event.
+        """
+        announced_at = time.monotonic()
         try:
             while True:
                 async with asyncio.timeout(PROGRESS_TIMEOUT_S):
@@ -37,6 +44,8 @@ class IndexFeed:
                 async for heartbeat in generate_heartbeats(job):
                     yield heartbeat
                 events, cursor = job.result()
+                if events or time.monotonic() - announced_at >= POSITION_INTERVAL_S:
+                    events, announced_at = events or encode_cursor(cursor), time.monotonic()
                 yield events or HEARTBEAT
         except (UnavailableError, TimeoutError):
             return

@@ -3,13 +3,20 @@
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Concatenate, ParamSpec
 
 from fastapi import Request, Response
 
 from spectrum_watch.api import FROM_FRAME_HEADER
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.gateway.history.blocks import KEY_PATTERN, MAX_KEY_NUMBER, format_key, parse_key
+from spectrum_watch.gateway.history.blocks import (
+    KEY_PATTERN,
+    MAX_KEY_NUMBER,
+    Key,
+    format_key,
+    parse_key,
+)
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.problems import get_stale_age
 from spectrum_watch.gateway.routes.parameters import (
@@ -68,7 +75,11 @@ async def open_feed(
     cursor = max(cursor, (log.configuration.first_frame, 0))
     refuse_future(log, cursor[0], MAP_HORIZON_S)
     await log.require_frame(cursor[0])
-    previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
-    preamble = encode_position(request, format_key(max(previous_key, (0, 0))))
     headers = {FROM_FRAME_HEADER: str(cursor[0])}
-    return EventResponse(gateway, feed.generate_events(cursor), headers, preamble)
+    events = feed.generate_events(cursor, partial(_encode_cursor, request))
+    return EventResponse(gateway, events, headers, _encode_cursor(request, cursor))
+
+
+def _encode_cursor(request: Request, cursor: Key) -> bytes:
+    previous_key = (cursor[0], cursor[1] - 1) if cursor[1] else (cursor[0] - 1, MAX_KEY_NUMBER)
+    return encode_position(request, format_key(max(previous_key, (0, 0))))
