@@ -108,7 +108,7 @@ def verify_archive(
     directory: Annotated[Path, typer.Argument(help="An archive.", show_default=False)],
 ) -> None:
     """Check that an archive's records lead, without a gap, to the log's. Needs an admin token."""
-    from spectrum_watch.replication.archive import Archive, ArchiveError
+    from spectrum_watch.replication.archive import SUPERSEDED_LOG_ADVICE, Archive, ArchiveError
 
     status = _fetch_current_status(subscriber)
     archive = Archive(directory, compute_genesis_hash(status))
@@ -118,7 +118,10 @@ def verify_archive(
     end = _verify_frames(archive, frames)
     segment = _fetch_segment(subscriber, max(end.frame - 1, status.oldest_frame))
     if LogWindow.from_records(segment.previous_hash, segment.records).find_position(end) is None:
-        raise ArchiveError(f"the records in {directory} are not those of this cluster's log")
+        raise ArchiveError(
+            f"the records in {directory} are not those of this cluster's log: "
+            + SUPERSEDED_LOG_ADVICE
+        )
     start_time, end_time = map(status.band.format_time, (frames.start, frames.stop))
     print(f"{directory} has the log's records from {start_time} to {end_time}.")
     if status.first_frame < (lacked_end := min(frames.start, status.oldest_frame)):
