@@ -238,3 +238,30 @@ def test_idle_stream_resumes_after_a_cut_has_passed_its_last_event(tmp_path):
             with client.stream("GET", f"/v1/{name}/stream", headers=headers) as response:
                 assert response.status_code == 200
         assert wait_until(lambda: alerts)[0].first_channel == 20
+
+
+def test_cuts_inside_one_record_of_a_long_outage(tmp_path):
+    archive = tmp_path / "maps"
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        outage = mock.log.append(status=Status.INSUFFICIENT, frame_count=500_000)
+        for _ in range(100):
+            mock.log.append([9])
+        set_archive(mock, "maps")
+        mock.start_gateways(0)
+        frames = outage.frame + 1000, outage.frame + 300_000, outage.end_frame
+        intervals = [{"from_frame": frame - 5, "to_frame": frame + 5} for frame in frames]
+        paths = "maps", "recovered-maps", "exports/csv"
+
+        def read_answers(client):
+            get_when_available(client, "/v1/occupancy")
+            return [client.get(f"/v1/{p}", params=item).text for p in paths for item in intervals]
+
+        expected = read_answers(client)
+        for frame in frames:
+            run_command("truncate", "--before-frame", frame, "--archive", archive, "-C", tmp_path)
+            run_command("retention", "verify", archive, "-C", tmp_path)
+            assert read_answers(client) == expected
+        mock.start_gateways(1)
+        with create_client(mock.urls[1]) as new_client:
+            assert read_answers(new_client) == expected
