@@ -49,6 +49,7 @@ SETTINGS = {
     "level": (pacing.Pacing, "level"),
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
+    "release": (pacing, "RELEASE_TIME_S"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}

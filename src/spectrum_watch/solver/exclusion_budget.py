@@ -3,7 +3,7 @@
 MEAN_CHANGE_PROBABILITY, MAX_CHANGED_MAP_COUNT = 0.03, 2.0
 """That a map's missing receivers would have changed it. The capacity covers the time in which a
 receiver that has just stopped looks healthy."""
-MEAN_MISSING_FRACTION, MAX_MISSING_FRACTION = 0.013, 0.01
+MEAN_MISSING_FRACTION, MAX_MISSING_FRACTION = 0.013, 0.007
 """Of the awaited receivers that a `SHORT` wait excludes. Retransmissions alone delay about 0.01 of
 the receivers on `field` links."""
 
