@@ -73,7 +73,7 @@ class Solution:
     byte_count: float
     """Answer bytes per receiver."""
     receiver_s: float = 0.0
-    coordinator_s: float = 0.0
+    solver_s: float = 0.0
     """Verifying and planning, without decoding and merging sums."""
     excluded: list[int] = field(default_factory=list)
     prediction: Occupancy | None = None
@@ -98,7 +98,7 @@ class Fleet:
         self.schedule = schedule
         self.is_round_trip_costly = is_round_trip_costly
         self.first_share = first_share
-        self._byte_count = self._scan_count = self._receiver_s = self._coordinator_s = 0.0
+        self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
 
     def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
         """Return the total of the given receivers' answers."""
@@ -119,7 +119,7 @@ class Fleet:
         measurements = encode_measurements(frame)
         receivers = list(measurements)
         generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
-        self._byte_count = self._scan_count = self._receiver_s = self._coordinator_s = 0.0
+        self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
         iterations: list[Iteration] = []
         policy = Policy(len(receivers), self.is_round_trip_costly)
         outcome: Query | Occupancy = self._time_call(plan_first_query, self.shape, recent, policy)
@@ -137,14 +137,14 @@ class Fleet:
             len(iterations),
             self._byte_count / len(measurements),
             self._receiver_s / len(measurements),
-            self._coordinator_s,
+            self._solver_s,
             [receiver for receiver in measurements if not contributors >> receiver & 1],
             get_prediction(iterations[1].query) if len(iterations) > 1 else None,
             self._scan_count / len(measurements),
         )
 
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
-        """Run consecutive frames, each with the earlier results that a coordinator would have."""
+        """Run consecutive frames, each with the earlier results that a solver would have."""
         solutions: list[Solution] = []
         lookahead, quiet_levels = CrowdingLookahead[Solution](), QuietLevels()
         for index, frame in enumerate(frames):
@@ -167,7 +167,7 @@ class Fleet:
     def _time_call(self, function: Callable[..., Any], *arguments: object) -> Any:
         started_at = time.thread_time()
         result = function(*arguments)
-        self._coordinator_s += time.thread_time() - started_at
+        self._solver_s += time.thread_time() - started_at
         return result
 
     def _run_iteration(
@@ -268,7 +268,7 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
         f"{np.mean([s.byte_count for s in solutions]):,.0f} | "
         f"{np.mean([s.scan_count for s in solutions]):.1f} | "
         f"{1e6 * np.mean([s.receiver_s for s in solutions]):.0f} | "
-        f"{1e3 * np.mean([s.coordinator_s for s in solutions]):.1f} |"
+        f"{1e3 * np.mean([s.solver_s for s in solutions]):.1f} |"
     )
 
 

@@ -10,7 +10,6 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import astuple
 
 from benchmarks.locator import Trial, score_trials
 from spectrum_watch import api
@@ -69,7 +68,8 @@ def main() -> None:
         reasons.append(origin.unknown_reason or "located")
         if origin.position:
             longitude, latitude = emitters.positions[index] * AREA_SIDE_DEGREES
-            trials.append((Ellipse(*astuple(origin.position)), (latitude, longitude)))
+            ellipse = Ellipse(*(getattr(origin.position, name) for name in Ellipse._fields))
+            trials.append((ellipse, (latitude, longitude)))
     _, error_km, coverage = score_trials(trials)
     print(f"emissions: {dict(Counter(reasons))}")
     print(f"median error {error_km:.2f} km; inside the 90% region {coverage:.1%}")

@@ -99,7 +99,7 @@ def measure_arithmetic(
     radios = RadioArray(Scenario(scenario, seed), range(receiver_count))
     frames = np.array([radios.generate_measurements(frame) for frame in range(FRAME_COUNT)])
     solutions = Fleet(radios.matrices).solve_stream(frames)
-    step_s, fusion_s = np.median([(s.receiver_s, s.coordinator_s) for s in solutions], axis=0)
+    step_s, fusion_s = np.median([(s.receiver_s, s.solver_s) for s in solutions], axis=0)
     return [solution.iteration_count for solution in solutions], step_s, fusion_s
 
 

@@ -62,7 +62,7 @@ class Comparison(NamedTuple):
     """Listed channels that are neither occupied nor listed by the reference."""
     mean_iteration_count: float
     max_iteration_count: int
-    coordinator_ms: float
+    solver_ms: float
 
 
 def draw_world(seed: int) -> World:
@@ -181,7 +181,7 @@ def compare_world(
         idle_count,
         round(float(np.mean(iteration_counts)), 2),
         max(iteration_counts),
-        round(1e3 * float(np.mean([item.coordinator_s for item in solutions])), 1),
+        round(1e3 * float(np.mean([item.solver_s for item in solutions])), 1),
     )
 
 
@@ -201,12 +201,14 @@ def main() -> None:
         for world in [draw_world(options.first_seed + index)]
         if world.receiver_count <= options.max_receiver_count
     ]
+    if not worlds:
+        parser.error(f"no drawn world has at most {options.max_receiver_count} receivers")
     threadpool_limits(1)
     compile_fusion_kernels()
     print(
         "| Seed | Receivers | Matrices | Coverage | Amplitudes | Masts | Frames | Saturated "
         "| Saturated (reference) "
-        "| Mismatches | Idle channels | Mean iterations | Max | Coordinator ms |"
+        "| Mismatches | Idle channels | Mean iterations | Max | Solver ms |"
     )
     print("|---" * 14 + "|")
     compare = partial(compare_world, frame_count=options.frame_count, schedule=options.schedule)

@@ -54,7 +54,7 @@ def create_cluster(receiver_count: int, seed: int) -> simulator.SimulatedCluster
     )
     with (
         patch.object(simulator, "create_configuration", lambda *_: configuration),
-        patch.object(simulator.workloads, "get_workload", lambda _: workload),
+        patch.object(simulator.workloads, "get_workload", lambda *_: workload),
     ):
         return simulator.SimulatedCluster(seed, settings)
 
