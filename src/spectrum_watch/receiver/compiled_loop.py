@@ -28,6 +28,7 @@ from spectrum_watch.recovery.kernels.algebra import compile_leaf
 from spectrum_watch.recovery.pursuit import KernelArguments
 from spectrum_watch.transport.compiled_link import (
     BUFFER_BYTES,
+    LINK_FIELDS,
     Bytes,
     Handle,
     poll_descriptors,
@@ -46,10 +47,7 @@ MAX_AGGREGATOR_COUNT = 2
 
 LINK_TYPE = np.dtype(
     [
-        ("descriptor", np.int64),
-        ("connection", np.int64),
-        ("received_at", np.float64),
-        ("sent_at", np.float64),
+        *LINK_FIELDS,
         ("unread_size", np.int64),  # At the start of the link's buffer. Negative after a failure.
         ("unsent_start", np.int64),  # In the output buffer. Only one link can have such a range.
         ("unsent_end", np.int64),

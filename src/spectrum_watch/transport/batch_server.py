@@ -21,6 +21,7 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.transport.compiled_link import (
     BUFFER_BYTES,
+    LINK_FIELDS,
     Bytes,
     Handle,
     create_error,
@@ -39,10 +40,7 @@ MAX_BATCH_SIZE = 4096
 
 _LINK_TYPE = np.dtype(
     [
-        ("descriptor", np.int64),
-        ("connection", np.int64),
-        ("received_at", np.float64),
-        ("sent_at", np.float64),
+        *LINK_FIELDS,
         ("is_enabled", np.bool_),  # The link has a handle, and no partial message either way.
     ],
     align=True,

@@ -26,6 +26,13 @@ BUFFER_BYTES = READ_BYTES + MAX_RECORD_BYTES
 """The most that one read returns: OpenSSL may hold the start of a record."""
 CLOSED, CORRUPT = -1, -2
 """Results of a read or write in place of a size."""
+LINK_FIELDS = (
+    ("descriptor", np.int64),
+    ("connection", np.int64),
+    ("received_at", np.float64),
+    ("sent_at", np.float64),
+)
+"""The first fields of a link's row in compiled code: its `Handle`, and its times as in `Link`."""
 
 _INT, _WORD = types.intc, types.intp
 _recv, _send = (
