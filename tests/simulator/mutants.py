@@ -18,6 +18,7 @@ from spectrum_watch.protocol.replication import NO_EPOCH, Synchronize
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.replication.proposer import Proposer
 from spectrum_watch.solver.exchange import Exchange
+from spectrum_watch.solver.machine import Solver
 
 
 def load_without_recovering(holder, original):
@@ -66,6 +67,13 @@ def add_overlapping_sums(exchange, original, shape, aggregator, contributors, da
     if exchange.iteration:
         exchange.iteration.total.contributors &= ~contributors
     return original(exchange, shape, aggregator, contributors, data)
+
+
+def add_stale_sums(solver, original, aggregator, message):
+    """Disable both guards against a former route's sums: the generation, and the overlap check."""
+    generation = solver._links[aggregator].generation
+    with apply_mutant("no-duplicate-check"):
+        original(solver, aggregator, msgspec.structs.replace(message, generation=generation))
 
 
 def omit_orphans(pool, original, now):
@@ -141,7 +149,7 @@ OUTAGE_MUTANTS = {
     "unread-log": (Backfill, "_apply_saved_record", ignore_saved_maps),
 }
 SOLVER_MUTANTS = {
-    "stale-route": (Exchange, "add_sum", add_overlapping_sums),
+    "stale-route": (Solver, "_add_sums", add_stale_sums),
     "no-second-attempt": (SolverPool, "take_orphans", omit_orphans),
 }
 """No message is duplicated in this mode, so only a receiver that moves can count twice."""
