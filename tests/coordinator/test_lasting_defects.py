@@ -683,10 +683,10 @@ def test_frames_behind_a_slowly_solved_one_join_the_backlog_until_it_has_drained
     require_iterations(monkeypatch, 4)
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.3)
     cluster.run_for(3)
-    assert polls[-1].view.is_overloaded
+    assert polls[-1].view.is_behind
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.12)
     check_maps(cluster.run_for(5), ((0, 19),))
-    assert not polls[-1].view.is_overloaded
+    assert not polls[-1].view.is_behind
 
 
 def test_uneven_polls_demote_no_aggregator_while_all_answers_queue(cluster):

@@ -2,7 +2,7 @@
 
 A request costs a receiver a wake-up and two packets, whatever it carries. The last iteration waits
 for the slowest links, so those get a planned query at once. While answers queue, the others skip
-ticks: first the faster ones, which take turns so that their receivers do not wake together.
+ticks. The faster ones take turns, so that their receivers do not wake together.
 """
 
 import math
@@ -20,7 +20,8 @@ MIN_QUEUEING_TICKS = 0.8
 iteration, and jitter and the answers' size alone give half a tick."""
 SUSTAINED_SAMPLE_COUNT = 3
 MAX_PERIOD = 5
-RELEASE_TIME_S = 2.0
+CONGESTED_LEVEL = 2
+RELEASE_TIME_S = 0.4
 MAX_UNPACED_RECEIVER_COUNT = 500
 """Level 0 nearly doubles the requests. It saved 14 ms with 400 receivers on one machine, and cost
 20 to 50 ms with 800 (journal/decisions/scheduling/request-timing.md)."""
@@ -44,13 +45,13 @@ class Pacing:
 
     @property
     def level(self) -> int:
-        """The period of a link with the reference path delay. One with slack has one more."""
+        """How many ticks a link skips, unless its path delay exceeds the reference."""
         ratio = self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)
         return max(int(ratio).bit_length(), self._min_level)
 
     @property
     def is_congested(self) -> bool:
-        return self.level == MAX_PERIOD - 1
+        return self.level >= CONGESTED_LEVEL
 
     def get_lead_s(self, phase: float) -> float:
         """`phase`, from 0 to 1, spreads the aggregators' ticks."""
@@ -76,7 +77,7 @@ class Pacing:
         ticks = np.where(path_delays_s < math.inf, path_delays_s / self._tick_period_s, slowest)
         excess = np.floor(np.maximum(ticks - reference, 0) + 0.25)
         is_fast = ticks <= slowest - 0.75
-        periods = np.where(is_fast, self.level + 1, self.level - excess)
+        periods = np.where(excess > 0, self.level - excess, self.level + 1)
         periods = periods.clip(1, MAX_PERIOD).astype(np.int64)
         is_urgent = (excess > 0) & (periods == 1)
         self.urgent = pack_ids(ids[is_urgent])

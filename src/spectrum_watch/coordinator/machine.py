@@ -217,7 +217,8 @@ class Coordinator(StateMachine):
             encode_bitmap(self._health.sending),
             routing.delays.round_trip_s,
             routing.path_delay_s,
-            routing.is_congested or self._scheduler.is_behind(now),
+            routing.is_congested,
+            self._scheduler.is_behind(now),
         )
 
     def _follow_election(self, now: float) -> None:

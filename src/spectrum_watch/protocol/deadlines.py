@@ -26,8 +26,8 @@ class Wait(NamedTuple):
         return max(ended_at + self.frame_budgets * budget_s, query_deadline)
 
 
-SHORT = Wait(0.15, 0, 1, 0.5)
-"""If few receivers are missing."""
+SHORT = Wait(0.4, 0, 1, 0.5)
+"""If few receivers are missing. On fast links, it lets nearly every map have all of them."""
 NORMAL = Wait(0.7, 0, 1.5, 0.5)
 """The rest of the budget is for the commit and the delivery."""
 EXTENDED = Wait(0, 2, 2, 1)

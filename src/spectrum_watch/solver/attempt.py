@@ -94,7 +94,7 @@ class Attempt:
     @property
     def is_hurried(self) -> bool:
         """Whether it plans from part of the answers, which costs CPU time but saves waiting."""
-        return self._wait is NORMAL and not self._context.view.is_overloaded
+        return self._wait is NORMAL and not self._context.view.is_behind
 
     def advance(self, now: float) -> float:
         """Act on the replies so far. Return the latest time for the next call."""
@@ -248,7 +248,8 @@ class Attempt:
     def _choose_policy(self, expected: int) -> Policy:
         view = self._context.view
         is_distant = view.path_delay_s > MAX_CHEAP_PATH_DELAY_S
-        return Policy(expected.bit_count(), is_distant and not (self._is_old or view.is_overloaded))
+        is_short_of_cpu = self._is_old or view.is_congested or view.is_behind
+        return Policy(expected.bit_count(), is_distant and not is_short_of_cpu)
 
     def _summarize_replies(self) -> Replies:
         """Return the last iteration's replies, with what only the earlier ones have shown."""
