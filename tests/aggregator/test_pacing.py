@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 
 from spectrum_watch.aggregator.credits import PATH_SAMPLE_COUNT, CreditTable
-from spectrum_watch.aggregator.pacing import MAX_PERIOD, SUSTAINED_SAMPLE_COUNT, Pacing
+from spectrum_watch.aggregator.pacing import (
+    MAX_PERIOD,
+    MAX_UNPACED_RECEIVER_COUNT,
+    SUSTAINED_SAMPLE_COUNT,
+    Pacing,
+)
 
 TICK_S = 0.01
 PATH_DELAYS_S = np.array([0.012] * 10 + [0.025] * 8 + [0.045] * 2)
@@ -37,12 +42,12 @@ def test_no_link_skips_a_tick_without_queueing():
     assert list_due_links(0.004).all()
 
 
-def test_level_rises_with_sustained_queueing_and_falls_slowly():
+def test_level_rises_with_sustained_queueing_and_falls_gradually():
     pacing, levels = Pacing(TICK_S, len(IDS)), []
     for now, queueing_s in [(0, 0.002), (1, 1.0), (1.02, 1.0), (1.04, 1.0), (1.1, 0), (30, 0)]:
         pacing.add_queueing_sample(queueing_s, now)
         levels.append(pacing.level)
-    assert levels == [0, 0, 0, MAX_PERIOD - 1, MAX_PERIOD - 1, 0]
+    assert levels == [0, 0, 0, MAX_PERIOD - 1, MAX_PERIOD - 2, 0]
 
 
 def measure_delays(samples_s):
@@ -59,3 +64,14 @@ def test_round_trip_follows_a_slower_link_at_once_and_the_path_delay_no_retransm
     assert measure_delays([0.6]) == pytest.approx((0.6, 0.02))
     assert measure_delays([0.6] * PATH_SAMPLE_COUNT) == pytest.approx((0.6, 0.6))
     assert measure_delays([0.09, 0.08, 0.07, 0.06, 0.05]) == pytest.approx((0.05, 0.02))
+
+
+def test_large_fleet_is_paced_without_queueing():
+    assert Pacing(TICK_S, MAX_UNPACED_RECEIVER_COUNT).level == 0
+    assert Pacing(TICK_S, MAX_UNPACED_RECEIVER_COUNT + 1).level == 1
+
+
+def test_ticks_lead_by_less_than_the_shortest_one_way_delay():
+    pacing = Pacing(TICK_S, len(IDS))
+    pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
+    assert 0 < pacing.get_lead_s(0) < pacing.get_lead_s(1) < PATH_DELAYS_S.min() / 2

@@ -1,0 +1,18 @@
+"""Deadlines exclude no more than the allowed mean, however often receivers are missing."""
+
+from random import Random
+
+import pytest
+
+from spectrum_watch.solver.exclusion_budget import ExclusionBudget
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_affordable_costs_stay_within_the_mean(seed):
+    budget, random, costs = ExclusionBudget(0.01, 0.02), Random(seed), []
+    for _ in range(1000):
+        cost = random.uniform(0, 0.04)
+        costs.append(cost * budget.can_afford(cost))
+        budget.record_map(costs[-1])
+    assert 0.5 * 0.01 * len(costs) < sum(costs) <= 0.01 * len(costs) + 0.02
+    assert 0.02 < max(costs) <= 0.03
