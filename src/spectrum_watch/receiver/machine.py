@@ -351,12 +351,26 @@ class Receiver(StateMachine):
         pursuit = self.ingest.pursuit or get_placeholder_pursuit()
         pursuit.set_calibration(self._calibration_db)
         needs_lookup = queue.answer_tasks(pursuit)
+        if needs_lookup and self._finish_skipped_span(queue):
+            needs_lookup = queue.answer_tasks(pursuit)
         while needs_lookup and self._load_frames(queue):
             needs_lookup = queue.answer_tasks(pursuit)
         if needs_lookup or includes_held:
             for task in queue.list_lookups(includes_held=includes_held):
                 self._resolve_task(queue, task, now)
             queue.answer_tasks(pursuit)
+
+    def _finish_skipped_span(self, queue: TaskQueue) -> bool:
+        """A radio that starts has skipped all held frames. One lookup then finishes their tasks."""
+        span = queue.find_lookup_span(min(self.ring.clock_frame, self.ingest.end_frame - 1))
+        is_skipped = (
+            len(span) > 1
+            and not self.ingest.is_proof_awaited(span.start, span.stop)
+            and self.ingest.classify_span(span.start, span.stop) is Outcome.SKIPPED
+        )
+        if is_skipped:
+            queue.finish_lookups(span, Outcome.SKIPPED)
+        return is_skipped
 
     def _load_frames(self, queue: TaskQueue) -> bool:
         """Load the measurements that tasks lack and those after them. Return whether any exist."""

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import HEADER_BYTES
@@ -105,6 +106,22 @@ class TaskQueue:
         positions = np.flatnonzero(is_listed)
         rows = zip(positions.tolist(), tasks[positions].tolist(), strict=True)
         return [QueuedTask(position, *row) for position, row in rows]
+
+    def find_lookup_span(self, end_frame: int) -> range:
+        """Return the frames that span those before `end_frame` whose live tasks need a lookup."""
+        frames = self._tasks["frame"][self._find_live_lookups(end_frame)]
+        return range(frames.min(), frames.max() + 1) if len(frames) else range(0)
+
+    def finish_lookups(self, span: range, outcome: Outcome) -> None:
+        """Send `outcome` for the tasks of a result of `find_lookup_span`."""
+        positions = self._find_live_lookups(span.stop)
+        self._tasks["is_done"][positions] = True
+        self._outcomes |= dict.fromkeys(self._tasks["id"][positions].tolist(), outcome)
+
+    def _find_live_lookups(self, end_frame: int) -> NDArray[np.intp]:
+        tasks = self._tasks[: len(self)]
+        is_live = tasks["is_unsaved"] & (tasks["frame_count"] == 1)
+        return np.flatnonzero(tasks["needs_lookup"] & is_live & (tasks["frame"] < end_frame))
 
     def get_query(self, task: QueuedTask) -> bytes:
         return self._queries[task.query_start : task.query_end].tobytes()
