@@ -22,7 +22,7 @@ def deployment(tmp_path_factory):
         ("remove solver-1", "belongs to coordinator-1"),
         ("remove receiver-0", "is not a server"),
         ("remove aggregator-3", "no aggregator-3"),
-        ("remove aggregator-0 aggregator-1 aggregator-2", "leave 0 working aggregators"),
+        ("remove aggregator-0 aggregator-1 aggregator-2", "leave 0 of 3 aggregators"),
         ("remove gateway-0 gateway-1 --force", "last gateway cannot be removed"),
         ("move holder-0 holder-1 holder-2 --host 127.0.0.9", "leave 2 of 5 holders"),
         ("move holder-0 holder-1 --host 127.0.0.9 --port 9", "--port applies to one server"),

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from spectrum_watch.cli.availability import add_dependent_nodes, check_availability
 from spectrum_watch.cli.cluster import NodeNames, format_nodes
 from spectrum_watch.cli.options import (
     ClusterArgument,
@@ -20,9 +21,7 @@ from spectrum_watch.cluster.files import lock_configuration
 from spectrum_watch.cluster.nodes import parse_node
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.records import compute_quorum
 from spectrum_watch.protocol.settings import TRUST
-from spectrum_watch.replication.quorum import compute_majority
 
 ForceOption = Annotated[bool, typer.Option("--force", help="Even if that stops the maps.")]
 
@@ -39,7 +38,7 @@ def certify_nodes(
     token: TokenOption = None,
 ) -> None:
     """Renew outdated certificates. Give the named nodes or radios new keys, and revoke the old."""
-    cluster = Cluster.load(directory)
+    cluster = load_original(directory)
     nodes = [parse_node(cluster, name) for name in names or ()]
     if nodes and cluster.configuration.tls and authority.has_authority(cluster):
         _replace_keys(cluster, nodes, token, force)
@@ -53,7 +52,7 @@ def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, forc
     certificates.check_holder_count(cluster)
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
         if publisher.report and not force:
-            check_availability(cluster, nodes)
+            check_availability(publisher.cluster, publisher, nodes)
         nodes = nodes + certificates.list_revoked_nodes(cluster, _list_radios(nodes))
         certificates.revoke_certificates(cluster, nodes, f"reissue {format_nodes(nodes)}")
         _issue_certificates(cluster, nodes)
@@ -107,7 +106,7 @@ def revoke_nodes(
     """Return the frame that carries the revocation. It takes the directory's lock."""
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
         if not force:
-            check_availability(cluster, nodes)
+            check_availability(publisher.cluster, publisher, nodes)
         description = f"revoke {format_nodes(nodes)}" + (f": {reason}" if reason else "")
         certificates.revoke_certificates(cluster, [*nodes, *_list_radios(nodes)], description)
         change = publisher.publish_settings()
@@ -118,13 +117,15 @@ def revoke_nodes(
 @authority_commands.command("add")
 def add_authority(directory: ClusterArgument, token: TokenOption = None) -> None:
     """Create a new authority, which every node then trusts beside the old one."""
-    cluster = Cluster.load(directory)
+    cluster = load_original(directory)
     _require_tls(cluster)
     with open_publisher(cluster, token) as publisher:
         current = authority.load_current_authority(cluster)
         successor = authority.load_next_authority(cluster)
+        trust, report = settings.read_trust(cluster), publisher.report
+        if len(trust.authorities) > 1 and report and report.rotated_nodes:
+            _check_successor(cluster, successor)  # Otherwise no node needs a lost successor.
         successor = successor or authority.create_next_authority(cluster)
-        trust = settings.read_trust(cluster)
         if successor.encode_der() not in trust.authorities:
             trust = replace(trust, authorities=(current.encode_der(), successor.encode_der()))
             settings.sign_settings(cluster, {TRUST: trust}, "add an authority")
@@ -140,12 +141,12 @@ def add_authority(directory: ClusterArgument, token: TokenOption = None) -> None
 @authority_commands.command("status")
 def show_rotation(directory: ClusterArgument, token: TokenOption = None) -> None:
     """List the nodes that are not connected with a certificate of the new authority."""
-    cluster = Cluster.load(directory)
+    cluster = load_original(directory)
     with open_publisher(cluster, token) as publisher:
         if authority.load_next_authority(cluster) is None:
             expiry = authority.load_current_authority(cluster).certificate.not_valid_after_utc
             console.print(f"No rotation is in progress. The authority expires on {expiry.date()}.")
-        elif pending := _list_pending_nodes(cluster, publisher):
+        elif pending := _list_pending_nodes(publisher):
             console.print(f"Not connected under the new authority: {format_nodes(pending)}")
         else:
             console.print("Every node uses the new authority. `authority retire` ends the old one.")
@@ -161,21 +162,21 @@ def retire_authority(
     token: TokenOption = None,
 ) -> None:
     """Refuse every certificate of the old authority, and delete its key."""
-    cluster = Cluster.load(directory)
-    omitted = [parse_node(cluster, name) for name in without or ()]
-    with open_publisher(cluster, token) as publisher:
+    cluster = load_original(directory)
+    named = [parse_node(cluster, name) for name in without or ()]
+    with open_publisher(cluster, token, named) as publisher:
         if (successor := authority.load_next_authority(cluster)) is None:
             raise InputError("no rotation is in progress; `authority add` starts one")
+        _check_successor(cluster, successor)
         if settings.read_trust(cluster).authorities != (successor.encode_der(),):
-            pending = _list_pending_nodes(cluster, publisher)
-            if unlisted := [
-                item for item in pending if item not in omitted + _list_radios(omitted)
-            ]:
+            pending = _list_pending_nodes(publisher)
+            omitted = add_dependent_nodes(publisher.cluster, named)
+            if unlisted := [node for node in pending if node not in omitted]:
                 raise InputError(
                     f"not connected under the new authority: {format_nodes(unlisted)}; `certify`, "
                     "`package` and restart each, or name it with --without"
                 )
-            check_availability(cluster, pending, "update more of them first")
+            check_availability(publisher.cluster, publisher, pending, "update more of them first")
             settings.sign_all_settings(cluster, (successor.encode_der(),), "retire an authority")
         publisher.publish_settings()
         authority.promote_next_authority(cluster, successor)
@@ -186,11 +187,27 @@ def retire_authority(
     )
 
 
-def _list_pending_nodes(cluster: Cluster, publisher: Publisher) -> list[NodeId]:
-    subjects = certificates.list_subjects(cluster)
-    finished = set(publisher.report.rotated_nodes if publisher.report else ())
-    finished.update(map(str, certificates.list_revoked_nodes(cluster, subjects)))
-    return [node for node in subjects if str(node) not in finished]
+def _check_successor(cluster: Cluster, successor: authority.Issuer | None) -> None:
+    """Raise unless `successor` is the newest authority that the nodes trust."""
+    trusted = settings.read_trust(cluster).authorities
+    if successor is None or trusted[-1:] != (successor.encode_der(),):
+        raise InputError(
+            f"{cluster.directory}/tls/authority.next.pem lacks the newest authority that the nodes "
+            "trust; repeat an interrupted `authority add`, or use the directory that ran it"
+        )
+
+
+def _list_pending_nodes(publisher: Publisher) -> list[NodeId]:
+    """The connected nodes include own solvers, and any that an outdated directory lacks."""
+    cluster = publisher.cluster
+    nodes = set(certificates.list_subjects(cluster))
+    nodes.difference_update(certificates.list_revoked_nodes(cluster, nodes))
+    for roles in publisher.subscriber.get_status().versions.values():
+        for role, ranges in roles.items():
+            for first, last in ranges:
+                nodes.update(NodeId(Role(role), number) for number in range(first, last + 1))
+    rotated = set(publisher.report.rotated_nodes if publisher.report else ())
+    return sorted(node for node in nodes if str(node) not in rotated)
 
 
 def _list_radios(nodes: Iterable[NodeId]) -> list[NodeId]:
@@ -200,27 +217,3 @@ def _list_radios(nodes: Iterable[NodeId]) -> list[NodeId]:
 def _require_tls(cluster: Cluster) -> None:
     if not cluster.configuration.tls:
         raise InputError("cluster.toml has tls = false, so no link presents a certificate")
-
-
-def check_availability(
-    cluster: Cluster, nodes: Iterable[NodeId], remedy: str = "name fewer at a time, or pass --force"
-) -> None:
-    """Raise if maps could not flow without `nodes` and those that are revoked already."""
-    subjects, nodes = certificates.list_subjects(cluster), set(nodes)
-    lost = nodes.union(certificates.list_revoked_nodes(cluster, subjects))
-    configuration = cluster.configuration
-    solvers = configuration.list_nodes(Role.SOLVER)
-    subjects = list({*subjects, *solvers})
-    lost.update(solver for solver in solvers if configuration.get_owner(solver) in lost)
-    for role in sorted({node.role for node in nodes}):
-        members = {node for node in subjects if node.role is role}
-        required_count = {
-            Role.HOLDER: compute_majority(len(members)),
-            Role.RECEIVER: compute_quorum(len(members)),
-            Role.RADIO: compute_quorum(len(members)),
-        }.get(role, 1)
-        if (count := len(members - lost)) < required_count:
-            raise InputError(
-                f"that would leave {count} of {len(members)} {role}s, and maps need "
-                f"{required_count}; {remedy}"
-            )

@@ -15,6 +15,7 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, T
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster
 from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.settings import FILE_NAME
 
 console = Console(markup=False, highlight=False)
 error_console = Console(stderr=True, markup=False, highlight=False)
@@ -93,6 +94,10 @@ def create_subscriber(
     if directory is not None:
         cluster = Cluster.load(directory)
         cluster_id = None if urls else cluster.configuration.cluster_id
+        if (directory / FILE_NAME).exists():  # The import is slow, and otherwise changes nothing.
+            from spectrum_watch.cluster.access import list_api_urls, select_token
+
+            urls, token = urls or list_api_urls(cluster), token or select_token(cluster, access)
         urls, token = urls or cluster.get_api_urls(), token or cluster.read_token(access)
         authority = authority or (cluster.authority_path if cluster.configuration.tls else None)
     if not urls:

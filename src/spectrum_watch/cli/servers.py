@@ -8,17 +8,14 @@ from typing import Annotated
 
 import typer
 
-from spectrum_watch.cli.certificates import check_availability
+from spectrum_watch.cli.availability import check_availability
 from spectrum_watch.cli.cluster import check_hosts, format_nodes
 from spectrum_watch.cli.options import ClusterOption, TokenOption, console
-from spectrum_watch.cli.settings import load_original, open_publisher
-from spectrum_watch.cli.tables import format_ids, print_table
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.cli.settings import Publisher, load_original, open_publisher
+from spectrum_watch.cli.tables import print_table
 from spectrum_watch.cluster import membership
 from spectrum_watch.cluster.nodes import parse_node
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.machine import LINK_PROBLEM_PREFIX
 
 
 class AddedRole(StrEnum):
@@ -42,7 +39,7 @@ servers = typer.Typer(
 @servers.command("list")
 def list_servers(cluster_directory: ClusterOption = None) -> None:
     """List the cluster directory's servers and their addresses."""
-    configuration = membership.load_current_cluster(load_original(cluster_directory)).configuration
+    configuration = load_original(cluster_directory).configuration
     rows = []
     for node in configuration.list_nodes(*(role for role in Role if role is not Role.RECEIVER)):
         port = "-" if node.role is Role.SOLVER else configuration.get_endpoint(node).port
@@ -81,11 +78,11 @@ def remove_servers(
     token: TokenOption = None,
 ) -> None:
     """Remove aggregators, solvers or gateways for good, and revoke their keys."""
-    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, subscriber):
+    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, publisher):
         for node in nodes:
             membership.check_server(cluster.configuration, node, is_removal=True)
         if not force:
-            _check_remaining_servers(subscriber, nodes)
+            check_availability(cluster, publisher, nodes)
         membership.remove_servers(cluster, nodes)
     console.print(f"Removed {format_nodes(nodes)}. Their services can be stopped.", soft_wrap=True)
 
@@ -101,12 +98,11 @@ def move_servers(
 ) -> None:
     """Give servers of any role another machine and new keys, and revoke the old keys."""
     check_hosts([host])
-    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, subscriber):
+    with _change_servers(cluster_directory, names, token, force) as (cluster, nodes, publisher):
         for node in nodes:
             membership.check_server(cluster.configuration, node, is_removal=False)
         if not force:
-            check_availability(cluster, nodes)
-            _check_remaining_servers(subscriber, nodes)
+            check_availability(cluster, publisher, nodes)
         membership.move_servers(cluster, nodes, host, port)
     console.print(
         f"Moved {format_nodes(nodes)} to {host}. `package` them, and start them there.",
@@ -117,15 +113,15 @@ def move_servers(
 @contextmanager
 def _change_servers(
     directory: Path | None, names: Sequence[str], token: str | None, force: bool
-) -> Iterator[tuple[Cluster, list[NodeId], Subscriber]]:
-    """Yield the locked directory, the named nodes and a client. Then publish what was signed."""
-    cluster = membership.load_current_cluster(load_original(directory))
+) -> Iterator[tuple[Cluster, list[NodeId], Publisher]]:
+    """Yield the locked directory, the named nodes and a publisher. Then publish the change."""
+    cluster = load_original(directory)
     nodes = list(dict.fromkeys(parse_node(cluster, name) for name in names))
     with open_publisher(cluster, token, nodes, requires_gateway=not force) as publisher:
-        cluster = membership.load_current_cluster(cluster)
+        cluster = publisher.cluster
         for node in nodes:
             cluster.configuration.get_machine(node)  # Another command may have removed it.
-        yield cluster, nodes, publisher.subscriber
+        yield cluster, nodes, publisher
         if publisher.report is None:
             console.print(
                 f"No gateway answered ({publisher.failure}). The change is signed, and spreads "
@@ -134,31 +130,3 @@ def _change_servers(
             )
         else:
             publisher.publish_settings()
-
-
-def _check_remaining_servers(subscriber: Subscriber, nodes: Sequence[NodeId]) -> None:
-    """Raise if maps need one of `nodes`, given the servers and links that work now."""
-    status = subscriber.get_status()
-    holders = [item.id for item in status.holders if item.state == "serving"]
-    coordinators = [item.id for item in status.coordinators if item.state != "unreachable"]
-    for role, numbers, required_count in (
-        (Role.AGGREGATOR, status.connected_aggregators, 1),
-        (Role.SOLVER, status.usable_solvers, 1),
-        (Role.COORDINATOR, coordinators, 1),
-        (Role.HOLDER, holders, len(status.holders) // 2 + 1),
-    ):
-        count = sum(NodeId(role, number) not in nodes for number in numbers)
-        if count < min(required_count, len(numbers)):
-            raise InputError(
-                f"that would leave {count} working {role}s, and maps need {required_count}; start "
-                "another first, or pass --force"
-            )
-    if any(NodeId(Role.AGGREGATOR, number) in nodes for number in status.connected_aggregators):
-        prefix = f"{LINK_PROBLEM_PREFIX}{Role.AGGREGATOR}-"
-        reports = subscriber.get_fleet().receivers
-        if cut_off := [item for item in reports if (item.problem or "").startswith(prefix)]:
-            raise InputError(
-                f"receiver {format_ids(item.id for item in cut_off)} may need it, given "
-                f"{cut_off[0].problem!r}; repair that link or remove its aggregator first, or "
-                "pass --force"
-            )

@@ -10,11 +10,10 @@ import msgspec
 from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
-from spectrum_watch.cluster import settings
+from spectrum_watch.cluster import access, membership, settings
 from spectrum_watch.cluster.authority import load_current_authority
-from spectrum_watch.cluster.certificates import list_revoked_nodes
 from spectrum_watch.cluster.files import lock_configuration
-from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.settings import RECIPIENTS
 
@@ -26,13 +25,15 @@ class Publisher:
     """Sends the token to no gateway that is revoked or in `excluded`, unless there is no other."""
 
     def __init__(self, cluster: Cluster, token: str | None, excluded: Collection[NodeId]) -> None:
-        configuration, self._cluster = cluster.configuration, cluster
-        gateways = configuration.list_nodes(Role.GATEWAY)
-        avoided = {*excluded, *list_revoked_nodes(cluster, gateways)}
-        urls = dict(zip(gateways, cluster.get_api_urls(), strict=True))
+        self.cluster = cluster = membership.load_current_cluster(cluster)
+        """With the signed lists of servers."""
+        configuration, token = (
+            cluster.configuration,
+            token or os.environ.get("SPECTRUM_WATCH_TOKEN"),
+        )
         self.subscriber = Subscriber(
-            [url for node, url in urls.items() if node not in avoided] or list(urls.values()),
-            token=token or os.environ.get("SPECTRUM_WATCH_TOKEN") or cluster.read_token("admin"),
+            access.list_api_urls(cluster, excluded),
+            token=token or access.select_token(cluster, "admin"),
             authority_path=cluster.authority_path if configuration.tls else None,
             retry_timeout_s=RETRY_TIMEOUT_S,
             cluster_id=configuration.cluster_id,
@@ -47,11 +48,12 @@ class Publisher:
         except (GatewayUnavailableError, InputError) as error:
             self.failure = error
         else:
-            settings.merge_settings(self._cluster, self.report.settings)
+            settings.merge_settings(self.cluster, self.report.settings)
+        self.cluster = membership.update_configuration_file(self.cluster)
 
     def publish_settings(self, *, repeats: bool = False) -> SavedChange | None:
         """Save the directory's settings that were not in force, or all. Return the last change."""
-        local, change = settings.read_settings(self._cluster), None
+        local, change = settings.read_settings(self.cluster), None
         in_force = self.report.settings if self.report and not repeats else []
         for setting in (local[name] for name in RECIPIENTS if name in local):
             if setting in in_force:
@@ -69,13 +71,13 @@ class Publisher:
             except (GatewayUnavailableError, InputError) as error:
                 raise InputError(
                     f"`{setting.description}` is signed, but may not be in force everywhere: "
-                    f"{error}. Run `spectrum-watch publish {self._cluster.directory}`"
+                    f"{error}. Run `spectrum-watch publish {self.cluster.directory}`"
                 ) from None
             change = msgspec.json.decode(response.content, type=SavedChange)
         return change
 
     def change_setting(self, name: str, value: object, description: str) -> SavedChange:
-        settings.sign_settings(self._cluster, {name: value}, description)
+        settings.sign_settings(self.cluster, {name: value}, description)
         change = self.publish_settings()
         assert change is not None
         return change
@@ -84,7 +86,7 @@ class Publisher:
 def load_original(directory: Path | None) -> Cluster:
     if directory is None:
         raise InputError("pass --cluster-directory: the one with tls/authority.key, which signs")
-    return Cluster.load(directory)
+    return membership.load_current_cluster(Cluster.load(directory))
 
 
 @contextmanager
@@ -95,7 +97,7 @@ def open_publisher(
     *,
     requires_gateway: bool = True,
 ) -> Iterator[Publisher]:
-    """Lock the cluster directory, and bring its settings up to date."""
+    """Lock the cluster directory, and bring its settings and its lists of servers up to date."""
     load_current_authority(cluster)  # Fails on any machine but the administrator's.
     with lock_configuration(cluster.directory):
         publisher = Publisher(cluster, token, excluded)

@@ -36,6 +36,11 @@ def has_authority(cluster: Cluster) -> bool:
     return cluster.authority_path.exists() or _get_key_path(cluster).exists()
 
 
+def has_authority_key(cluster: Cluster) -> bool:
+    """Return whether this is the administrator's directory."""
+    return _get_key_path(cluster).exists()
+
+
 def get_history_path(cluster: Cluster) -> Path:
     """Return the file that has every authority since the first rotation, to verify old evidence."""
     return cluster.authority_path.with_name("evidence-authorities.crt")

@@ -31,6 +31,14 @@ def load_current_cluster(cluster: Cluster) -> Cluster:
     return Cluster(cluster.directory, configuration)
 
 
+def update_configuration_file(cluster: Cluster) -> Cluster:
+    """Write what `cluster.toml` lacks of the signed lists, after a restore or an interruption."""
+    current = load_current_cluster(cluster)
+    if current.configuration != Cluster.load(cluster.directory).configuration:
+        write_file(cluster.directory / "cluster.toml", _format_file(cluster, current.configuration))
+    return current
+
+
 def add_server(cluster: Cluster, role: Role, host: str, port: int | None) -> NodeId:
     """Sign, write and certify a new server, and return its id. The caller publishes the change."""
     configuration = cluster.configuration
@@ -97,6 +105,14 @@ def _save_lists(cluster: Cluster, configuration: Configuration, description: str
     previous = settings.read_setting(cluster, SERVERS, ServerLists)
     previous = ServerLists.from_configuration(cluster.configuration, previous)
     lists = ServerLists.from_configuration(validate_limits(configuration), previous)
+    content = _format_file(cluster, configuration)
+    settings.sign_settings(cluster, {SERVERS: lists}, description)
+    write_file(cluster.directory / "cluster.toml", content)
+    return Cluster(cluster.directory, configuration)
+
+
+def _format_file(cluster: Cluster, configuration: Configuration) -> bytes:
+    """Return `cluster.toml` with the servers of `configuration`, and with its comments."""
     document, values = read_document(cluster), msgspec.to_builtins(configuration)
     for key in ("solvers_per_coordinator", "initial_aggregator_count", "removed_servers"):
         if key in values:
@@ -109,6 +125,4 @@ def _save_lists(cluster: Cluster, configuration: Configuration, description: str
                 document[key].append(entry)
             elif document[key][index] != entry:
                 document[key][index].update(entry)
-    settings.sign_settings(cluster, {SERVERS: lists}, description)
-    write_file(cluster.directory / "cluster.toml", document.as_string().encode())
-    return Cluster(cluster.directory, configuration)
+    return str(document.as_string()).encode()
