@@ -8,6 +8,7 @@ import pytest
 
 from spectrum_watch.api import SavedChange, SettingReport
 from spectrum_watch.cli import certificates, options, servers, tokens
+from spectrum_watch.cli.cluster import provision_receivers
 from spectrum_watch.cli.settings import publish_settings
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.cluster.certificates import list_subjects
@@ -173,3 +174,11 @@ def test_publish_adds_the_servers_that_an_outdated_directory_lacks(directory, ga
     servers.add_server(servers.AddedRole.AGGREGATOR, "127.0.0.9", None, directory)
     publish_settings(outdated)
     assert Cluster.load(outdated).configuration == Cluster.load(directory).configuration
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/operations/outdated-directory.md")
+def test_outdated_directory_reuses_no_receiver_id(directory, gateway, tmp_path):
+    outdated = shutil.copytree(directory, tmp_path / "outdated")
+    provision_receivers(directory)
+    with pytest.raises(InputError):
+        provision_receivers(outdated)
