@@ -78,7 +78,7 @@ def run_overload(count: int, scenario: str, links: str, core_count: int, confine
                     f"{1000 * table[:, 0].max():.0f} {table[:, 1].mean() / count:.1%}",
                     f"{table[:, 2].mean():.2f} {table[:, 3].sum():.0f};",
                     *(
-                        f"{key[:3]}={(after_s[key] - before_s[key]) / elapsed_s:.1f}"
+                        f"{key[:3]}={(after_s.get(key, 0) - before_s.get(key, 0)) / elapsed_s:.1f}"
                         for key in ("coordinator", "solver", "aggregator", "receiver", *others)
                     ),
                     flush=True,
