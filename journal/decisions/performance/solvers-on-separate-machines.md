@@ -5,3 +5,24 @@
 1. **800 receivers, 72 cores.** On one 32-core machine, 800 receivers with their radios and emulated links use 25 cores, and answers queue for 6 to 12 ms at each hop.
    `co-sited` traffic overloads it. 400 receivers have a median of 89 ms, but need more iterations. So one machine cannot show whether the protocol meets 100 ms on `mixed`,
    and 200 ms on hard traffic, when the sites have their own processors. What is the latency then, and which stage limits it?
+
+## 800 receivers
+
+Commit 410418b, before the ticks' lead and the floor on pacing. 16 virtual machines: a subscriber, five servers of 6 cores, and ten of 4 cores with 80 receivers each. The `field` delays and losses
+applied between sites, without the bandwidth cap. Three consecutive runs of 20 s of `mixed`, with TLS; the cluster was held for about four minutes.
+
+| p50; p99; maximum, ms | Participation; cellular | First answers; second quorum; stragglers, ms | Steal of the worst server; of the worst site |
+|---|---|---|---|
+| 208; 478; 519 | 95.7%; 78.7% | 60; 67; 51 | 27%; 25% |
+| 183; 308; 394 | 96.5%; 84.0% | 53; 62; 45 | 21%; 24% |
+| 190; 383; 470 | 93.9%; 66.2% | 54; 61; 48 | 18%; 31% |
+
+Every map was `ok`, and none had a false channel. The maps were not compared with SOMP.
+
+**The question is not answered.** These machines were a harder case than the one shared machine. Their hosts took up to 31% of their time, and the tunnels between them took 16 cores, more than the 14 of all receivers.
+The sites were 50 to 82% busy. The cellular links were all on one machine, which lost 12 to 18%, so the slowest links were also the slowest processors.
+
+What the run shows: the wait for stragglers is five times that on one machine, and participation still misses 98.5%. R is a quantile over receivers, but steal delays all 80 of a machine at once, for tens of milliseconds.
+The busiest aggregator took 0.63 core, the leader 0.43 and a solver 0.27.
+
+A further run needs half as many receivers per machine, and cellular links on several machines. Larger fleets were not run: on hosts in this state, they would measure the same steal.
