@@ -96,6 +96,12 @@ class Routing:
         return median_low([view.path_delay_s for view in self._list_busy_views()] or [0.0])
 
     @property
+    def answer_queueing_s(self) -> float:
+        """Like `queueing_s`, but from answers, so that receivers that are cut off add nothing."""
+        views = self._list_busy_views()
+        return median_low([x.median_sample_s - x.path_delay_s for x in views] or [0.0])
+
+    @property
     def is_congested(self) -> bool:
         return median_low([view.is_congested for view in self._list_busy_views()] or [False])
 

@@ -109,7 +109,7 @@ class Scheduler:
         self._collect_recovered_maps(now)
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
         frame_count = len(self._jobs) + len(self._recovery_jobs)
-        self._window.record_tick(self._routing.queueing_s, frame_count)
+        self._window.record_tick(self._routing.answer_queueing_s, frame_count)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
