@@ -50,7 +50,7 @@ SETTINGS = {
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "release": (pacing, "RELEASE_TIME_S"),
-    "congested": (pacing, "CONGESTED_LEVEL"),
+    "congested": (pacing, "CONGESTED_STEP_COUNT"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}

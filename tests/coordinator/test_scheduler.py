@@ -576,3 +576,14 @@ def test_new_coordinator_continues_a_saturated_band(monkeypatch, cluster):
     cluster.world.processes[COORDINATOR].start()
     cluster.run_for(1)
     assert cluster.observer.records[count].status is Status.SATURATED
+
+
+@pytest.mark.parametrize("role", [Role.AGGREGATOR, Role.SOLVER])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_peer_that_disconnects_in_the_step_of_a_poll_is_replaced(cluster, role, is_restarted):
+    cluster.world.processes[COORDINATOR].pause(0.1)
+    peer = cluster.world.processes[NodeId(role, 1)]
+    peer.stop()
+    if is_restarted:
+        peer.start()
+    check_maps(cluster.run_for(1), ((0, 39),))

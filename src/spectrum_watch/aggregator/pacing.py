@@ -15,12 +15,12 @@ from spectrum_watch.recovery.kernels.algebra import Floats, Integers
 
 REFERENCE_QUANTILE, SLOWEST_QUANTILE = 0.7, 0.97
 """Of the path delays: the first has most of the answers from which a query is planned."""
-MIN_QUEUEING_TICKS = 0.8
+MIN_QUEUEING_TICKS = 0.6
 """This much queueing raises the level, as does each doubling. A level adds up to a tick to each
 iteration, and jitter and the answers' size alone give half a tick."""
 SUSTAINED_SAMPLE_COUNT = 3
 MAX_PERIOD = 5
-CONGESTED_LEVEL = 2
+CONGESTED_STEP_COUNT = 2
 RELEASE_TIME_S = 0.4
 MAX_UNPACED_RECEIVER_COUNT = 500
 """Level 0 nearly doubles the requests. It saved 14 ms with 400 receivers on one machine, and cost
@@ -47,11 +47,11 @@ class Pacing:
     def level(self) -> int:
         """How many ticks a link skips, unless its path delay exceeds the reference."""
         ratio = self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)
-        return max(int(ratio).bit_length(), self._min_level)
+        return min(self._min_level + int(ratio).bit_length(), MAX_PERIOD - 1)
 
     @property
     def is_congested(self) -> bool:
-        return self.level >= CONGESTED_LEVEL
+        return self.level >= self._min_level + CONGESTED_STEP_COUNT
 
     def get_lead_s(self, phase: float) -> float:
         """`phase`, from 0 to 1, spreads the aggregators' ticks."""

@@ -254,7 +254,8 @@ class Routing:
         return backups
 
     def _list_busy_views(self) -> list[_AggregatorView]:
-        return [self._views[node.number] for node, item in self.assignments.items() if item]
+        busy = {node.number for node, assigned in self.assignments.items() if assigned}
+        return [view for key, view in self._views.items() if key in busy]
 
     def _is_stable(self, aggregator: int, now: float) -> bool:
         times = self._disconnect_times.get(aggregator, deque())
