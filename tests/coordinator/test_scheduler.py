@@ -587,3 +587,34 @@ def test_peer_that_disconnects_in_the_step_of_a_poll_is_replaced(cluster, role, 
     if is_restarted:
         peer.start()
     check_maps(cluster.run_for(1), ((0, 39),))
+
+
+def test_unchanged_band_takes_one_iteration_although_answers_arrive_in_parts(cluster):
+    cluster.delays_s = dict.fromkeys(range(36, 40), 0.03)
+    cluster.run_for(1)
+    records = cluster.run_for(1)
+    check_maps(records, ((0, 39),))
+    assert {record.iterations for record in records} == {1}
+
+
+def test_frame_whose_sums_are_late_outlasts_the_timeout_while_other_frames_get_answers(cluster):
+    frame, late_ids, held = cluster.current_frame + 3, set(), []
+    release_time = cluster.world.now + 2.5 * INSUFFICIENT_TIMEOUT_S
+
+    def record_tasks(sender, recipient, message):
+        late_ids.update(order.task_id for order in message.orders if order.frame == frame)
+
+    def hold_sums(message):
+        held.extend(item for item in message.sums if item[0] in late_ids)
+        sums = [item for item in message.sums if item[0] not in late_ids]
+        if cluster.world.now > release_time and sums:
+            parity = decode_bitmap(sums[0][1]) & 1  # Identifies the aggregator.
+            released = [item for item in held if decode_bitmap(item[1]) & 1 == parity]
+            held[:] = [item for item in held if item not in released]
+            sums += released
+        return replace(message, sums=sums)
+
+    cluster.world.processes[SOLVERS[1]].stop()
+    cluster.world.send_observers[Orders].append(record_tasks)
+    cluster.alter_sums = hold_sums
+    check_maps(cluster.run_for(4 * INSUFFICIENT_TIMEOUT_S), ((0, 39),))

@@ -144,6 +144,8 @@ class Dispatcher:
     def _record_quorum(self, job: Job, replies: Replies, hint: bytes) -> None:
         job.replies, job.waiting_tick, job.overdue_since = replies, None, None
         self.without_quorum.pop(job, None)
+        if not job.is_recovery:
+            self._outage_timer.record_answers()
         if hint:
             self._histories[job.is_recovery].add_hint(job.frame, hint)
         self._release_deferred_jobs(job)

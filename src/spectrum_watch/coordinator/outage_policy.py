@@ -73,7 +73,7 @@ class OutageTimer:
         self._wait_s = NORMAL.frame_budgets * self._budget_s
         self.tick_count = 0
         """Of the ticks in which answers could arrive, so that a server's fault is no outage."""
-        self._reset_tick = self._quorum_tick = 0
+        self._reset_tick = self._quorum_tick = self._answer_tick = 0
         self._timed_out = 0
         self._clock_offset_s: float | None = None
 
@@ -81,6 +81,10 @@ class OutageTimer:
         """Give every frame and every receiver a whole timeout."""
         self._reset_tick = self._quorum_tick = self.tick_count
         self._timed_out = 0
+
+    def record_answers(self) -> None:
+        """A quorum has answered for a live frame, in whatever order."""
+        self._answer_tick = self.tick_count
 
     def record_quorum(self, job: Job) -> None:
         """`job` is the oldest live one. The next quorum is due a frame period later."""
@@ -107,8 +111,9 @@ class OutageTimer:
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
         if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
-        if not is_outage and job.is_quorum(replies.holding | (replies.silent & available)):
-            return False  # Their answers queue behind those for earlier frames.
+        is_answering = not is_outage or self._answer_tick >= limit_tick
+        if is_answering and job.is_quorum(replies.holding | (replies.silent & available)):
+            return False  # Their answers queue behind those for other frames.
         return start_tick < limit_tick
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:

@@ -45,6 +45,10 @@ class SilenceDetector:
         """Return whether `peer` is within the timeout that applies without an overload."""
         return now - self._unanswered_since.get(peer, -math.inf) <= self.min_timeout_s
 
+    def get_recent_delay_s(self, peer: int) -> float:
+        """Delays under a quarter of the timeout are noise, and count as equal."""
+        return max(self._peaks_s[peer], self.min_timeout_s / 4)
+
     def judge_peers(self, now: float, queueing_s: float = 0.0) -> None:
         """Call after the peers' messages have been read.
 
@@ -73,6 +77,7 @@ class SilenceDetector:
         return list(self._unanswered_since)
 
     def _record_delay(self, peer: int, now: float) -> None:
-        self._peaks_s[peer] = max(self._peaks_s[peer], now - self._unanswered_since[peer])
+        if peer in self.responsive:  # The length of a failure is no evidence of an overload.
+            self._peaks_s[peer] = max(self._peaks_s[peer], now - self._unanswered_since[peer])
         if not self.is_prompt(peer, now):
             self._late_at[peer] = now

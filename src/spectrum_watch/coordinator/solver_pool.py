@@ -130,13 +130,16 @@ class SolverPool:
         return job.record is None and job.attempts.get(job.latest_attempt) not in self.usable
 
     def start_attempt(self, job: Job, create_order: Callable[[int], Message]) -> None:
-        """Choose the usable solver with the fewest unfinished jobs. They take turns on a tie."""
-        solvers, attempt = self._solvers, next(self._attempt_ids)
-        solver = min(self.usable, key=lambda key: (solvers[key].load, solvers[key].last_attempt))
-        view = solvers[solver]
+        """Choose the usable solver that should finish first. They take turns on a tie."""
+        solver, attempt = min(self.usable, key=self._rank_solver), next(self._attempt_ids)
+        view = self._solvers[solver]
         view.jobs[attempt], view.last_attempt, job.attempts[attempt] = job, attempt, solver
         view.load, job.latest_attempt = view.load + 1, attempt
         self._send(NodeId(Role.SOLVER, solver), create_order(attempt))
+
+    def _rank_solver(self, solver: int) -> tuple[float, int]:
+        view = self._solvers[solver]
+        return (view.load + 1) * self.silence.get_recent_delay_s(solver), view.last_attempt
 
     def get_job(self, solver: int, attempt: int) -> Job | None:
         return self._solvers[solver].jobs.get(attempt)

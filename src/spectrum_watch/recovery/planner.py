@@ -158,6 +158,11 @@ def get_prediction(query: Query) -> Occupancy | None:
     return query.prediction if isinstance(query, _AnnotatedQuery) else None
 
 
+def is_final_query(query: Query) -> bool:
+    """Return whether a first `query` expects an unchanged band, and so may verify it alone."""
+    return isinstance(query, _AnnotatedQuery) and query.hints is not None and query.hints.is_static
+
+
 def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) -> Query:
     """Fit the channels that recur in the `recent` frames (newest last), and scan for others."""
     hints, budget = derive_hints(shape, recent), policy.budget

@@ -21,6 +21,7 @@ from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
     get_prediction,
+    is_final_query,
     plan_first_query,
     plan_query,
     requires_all_replies,
@@ -185,7 +186,7 @@ class Attempt:
             return
         self._enter_stage(Stage.VERIFICATION, now)
         iterations = self._start_evaluation(exchange)
-        is_hint = is_early and len(iterations) == 1
+        is_hint = is_early and len(iterations) == 1 and not is_final_query(iterations[0].query)
         self._result = None if is_hint else verify_frame(shape, iterations)
         policy = self._choose_policy(contributors | awaited)
         if self._result or (
