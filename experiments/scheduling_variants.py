@@ -20,7 +20,7 @@ from types import SimpleNamespace
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from spectrum_watch.aggregator import pacing, tasks
+from spectrum_watch.aggregator import pacing, server, tasks
 from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.coordinator import delays
@@ -50,7 +50,8 @@ SETTINGS = {
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "release": (pacing, "RELEASE_TIME_S"),
-    "congested": (pacing, "CONGESTED_STEP_COUNT"),
+    "congested": (pacing.Pacing, "is_congested"),
+    "step": (server, "MAX_STEP_INTERVAL_S"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
 DEFAULTS = {name: getattr(*target) for name, target in SETTINGS.items()}

@@ -17,14 +17,18 @@ REFERENCE_QUANTILE, SLOWEST_QUANTILE = 0.7, 0.97
 """Of the path delays: the first has most of the answers from which a query is planned."""
 MIN_QUEUEING_TICKS = 0.6
 """This much queueing raises the level, as does each doubling. A level adds up to a tick to each
-iteration, and jitter and the answers' size alone give half a tick."""
+iteration, and jitter and the answers' size alone give 0.4 ticks."""
 SUSTAINED_SAMPLE_COUNT = 3
 MAX_PERIOD = 5
-CONGESTED_STEP_COUNT = 2
 RELEASE_TIME_S = 0.4
 MAX_UNPACED_RECEIVER_COUNT = 500
 """Level 0 nearly doubles the requests. It saved 14 ms with 400 receivers on one machine, and cost
 20 to 50 ms with 800 (journal/decisions/scheduling/request-timing.md)."""
+CONGESTED_QUEUEING_TICKS = 1.2, 0.5
+"""From here on, queries are narrow: in a small fleet, and in a large one. There they add only 1% of
+third iterations, and so cost less than a further level."""
+CONGESTION_PERIOD_S = 10.0
+"""Narrow queries remove the queue that caused them, so they outlast it by this long."""
 MIN_LEAD_FRACTION, MAX_LEAD_FRACTION = 0.3, 0.9
 """Of the shortest one-way delay, by which a tick precedes a frame's end."""
 
@@ -36,7 +40,7 @@ class Pacing:
         self._min_level = int(receiver_count > MAX_UNPACED_RECEIVER_COUNT)
         self._max_lead_s = 0.0
         self._tick_period_s = tick_period_s
-        self._queueing_s = self._sampled_at = 0.0
+        self._queueing_s = self._sampled_at = self._congested_until = 0.0
         self._samples_s = deque([0.0], SUSTAINED_SAMPLE_COUNT)
         self._groups: dict[tuple[int, int], int] = {}
         """The links that skip ticks, by period and phase."""
@@ -47,11 +51,11 @@ class Pacing:
     def level(self) -> int:
         """How many ticks a link skips, unless its path delay exceeds the reference."""
         ratio = self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)
-        return min(self._min_level + int(ratio).bit_length(), MAX_PERIOD - 1)
+        return max(int(ratio).bit_length(), self._min_level)
 
     @property
     def is_congested(self) -> bool:
-        return self.level >= self._min_level + CONGESTED_STEP_COUNT
+        return self._sampled_at < self._congested_until
 
     def get_lead_s(self, phase: float) -> float:
         """`phase`, from 0 to 1, spreads the aggregators' ticks."""
@@ -64,6 +68,8 @@ class Pacing:
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
         limit_s = (2 ** (MAX_PERIOD - 2) + 1) * MIN_QUEUEING_TICKS * self._tick_period_s
         self._queueing_s, self._sampled_at = min(max(min(self._samples_s), decayed_s), limit_s), now
+        if self._queueing_s >= CONGESTED_QUEUEING_TICKS[self._min_level] * self._tick_period_s:
+            self._congested_until = now + CONGESTION_PERIOD_S
 
     def assign_periods(self, ids: Integers, path_delays_s: Floats, awaited_s: Floats) -> Floats:
         """Return for how long each link of `ids` may delay a task.

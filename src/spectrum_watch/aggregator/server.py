@@ -12,7 +12,7 @@ from spectrum_watch.transport.batch_server import BatchServer, compile_batch_ker
 from spectrum_watch.transport.link import Link
 
 STEP_INTERVAL_PER_PEER_S = 1e-5
-MAX_STEP_INTERVAL_S = 0.002
+MAX_STEP_INTERVAL_S = 0.001
 
 
 class _AggregatorServer(BatchServer[Answer]):

@@ -1,7 +1,8 @@
 """An aggregator's open tasks, and when their answers go to the solvers. No I/O.
 
 Each answer enters exactly one sum. An attempt is reported when most receivers have answered its
-latest task, so that the next query can be planned; when all have; and from that task's deadline on.
+first task, so that the next query can be planned; when all have answered its latest; and from that
+task's deadline on.
 Sets of receivers are bitmaps.
 """
 
@@ -92,7 +93,8 @@ class TaskTable:
             attempt.report_time = attempt.deadline = now + order.report_delay_s
             attempt.report_period_s = order.report_delay_s / OVERDUE_REPORT_COUNT
         timely = asked & ~suspects
-        report_count = int(order.is_hurried * (1 - EARLY_REPORT_FRACTION) * timely.bit_count())
+        is_early = order.is_hurried and order.task_id == order.first_task_id
+        report_count = int(is_early * (1 - EARLY_REPORT_FRACTION) * timely.bit_count())
         entry = OpenTask(self._next_id, order, attempt, receivers, asked, timely, report_count)
         self._next_id += 1
         self.tasks[entry.id] = entry

@@ -96,7 +96,7 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
     is_recovery: bool = False
     accepts_unproven: bool = False
     is_hurried: bool = False
-    """Whether to report `EARLY_REPORT_FRACTION` of the answers at once."""
+    """Whether a first task reports `EARLY_REPORT_FRACTION` at once, and a later one skips the tick."""
 
 
 class Orders(Message, frozen=True, tag=20):
@@ -218,7 +218,7 @@ class Membership(Message, frozen=True, tag=26):
     delays: bytes = b""
     """An array of `DELAY_FIELDS` for the assigned and probed links. Only the leader gets it."""
     is_congested: bool = False
-    """Whether answers queue although the links skip ticks."""
+    """Whether answers have recently queued although the links skip ticks."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
     """Why the aggregator currently refuses one of its peers, or which have other node lists."""
     path_delay_s: Duration = 0.0
