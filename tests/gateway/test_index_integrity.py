@@ -20,7 +20,12 @@ from tests.gateway.test_incidents import create_log
 
 def dump_rows(path):
     with closing(sqlite3.connect(path)) as connection:
-        return [line for line in connection.iterdump() if line.startswith("INSERT")]
+        # `iterdump` fails if a flipped bit turns a table's SQL text into an equal BLOB.
+        query = "SELECT CAST(name AS TEXT) FROM sqlite_master WHERE CAST(type AS TEXT) = 'table'"
+        return {
+            name: list(map(repr, connection.execute(f'SELECT * FROM "{name}"')))
+            for (name,) in connection.execute(query).fetchall()
+        }
 
 
 def test_every_flipped_bit_is_detected_or_harmless(tmp_path):

@@ -5,8 +5,9 @@ from enum import Enum, auto
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers
+from spectrum_watch.coordinator.delays import FleetDelays
 from spectrum_watch.coordinator.job import Job
-from spectrum_watch.protocol.deadlines import NORMAL, is_old_frame
+from spectrum_watch.protocol.deadlines import EXTENDED, NORMAL, is_old_frame
 from spectrum_watch.protocol.fusion import Outcome
 
 
@@ -97,7 +98,7 @@ class OutageTimer:
     def record_timeout(self, job: Job) -> None:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
-    def is_expired(self, job: Job, sending: int, with_radio: int, round_trip_s: float) -> bool:
+    def is_expired(self, job: Job, sending: int, with_radio: int, delays: FleetDelays) -> bool:
         """`sending` and `with_radio` are the usable receivers of these `FleetHealth` bitmaps.
 
         A radio can stay idle indefinitely, so it counts only until `job` has no latency to protect.
@@ -106,13 +107,16 @@ class OutageTimer:
         start_tick = max(job.waiting_tick, self._reset_tick)
         waited_s = (self.tick_count - start_tick) * self._tick_period_s
         available = sending if is_old_frame(waited_s, self._budget_s) else with_radio
-        limit_tick = self.tick_count - (self._timeout_s + 2 * round_trip_s) / self._tick_period_s
+        limit_tick = (
+            self.tick_count - (self._timeout_s + 2 * delays.round_trip_s) / self._tick_period_s
+        )
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
         expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
         if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
-        is_answering = not is_outage or self._answer_tick >= limit_tick
-        if is_answering and job.is_quorum(replies.holding | (replies.silent & available)):
+        answering = available & ~(delays.suspects[EXTENDED] * is_outage)
+        is_answered = not is_outage or self._answer_tick >= limit_tick
+        if is_answered and job.is_quorum(replies.holding | (replies.silent & answering)):
             return False  # Their answers queue behind those for other frames.
         return start_tick < limit_tick
 

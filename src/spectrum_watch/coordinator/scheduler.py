@@ -258,7 +258,7 @@ class Scheduler:
         elif is_overdue and job is self._jobs[0] and routing.assignments:
             usable = routing.connected & job.roster.enabled & ~job.duplicates
             radios = usable & self._health.sending, usable & self._health.with_radio
-            if self._outage_timer.is_expired(job, *radios, routing.delays.round_trip_s):
+            if self._outage_timer.is_expired(job, *radios, routing.delays):
                 self._expire_job(job, now)
 
     def _await_recovery_quorum(self, job: Job, shortfall: Shortfall, now: float) -> None:
