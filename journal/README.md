@@ -30,6 +30,7 @@
 - [Verifying SOMP's path](decisions/fusion/path-rule.md)
 - [The planner's CPU time, and the third iteration](decisions/fusion/planner.md)
 - [A residual far above the quiet level is `saturated`](decisions/fusion/quiet-level.md)
+- [The planner's model as a regression](decisions/fusion/regression-model.md)
 - [Accepting a reordering by its risk](decisions/fusion/reordering-risk.md)
 - [Reply encoding](decisions/fusion/reply-encoding.md)
 - [Saturated frames](decisions/fusion/saturated-frames.md)
@@ -43,16 +44,22 @@
 
 ## Map log
 
+- [A busy leader is not a failed leader](decisions/map-log/busy-leader.md)
+- [From `append` to the gateway](decisions/map-log/commit-latency.md)
 - [Where saved maps are stored](decisions/map-log/record-store.md)
 - [Replicating the map log](decisions/map-log/replication.md)
+- [Truncating the map log](decisions/map-log/retention.md)
 - [What holders sign](decisions/map-log/signed-evidence.md)
 
 ## Operations
 
+- [Event counters start at 0 at the gateway](decisions/operations/event-counters-start-at-zero.md)
 - [Each node has its own counters](decisions/operations/fleet-counters.md)
 - [The cache of compiled kernels](decisions/operations/kernel-cache.md)
+- [Servers change by command, and receivers learn their aggregators](decisions/operations/membership.md)
 - [Starting a receiver with `node`](decisions/operations/node-start.md)
 - [`backup` needs a gateway, or `--offline`](decisions/operations/offline-backup.md)
+- [Revocation and tokens travel as settings that the authority signs](decisions/operations/signed-settings.md)
 - [`status` reports late maps and different node lists](decisions/operations/status-latency-and-node-lists.md)
 - [Which tokens are valid, and who needs one](decisions/operations/token-validation.md)
 
@@ -65,7 +72,10 @@
 - [800 receivers miss 200 ms](decisions/performance/latency-at-full-size.md)
 - [Performance of version 0.2.0 on one machine](decisions/performance/performance-0.2.0.md)
 - [Performance of versions 0.4.0 to 0.6.0 on one machine](decisions/performance/performance-0.6.0.md)
+- [The servers at 4,000 and 10,000 receivers, with recorded answers](decisions/performance/recorded-large-fleets.md)
 - [Separate machines](decisions/performance/separate-machines.md)
+- [The pool of solvers on separate machines](decisions/performance/solvers-on-separate-machines.md)
+- [Where the time goes at 800 receivers](decisions/performance/where-the-time-goes.md)
 
 ## Receiver
 
@@ -78,6 +88,7 @@
 - [`radio_silent` instead of withheld acknowledgements](decisions/receiver/radio-silent.md)
 - [Receiver step](decisions/receiver/receiver-step.md)
 - [The cost of a receiver's wake-up](decisions/receiver/receiver-wake-up.md)
+- [The cost of a site: live, idle and overloaded](decisions/receiver/site-cost.md)
 - [A time label is proven, early or unproven](decisions/receiver/time-labels.md)
 
 ## Scheduling
@@ -86,9 +97,13 @@
 - [A receiver's facts are kept per link](decisions/scheduling/facts-per-link.md)
 - [Faults at 800 receivers](decisions/scheduling/overload.md)
 - [Pacing, and the cost of a wake-up](decisions/scheduling/pacing.md)
+- [When links get requests, and when an iteration ends](decisions/scheduling/request-timing.md)
 - [Only a discard closes frames](decisions/scheduling/roster-discard.md)
 - [Scheduling 800 receivers on 32 cores](decisions/scheduling/scheduling.md)
 - [Replacing a slow leader](decisions/scheduling/slow-leader.md)
+- [When a solver is replaced](decisions/scheduling/solver-failover.md)
+- [A pool of solvers, and one rule for each decision](decisions/scheduling/solvers.md)
+- [Overload](decisions/scheduling/stable-overload.md)
 - [Tracing a frame, and what the traces show](decisions/scheduling/tracing.md)
 - [The aggregation tree](decisions/scheduling/tree.md)
 - [Remembering which frames await recovery](decisions/scheduling/unrecovered-frames.md)
@@ -100,6 +115,7 @@
 - [How strict the fault checks are](decisions/testing/fault-checks.md)
 - [Emulating field links on one machine](decisions/testing/link-emulation.md)
 - [Making the simulator find rare schedules](decisions/testing/simulator.md)
+- [Measuring what each machine waits for](decisions/testing/time-table.md)
 
 ## Transport
 

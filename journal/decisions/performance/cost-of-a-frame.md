@@ -27,3 +27,11 @@ The coordinators take a whole core in every run at 800, and 0.7 at 400. The lead
 
 **A check of recovery.** A tester (a model) saw `chaos --fault quorum` fall 26 s behind once, on an oversubscribed machine. With 40 receivers on four cores, before the speed work, the worst map after the return
 took 1,499 to 3,386 ms on 0.6.0 (six runs) and 1,603 to 1,873 ms with the fixes (four runs; two more did not finish in 110 s). The limit is 1,500. That neither shows nor excludes a regression.
+
+## The second attempt
+
+With the solvers, [a cheaper site](../receiver/site-cost.md) and narrow queries under load, in three alternating runs of 60 s against 0.7.0: the product took 15.5 to 16.2 cores against 15.8 to 16.2, and a receiver sent 630 to 650 B against 880 to 960.
+Receivers saved about one core, which the solvers' own processes and the aggregators' messages to them spent. Radios and links took 5.2 to 5.4. So the goals are still missed. The bottleneck is the wake-up: about 100 µs in a receiver before any
+task, against about 32 for a frame's tasks, and fewer wake-ups cost 10 ms per iteration each.
+
+`experiments/pacing_rules.py` and `sustained_pacing.patch`, which [pacing.md](../scheduling/pacing.md) cites, went with the scheduler that they patched. Commit 5fa92f2 has them.

@@ -53,7 +53,18 @@ The mismatch budget alone now decides whether a close map waits.
 
 ## Narrow queries
 
-`surge` at 800 overloads one machine. At level 3, wide queries gave 909 / 1,344 / 1,493 and narrow ones 391 / 586 / 642. They were used only from level 4, and now are from level 2.
+`surge` at 800 overloads one machine. At level 3, wide queries gave 909 / 1,344 / 1,493 and narrow ones 391 / 586 / 642. They had been used only from level 4.
+
+They also win on `mixed` when the machine is at its limit, although 1.3% of the frames then take a third iteration. One run on a slower host:
+
+| Variant | p50 / p90 / p99 | Idle cores |
+|---|---|---|
+| Wide, with the level following the queue | 132 / 165 / 218 | 7.4 |
+| The same, with aggregators stepping every 1 ms instead of 2 (kept) | 123 / 147 / 171 | 7.8 |
+| Narrow together with level 2 | 125 / 153 / 204 | 7.5 |
+| Narrow at level 1 (kept) | 104 / 120 / 168 | 9.2 |
+
+So a large fleet narrows its queries first, and keeps them narrow for 10 s. On a faster host wide queries had a p99 of 121 to 154 ms, which that fleet gives up only once answers queue.
 
 ## The first second
 

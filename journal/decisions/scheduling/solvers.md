@@ -29,9 +29,16 @@ The recovery window also remains beside the main one, because only its probing t
 
 ## Where the solver runs
 
-`experiments/solver_placement.py`; 800 receivers on `field` links, single runs of 20 s.
+`experiments/solver_placement.py`; 800 receivers on `field` links, consecutive single runs of 15 s with one seed, on a machine near its limit.
 
-PLACEMENT_TABLE
+| Placement | p50; p99, ms | Coordinators' cores | Solvers' cores |
+|---|---|---|---|
+| Six processes (kept) | 125; 235 | 0.72 | 1.15 |
+| One process | 150; 354 | 0.69 | 0.74 |
+| One solver inside the coordinator's loop | 178; 369 | 1.11 | |
+| Six threads in one process, with kernels that release the GIL | 13,736; 25,496 | | |
+
+Threads did not keep pace: each of a frame's many short kernels and system calls gives up the GIL, and probably waits long to regain it on a busy machine. With 40 receivers all four were equal.
 
 ## Not built
 

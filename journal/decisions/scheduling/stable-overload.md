@@ -27,3 +27,6 @@ A round trip had been sampled from the newest request that an answer covers. A s
 The hosts differ between rows. The leader stays and no standing queue remains, but the rate is uneven, and its mean of about 45 is under half: radios and emulated links take 3.6 of the 12 cores whatever the rate.
 
 **Wrong guess:** that diagnostics took 38% of an overloaded receiver. That was a wall-clock profile of a starved process; by CPU time they take about 1 ms a second.
+
+**Two faults that the later checks found.** A frame closed as `insufficient` while a lagging solver held its answers, although other frames were being answered. Those answers now count as evidence. The first version of that rule
+let a frame wait for receivers that were cut off, until the window was full. And a coordinator crashed if an aggregator disconnected in the step of a poll, which only `chaos` at 800 receivers showed.
