@@ -96,7 +96,7 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
     is_recovery: bool = False
     accepts_unproven: bool = False
     is_hurried: bool = False
-    """Whether a first task reports `EARLY_REPORT_FRACTION` at once, and a later one skips the tick."""
+    """Whether a first task is reported early, and a later one is sent before the next tick."""
 
 
 class Orders(Message, frozen=True, tag=20):

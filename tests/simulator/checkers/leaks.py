@@ -26,9 +26,10 @@ def list_reachable_objects(roots, listed_types, excluded_types=Process):
 def check_leaks(cluster, saved_maps):
     end_frame, may_recover = saved_maps.end_frame, saved_maps.saved[-1].record.unrecovered
     processes = cluster.list_processes(Role.COORDINATOR, Role.SOLVER, Role.AGGREGATOR)
-    resumed_at = max(process._blocked_until for process in processes)  # A pause frees nothing.
-    cluster.world.run_for(max(resumed_at - cluster.world.now, 0) + CLEANUP_TIME_S)
-    for process in processes:
+    world = cluster.world
+    start_times = {process: max(process._blocked_until, world.now) for process in processes}
+    for process in sorted(processes, key=start_times.get):  # A paused one can free nothing.
+        world.run_for(max(start_times[process] + CLEANUP_TIME_S - world.now, 0))
         for item in list_reachable_objects([process.machine], (Job, Attempt, OpenTask)):
             work = item if type(item) is Job else item.order
             is_stale = work.frame < end_frame and not (work.is_recovery and may_recover)
