@@ -22,6 +22,7 @@ from tests.receiver.ingest_driver import COMMIT_PERIOD_S, IngestDriver
 
 RECEIVER_COUNT = 16
 SITES = [ReceiverSite("localhost", 1)] * RECEIVER_COUNT
+HEALTHY_SCENARIOS = [name for name, item in SCENARIOS.items() if not item.faulty_receivers]
 NOISE = np.random.default_rng(0).standard_normal((SAMPLE_FRAME_COUNT, 64), np.float32)
 SINUSOID = np.cos(np.arange(SAMPLE_FRAME_COUNT))[:, None]
 
@@ -37,12 +38,12 @@ def simulate_fleet(name):
     return conditions, matrix, frames[:, -1]
 
 
-@pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"faulty"}))
+@pytest.mark.parametrize("name", HEALTHY_SCENARIOS)
 def test_healthy_fleet_has_no_fault(name):
     assert find_radio_faults(SITES, simulate_fleet(name)[0]) == {}
 
 
-@pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"faulty"}))
+@pytest.mark.parametrize("name", HEALTHY_SCENARIOS)
 def test_few_frames_of_a_healthy_radio_prove_no_fault(name):
     _, matrix, values = simulate_fleet(name)
     for size in 8, 22, 50:

@@ -33,6 +33,15 @@ def test_measurements_do_not_depend_on_how_radios_are_grouped(name):
     assert not np.array_equal(part.generate_measurements(10**11 + 1)[1], expected[1])
 
 
+@pytest.mark.parametrize("name", ["dense-faulty", "dense-surge", "bursts"])
+def test_measurements_do_not_depend_on_earlier_frames(name):
+    scenario = Scenario(name, 3, 16, 256)
+    radios = RadioArray(scenario, range(3))
+    for frame in range(0, 4000, 397):
+        expected = RadioArray(scenario, range(3)).generate_measurements(frame)
+        np.testing.assert_allclose(radios.generate_measurements(frame), expected, rtol=1e-6)
+
+
 def test_written_dataset_loads_and_is_never_overwritten(directory):
     with pytest.raises(InputError, match="not an empty directory"):
         write_dataset(directory, RADIOS, 1, lambda _: None)

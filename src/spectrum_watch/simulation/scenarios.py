@@ -17,9 +17,16 @@ from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.geography import Terrain
 from spectrum_watch.simulation.matrices import STRUCTURED_KINDS, MatrixKind, generate_columns
-from spectrum_watch.simulation.traffic import EmitterGroup, RandomTraffic, Traffic, mix_bits
+from spectrum_watch.simulation.traffic import (
+    EmitterGroup,
+    Emitters,
+    RandomTraffic,
+    Traffic,
+    mix_bits,
+)
 
 SPUR_RECEIVER_COUNT = 4
+COHERENCE_FRAME_COUNT = 50
 
 
 @dataclass(frozen=True)
@@ -32,6 +39,8 @@ class Conditions:
     faulty_receivers: bool = False
     converter_bits: int | None = None
     structured_matrices: bool = False
+    fading_correlation: float = 0.0
+    """Between an amplitude's values within a block of `COHERENCE_FRAME_COUNT` frames."""
 
 
 # With 800 receivers and 20 active channels, the detection limit is near -2.4 dB.
@@ -47,6 +56,13 @@ _CO_SITED = (
     EmitterGroup(2, (-12, 6), (20, 200), width=10, mast_spread=0.9),
     EmitterGroup(6, (-20, -4), (5, 100), duty_cycle=0.8, mast_spread=0.9),
     _WIDE_AREA,
+)
+_SPREAD_30_DB = (0, 30)
+_PERMANENT = (2**60, 2**60)
+_DENSE = (
+    EmitterGroup(150, _SPREAD_30_DB, (3_000, 30_000)),
+    EmitterGroup(18, _SPREAD_30_DB, (2, 40), duty_cycle=0.55, zipf=True),
+    EmitterGroup(3, _SPREAD_30_DB),
 )
 SCENARIOS = {
     "mixed": Conditions("Zipf-busy carriers, bursts and hoppers; 20 dB spread", _MIXED),
@@ -116,6 +132,39 @@ SCENARIOS = {
         (EmitterGroup(24, (-10, 10), (100, 100), duty_cycle=0.7),),
         3.5,
     ),
+    "dense": Conditions("150 carriers, bursts and hoppers; 30 dB spread", _DENSE, 3.5),
+    "dense-faulty": Conditions(
+        "Dense, with 5% faulty receivers and correlated fading",
+        _DENSE,
+        3.5,
+        faulty_receivers=True,
+        fading_correlation=0.9,
+    ),
+    "dense-blocks": Conditions(
+        "About 600 channels in blocks of 16 to 41; 30 dB spread",
+        tuple(
+            EmitterGroup(count, _SPREAD_30_DB, (3_000, 30_000), width=width)
+            for count, width in ((20, 16), (8, 20), (4, 41))
+        ),
+        3.5,
+    ),
+    "dense-pirate": Conditions(
+        "150 permanent carriers, and 2 s transmissions on new channels at their median power",
+        (
+            EmitterGroup(150, _SPREAD_30_DB, _PERMANENT),
+            EmitterGroup(1, (15, 15), (200, 200), duty_cycle=0.5),
+        ),
+        3.5,
+    ),
+    "dense-surge": Conditions(
+        "20 channels, and 150 more carriers for five seconds in ten",
+        (
+            EmitterGroup(10, _SPREAD_30_DB, (3_000, 30_000)),
+            *_DENSE[1:],
+            EmitterGroup(150, _SPREAD_30_DB, (3_000, 30_000), period_frames=1_000),
+        ),
+        3.5,
+    ),
 }
 
 
@@ -173,6 +222,10 @@ class RadioArray:
         self._columns = np.empty(shape, np.float32)
         for row, receiver_id in enumerate(receiver_ids):
             self._columns[:, row] = scenario.generate_columns(receiver_id)
+        self._cached_emitters = np.full((scenario.channel_count, 3), np.nan)
+        """Each channel's latest `snr_db` and position, which `_amplitudes` is valid for."""
+        self._amplitudes = np.empty(shape[:2])
+        self._slow_fading: tuple[int, NDArray[np.float64]] | None = None
         self._noise_factors = None
         if self._conditions.channel_noise:
             # White noise w in every channel reaches the radio as A w, with covariance A Aᵀ.
@@ -186,7 +239,7 @@ class RadioArray:
         return self._columns.transpose(1, 2, 0)
 
     def generate_measurements(self, frame: int) -> NDArray[np.float32]:
-        """Return shape [radios, M]. Each amplitude fades independently per radio and frame."""
+        """Return shape [radios, M]. Each amplitude fades independently per radio."""
         emitters = self.traffic.get_emitters(frame)
         count = len(emitters.channels)
         normals = _draw_normals(
@@ -196,13 +249,14 @@ class RadioArray:
             count + self._scenario.projection_count,
         )
         fading, noise = normals[:, :count], normals[:, count:]
-        snr_db = emitters.snr_db
-        if self._terrain is not None:
-            snr_db = snr_db + self._terrain.compute_gains_db(emitters.positions)
+        if correlation := self._conditions.fading_correlation:
+            slow_fading = self._get_slow_fading(frame)[:, emitters.channels]
+            fading = math.sqrt(correlation) * slow_fading + math.sqrt(1 - correlation) * fading
         if self._noise_factors is not None:
             noise = (self._noise_factors @ noise[..., None])[..., 0]
         measurements = noise.copy()
-        _add_signals(measurements, self._columns, emitters.channels, fading * 10 ** (snr_db / 20))
+        amplitudes = fading * self._compute_amplitudes(emitters)
+        _add_signals(measurements, self._columns, emitters.channels, amplitudes)
         if self._conditions.faulty_receivers:
             self._apply_faults(measurements, noise)
         if (bit_count := self._conditions.converter_bits) is not None:
@@ -210,6 +264,28 @@ class RadioArray:
             steps = np.abs(measurements).max(axis=1, keepdims=True) / (2 ** (bit_count - 1) - 1)
             measurements = np.round(measurements / steps) * steps
         return np.asarray(measurements * self._scenario.scale, np.float32)
+
+    def _compute_amplitudes(self, emitters: Emitters) -> NDArray[np.float64]:
+        """Return the amplitudes before fading, which broadcast to [radios, emitters]."""
+        if self._terrain is None:
+            return 10 ** (emitters.snr_db / 20)
+        changed = _update_emitters(self._cached_emitters, *emitters)
+        if len(changed):
+            gains_db = self._terrain.compute_gains_db(emitters.positions[changed])
+            snr_db = emitters.snr_db[changed] + gains_db
+            self._amplitudes[emitters.channels[changed]] = 10 ** (snr_db.T / 20)
+        return self._amplitudes[emitters.channels].T
+
+    def _get_slow_fading(self, frame: int) -> NDArray[np.float64]:
+        """Return standard normals that are constant in `frame`'s block, shape [radios, N]."""
+        block, scenario = frame // COHERENCE_FRAME_COUNT, self._scenario
+        if self._slow_fading is None or self._slow_fading[0] != block:
+            key = 2**62 + block  # No frame has this number.
+            normals = _draw_normals(
+                scenario.seed % 2**63, key, self._receiver_ids, scenario.channel_count
+            )
+            self._slow_fading = block, normals
+        return self._slow_fading[1]
 
     def _apply_faults(self, measurements: NDArray[np.float64], noise: NDArray[np.float64]) -> None:
         fault = self._receiver_ids % 100
@@ -222,6 +298,24 @@ class RadioArray:
             self._receiver_ids < 200 * SPUR_RECEIVER_COUNT
         )
         measurements[has_spur] += 1e3 * self._columns[self._scenario.channel_count // 3, has_spur]
+
+
+@compile_cached()
+def _update_emitters(
+    table: NDArray[np.float64],
+    channels: NDArray[np.int64],
+    snr_db: NDArray[np.float64],
+    positions: NDArray[np.float64],
+) -> NDArray[np.int64]:
+    """Store each channel's row in `table`, and return the indices of the rows that changed."""
+    changed, count = np.empty(len(channels), np.int64), 0
+    for index, channel in enumerate(channels):
+        row = snr_db[index], positions[index, 0], positions[index, 1]
+        if (table[channel, 0], table[channel, 1], table[channel, 2]) != row:
+            table[channel] = row
+            changed[count] = index
+            count += 1
+    return changed[:count]
 
 
 @compile_cached()
