@@ -32,11 +32,12 @@ from spectrum_watch.simulation.links import assign_links
 from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
-from spectrum_watch.simulation.stages import summarize_stages
+from spectrum_watch.simulation.stages import compute_means, summarize_stages
 from spectrum_watch.solver import attempt
 from spectrum_watch.solver.machine import Solver
 
 SLICE_FRAME_COUNT, SETTLING_FRAME_COUNT = 400, 60
+EPISODE_COUNT = 8
 host = SimpleNamespace(policy=os.SCHED_BATCH, pinned_count=0)
 """The receivers' scheduling policy, and how many cores each may use."""
 SETTINGS = {
@@ -101,12 +102,29 @@ def follow_variants(variants: list[str]) -> None:
     pacing.Pacing.add_queueing_sample = record_sample
 
 
-def format_stages(stages_ms: dict[str, float]) -> str:
+def format_stages(stages_ms: dict[str, float], min_ms: float = 0.5) -> str:
     return " ".join(
         f"{name[:3]}{name[-1] * name[-1].isdigit()}={value:.0f}"
         for name, value in stages_ms.items()
-        if value >= 0.5
+        if value >= min_ms
     )
+
+
+def print_slowest_episodes(subscriber, frames: range, table: np.ndarray) -> None:
+    """Print each second's median, and the stages of the slowest frames that are 0.5 s apart."""
+    print("medians:", *np.median(table[:, 0].reshape(-1, 100), axis=1).astype(int))
+    latencies_ms = table[:, 0].copy()
+    for _ in range(EPISODE_COUNT):
+        index = int(latencies_ms.argmax())
+        trace, (latency_ms, share, iterations, level, *_) = (
+            subscriber.get_trace(frames[index]),
+            table[index],
+        )
+        latencies_ms[max(index - 50, 0) : index + 50] = 0
+        print(
+            f"@{index} {latency_ms:.0f} {share:.1%} it={iterations:.0f} level={level:.0f}",
+            format_stages(compute_means([(trace, latency_ms)]).stages_ms, 5),
+        )
 
 
 def compare_variants(count: int, scenario: str, links: str, rounds: int, variants: list[str]):
@@ -145,6 +163,7 @@ def compare_variants(count: int, scenario: str, links: str, rounds: int, variant
                         index
                     )
             with connect_subscriber(cluster, 60) as subscriber:
+                print_slowest_episodes(subscriber, frames, table)
                 for variant, selected in indexes.items():
                     latencies_ms, shares, iterations, periods, queueing_ms, idle_s = table[
                         selected
