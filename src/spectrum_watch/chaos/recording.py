@@ -126,6 +126,15 @@ class Subscribers:
         received = (np.flatnonzero(self._is_insufficient) + self._frames.start).tolist()
         return [frame for frame in received if frame in frames]
 
+    def find_slowest_frame(self, name: str, frames: range) -> tuple[int, float] | None:
+        """Return the one of `frames` that `name` received latest after its end, and that in ms."""
+        rows = self._rows[name][: self._counts[name][0]]
+        rows = rows[(frames.start <= rows["frame"]) & (rows["frame"] < frames.stop)]
+        period_ms = self._cluster.configuration.band.frame_period_ms
+        latencies_ms = 1000 * rows["time"] - (rows["frame"] + 1) * period_ms
+        pairs = zip(rows["frame"].tolist(), latencies_ms.tolist(), strict=True)
+        return max(pairs, key=lambda pair: pair[1], default=None)
+
     def collect_deliveries(self) -> dict[str, NDArray[Any]]:
         return {name: rows[: self._counts[name][0]].copy() for name, rows in self._rows.items()}
 

@@ -93,6 +93,8 @@ class Report:
             f"{window.get_full_share():8.1%}  "
             + self._judge(f"{phase.schedule}, {phase.name}", figures)
         )
+        if phase.slowest_stages and any(item.is_timing and not item.is_met for item in figures):
+            self.lines.append(f"    slowest, in ms: {phase.slowest_stages}")
 
     def _judge(self, subject: str, figures: list[Figure]) -> str:
         """Record the figures that miss their limits, and list those that have no column."""

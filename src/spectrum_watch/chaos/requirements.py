@@ -50,6 +50,8 @@ class Phase:
     """Evaluated on the finished history."""
     is_healthy: bool = False
     """Whether no node has a fault, so that maps must equal SOMP over the whole roster."""
+    slowest_stages: str = ""
+    """Where the time of its slowest map went, if a gateway had the trace."""
 
 
 class Window:

@@ -21,9 +21,15 @@ from spectrum_watch.chaos.injection import Injector
 from spectrum_watch.chaos.recording import Subscribers, iterate_recovered_maps
 from spectrum_watch.chaos.requirements import Figure, Phase, Requirement
 from spectrum_watch.chaos.workload import Workload
-from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
+from spectrum_watch.client.subscriber import (
+    GatewayUnavailableError,
+    RequestRefusedError,
+    Subscriber,
+)
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.simulation.harness import connect_subscriber
 from spectrum_watch.simulation.network import Network
+from spectrum_watch.simulation.stages import compute_means
 
 RECOVERY_TIMEOUT_S = 60.0
 MAX_RECOVERED_LAG_S = 0.2
@@ -100,6 +106,18 @@ class Testbed:
             phase.figures.append(Figure("recovered in s", round(time.time() - released_at, 1)))
             time.sleep(SETTLING_TIME_S)
         phase.ended_at = time.time()
+        with suppress(GatewayUnavailableError, RequestRefusedError):
+            phase.slowest_stages = self._describe_slowest_map(phase)
+
+    def _describe_slowest_map(self, phase: Phase) -> str:
+        frames = self.get_frames_since(phase.started_at)
+        if not (slowest := self.subscribers.find_slowest_frame(phase.subscribers[0], frames)):
+            return ""
+        frame, latency_ms = slowest
+        with connect_subscriber(self.cluster, 0) as client:
+            stages_ms = compute_means([(client.get_trace(frame), latency_ms)]).stages_ms
+        stages = [f"{name} {ms:.0f}" for name, ms in stages_ms.items() if ms >= latency_ms / 20]
+        return f"map {frame - frames.start} of {len(frames)}: {', '.join(stages)}"
 
     def wait_for_recovery(self) -> None:
         list_problems = partial(self._list_problems, time.time(), set())
