@@ -281,7 +281,7 @@ def main() -> None:
     parser.add_argument("--profile", type=Role, help="this slows the role, also in virtual time")
     options = parser.parse_args()
     threadpool_limits(1)
-    for role in Role.AGGREGATOR, Role.SOLVER:
+    for role in Role.AGGREGATOR, Role.SOLVER, Role.COORDINATOR:
         load_role(role)
     substitute_queries(frames := load_frames(options.recording, options.receivers))
     counts = {"aggregator_count": options.aggregators, "solver_count": options.solvers}

@@ -15,7 +15,8 @@ def report_links(routing, configuration, numbers):
             key: Health(None, None, {}) if node in configuration.get_aggregators(key) else None
             for key in RECEIVER_IDS
         }
-        routing.apply_membership(number, Membership(changes, {}, None), 1.0)
+        routing.apply_delays(number, Membership({}, {}, None), 1.0)
+        routing.apply_changes(number, changes)
         routing.update_assignments(frozenset(), 1.0)
 
 

@@ -6,7 +6,7 @@ from spectrum_watch.configuration import NodeId, ReceiverSite, Role
 from spectrum_watch.coordinator.fleet_summary import FleetSummary
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.protocol.control import CoordinatorStatus
-from spectrum_watch.protocol.fusion import Health, Membership
+from spectrum_watch.protocol.fusion import Health
 from tests.peers import AGGREGATOR, create_tiny_cluster
 
 
@@ -15,7 +15,7 @@ def test_status_follows_each_report_and_disconnection(tmp_path):
 
     def report_health(receiver_id, **fields):
         changes = {receiver_id: Health(bytes(64), fields.pop("problem", None), {}, **fields)}
-        fleet.apply_membership(AGGREGATOR, Membership(changes, {}, None))
+        fleet.apply_changes(AGGREGATOR, changes)
         fleet.follow_assignments({AGGREGATOR: (2 << receiver_id) - 1})
 
     def get_status(connected):

@@ -16,7 +16,7 @@ from spectrum_watch.gateway.metrics import encode_metrics
 from spectrum_watch.gateway.metrics_snapshot import encode_snapshot
 from spectrum_watch.gateway.routes.operations import get_metrics
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
-from spectrum_watch.protocol.fusion import Health, Membership
+from spectrum_watch.protocol.fusion import Health
 from tests.peers import create_tiny_cluster
 
 AGGREGATORS = [NodeId(Role.AGGREGATOR, number) for number in range(2)]
@@ -47,7 +47,8 @@ def create_status(configuration, history, random, is_active):
             if node in RECEIVERS
         }
         instances[aggregator], count = processes[aggregator]
-        fleet.apply_membership(aggregator, Membership(changes, {"link_timeouts": count}, None))
+        fleet.apply_changes(aggregator, changes)
+        fleet.aggregator_counters[aggregator] = {"link_timeouts": count}
     first = random.getrandbits(len(RECEIVERS))
     fleet.follow_assignments(dict(zip(AGGREGATORS, (first, ALL_RECEIVERS & ~first), strict=True)))
     counters = fleet.list_counters(ALL_RECEIVERS, {}, instances)
@@ -129,12 +130,10 @@ def test_listed_counters_follow_each_report_and_connection(tmp_path):
         }
         reports |= changes
         with_counters |= {number for number, health in changes.items() if health.counters}
-        fleet.apply_membership(AGGREGATORS[0], Membership(changes, {}, None))
+        fleet.apply_changes(AGGREGATORS[0], changes)
         fleet.follow_assignments({AGGREGATORS[0]: ALL_RECEIVERS})
         connected = random.getrandbits(len(RECEIVERS))
         assert fleet.list_counters(connected, {}, {}) == {
-            "aggregator-0": ProcessCounters(0, {})
-        } | {
             f"receiver-{number}": ProcessCounters(health.instance, health.counters)
             for number, health in reports.items()
             if number in with_counters and connected >> number & 1

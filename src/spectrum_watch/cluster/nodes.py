@@ -37,6 +37,8 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module("spectrum_watch.aggregator.server").compile_aggregator_kernels()
     if role is Role.SOLVER:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
+    if role is Role.COORDINATOR:
+        import_module("spectrum_watch.coordinator.similarity").compile_similarity_kernel()
     if role is Role.RECEIVER:
         import_module(RECEIVER_MIGRATION_MODULE)
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.duplicates import MatrixHistory
 from spectrum_watch.coordinator.fleet_summary import FleetSummary
+from spectrum_watch.coordinator.pending_changes import Changes
 from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.protocol.bitmap_arrays import unpack_ids
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
 from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
-from spectrum_watch.protocol.fusion import Health, Membership
+from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.versions import group_versions
 
@@ -35,7 +37,7 @@ class FleetHealth:
         self._assignments: Mapping[NodeId, int] = {}
         self._receivers: dict[int, Health] = {}
         """The report on the link to which each receiver is assigned, or was last."""
-        self._aggregator_counters: dict[NodeId, dict[str, int]] = {}
+        self.aggregator_counters: dict[NodeId, dict[str, int]] = {}
         self._with_counters = 0
         """The receivers that have ever reported an event."""
         self._receiver_counters: dict[str, ProcessCounters] = {}
@@ -72,11 +74,10 @@ class FleetHealth:
         """While set, no frame advances: a backlog must not close with the first 60% to connect."""
         return not (self.is_startup_complete or self.is_membership_stable)
 
-    def apply_membership(self, aggregator: NodeId, membership: Membership) -> None:
-        self._aggregator_counters[aggregator] = membership.counters
+    def apply_changes(self, aggregator: NodeId, changes: Changes) -> None:
         reports = self._reports.setdefault(aggregator, {})
         assigned = self._assignments.get(aggregator, 0)
-        for receiver_id, health in membership.changes.items():
+        for receiver_id, health in changes.items():
             if health is None:
                 reports.pop(receiver_id, None)
                 continue
@@ -86,7 +87,7 @@ class FleetHealth:
 
     def remove_aggregator(self, aggregator: NodeId) -> None:
         self._reports.pop(aggregator, None)
-        self._aggregator_counters.pop(aggregator, None)
+        self.aggregator_counters.pop(aggregator, None)
 
     def follow_assignments(self, assignments: Mapping[NodeId, int]) -> None:
         """Describe each receiver by the link that carries its answers.
@@ -96,11 +97,15 @@ class FleetHealth:
         previous, self._assignments = self._assignments, assignments
         if assignments is not previous:
             for aggregator, assigned in assignments.items():
-                for receiver_id in iterate_bits(assigned & ~previous.get(aggregator, 0)):
-                    self._apply_health(receiver_id, self._reports[aggregator][receiver_id])
+                if added := assigned & ~previous.get(aggregator, 0):
+                    reports = self._reports[aggregator]
+                    for receiver_id in unpack_ids(added).tolist():
+                        self._apply_health(receiver_id, reports[receiver_id])
 
     def _apply_health(self, receiver_id: int, health: Health) -> None:
-        previous = self._receivers.get(receiver_id, Health(None, None, {}))
+        if (previous := self._receivers.get(receiver_id)) == health:
+            return
+        previous = previous or Health(None, None, {})
         self._receivers[receiver_id] = health
         self._updated |= 1 << receiver_id
         if health.counters:
@@ -165,7 +170,7 @@ class FleetHealth:
         """Return each node's own counts. A total would fall whenever one of its nodes restarts."""
         counters = {
             str(node): ProcessCounters(peer_instances.get(node, 0), counts)
-            for node, counts in (self._aggregator_counters | solver_counters).items()
+            for node, counts in (self.aggregator_counters | solver_counters).items()
         }
         counted = connected & self._with_counters
         for receiver_id in iterate_bits(self._counted & ~counted):

@@ -13,6 +13,7 @@ from spectrum_watch.coordinator.changes import ChangeSchedule
 from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.levels import LevelCollector
 from spectrum_watch.coordinator.outage_policy import OutageTimer
+from spectrum_watch.coordinator.pending_changes import PendingChanges
 from spectrum_watch.coordinator.roster_reader import RosterReader
 from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.scheduler import Scheduler
@@ -65,6 +66,7 @@ class Coordinator(StateMachine):
             configuration.band, self.send, lambda: self._routing.assignments
         )
         self._health = FleetHealth(configuration)
+        self._pending = PendingChanges()
         self._clocks = ClockMedian(read_wall_clock)
         self._tracer = Tracer(configuration.band, read_monotonic_clock)
         self._outage_timer = OutageTimer(configuration, self._get_min_time)
@@ -98,6 +100,7 @@ class Coordinator(StateMachine):
         elif peer.role is Role.AGGREGATOR:
             self._routing.remove_aggregator(peer.number, now)
             self._health.remove_aggregator(peer)
+            self._pending.remove_aggregator(peer)
             self._clocks.remove_peer(peer)
         elif peer.role is Role.SOLVER:
             self._pool.remove_solver(peer.number)
@@ -113,8 +116,9 @@ class Coordinator(StateMachine):
         elif type(message) is SolverState:
             self._pool.apply_state(peer.number, message, now)
         elif type(message) is Membership:
-            self._health.apply_membership(peer, message)  # First, since routing may raise.
-            self._routing.apply_membership(peer.number, message, now)
+            self._routing.apply_delays(peer.number, message, now)
+            self._pending.add_changes(peer, message.changes)
+            self._health.aggregator_counters[peer] = message.counters
             self._aggregator_refusals[peer] = message.refusal
             self._clocks.add_reading(peer, message.clock, now)
         elif type(message) is ClockProbe:
@@ -152,6 +156,8 @@ class Coordinator(StateMachine):
         if now >= self._status_time:
             self._status_time = now + STATUS_PERIOD_S
             self._report_status(now)
+        if self._pending:
+            return now
         return min(deadline, self._tick_time) if self._scheduler else deadline
 
     def _get_min_time(self, now: float) -> float | None:
@@ -163,6 +169,9 @@ class Coordinator(StateMachine):
         routing, health, roster = self._routing, self._health, self._saved_roster.roster
         if self._scheduler:
             roster = self._changes.get_roster(self._scheduler.next_frame)
+        for aggregator, changes in self._pending.take_changes():
+            health.apply_changes(aggregator, changes)
+            routing.apply_changes(aggregator.number, changes)
         routing.silence.judge_peers(now, routing.queueing_s)
         self._pool.silence.judge_peers(now, routing.queueing_s)
         if now >= self._poll_time:
@@ -189,7 +198,6 @@ class Coordinator(StateMachine):
         numbers = routing.silence.start_poll(now)
         for rank, number in enumerate(sorted(numbers)):
             node, assignment = NodeId(Role.AGGREGATOR, number), None
-            membership_count, probed = routing.get_poll_fields(number)
             if self._scheduler and self._epoch and clock_time is not None:
                 closed_end_frame = self._scheduler.backfill.get_closed_end_frame(saved_end_frame)
                 assigned = routing.assignments.get(node, 0)
@@ -199,11 +207,11 @@ class Coordinator(StateMachine):
                     saved_end_frame,
                     closed_end_frame,
                     encode_bitmap(assigned),
-                    encode_bitmap(probed),
+                    encode_bitmap(routing.get_probed(number)),
                     encode_bitmap(assigned & routing.suspects),
                     rank / len(numbers),
                 )
-            self.send(node, Poll(now, membership_count, assignment))
+            self.send(node, Poll(now, self._pending.get_applied_count(node), assignment))
 
     def _create_view(self, now: float) -> View | None:
         if self._scheduler is None or self._epoch is None:

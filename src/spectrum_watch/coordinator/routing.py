@@ -13,6 +13,7 @@ import numpy as np
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration, NodeId, Role
 from spectrum_watch.coordinator.delays import FleetDelays
+from spectrum_watch.coordinator.pending_changes import Changes
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.coordinator.silence import PEAK_DECAY_S, SilenceDetector
 from spectrum_watch.errors import ProtocolError
@@ -50,7 +51,6 @@ class _AggregatorView:
     """The receivers that are connected."""
     primaries: int = 0
     """The members that prefer this aggregator."""
-    membership_count: int = 0
     median_delay_s: float | None = None
     median_sample_s: float = 0.0
     """Unlike a delay, a sample does not grow while its receiver is cut off."""
@@ -116,10 +116,9 @@ class Routing:
         self._disconnect_times[aggregator].append(now)
         self._is_stale = True
 
-    def get_poll_fields(self, aggregator: int) -> tuple[int, int]:
-        """Return `Poll.membership_count` and `Assignment.probed`."""
-        view = self._views[aggregator]
-        return view.membership_count, view.primaries & self._displaced
+    def get_probed(self, aggregator: int) -> int:
+        """Return `Assignment.probed`."""
+        return self._views[aggregator].primaries & self._displaced
 
     def list_slow_aggregators(self) -> list[int]:
         """Return the connected aggregators that most of their receivers have left."""
@@ -134,19 +133,20 @@ class Routing:
         values_ms = np.rint(1000 * self._receivers["mean_s"][ids]).astype(int)
         return dict(zip(ids.tolist(), values_ms.tolist(), strict=True))
 
-    def apply_membership(self, aggregator: int, membership: Membership, now: float) -> None:
-        self.silence.record_answer(aggregator, now)
-        view = self._views[aggregator]
-        view.membership_count += 1
-        changed = 0
-        for receiver_id, health in membership.changes.items():
+    def apply_changes(self, aggregator: int, changes: Changes) -> None:
+        view, changed = self._views[aggregator], 0
+        for receiver_id, health in changes.items():
             bit = 1 << receiver_id
             if (health is None) == bool(view.members & bit):
                 view.members ^= bit
                 changed |= bit
         if changed:
             self._update_primaries(changed)
+
+    def apply_delays(self, aggregator: int, membership: Membership, now: float) -> None:
+        self.silence.record_answer(aggregator, now)
         if membership.poll_sent_at is not None:
+            view = self._views[aggregator]
             view.path_delay_s, view.is_congested = membership.path_delay_s, membership.is_congested
             self._record_delays(
                 aggregator, membership.delays, max(now - membership.poll_sent_at, 0)

@@ -3,9 +3,12 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT
 from spectrum_watch.protocol.bitmap_arrays import pack_ids
+from spectrum_watch.recovery.kernels.algebra import Flags, compile_entry_point
+from spectrum_watch.recovery.kernels.simd import count_bits
 from spectrum_watch.recovery.matrix import ENTRY_HASH_BYTES, GEOMETRY_HASH_BYTES
 
 MIN_DEVIATION_COUNT = 8
@@ -15,6 +18,9 @@ MAX_GEOMETRY_DISTANCE = 40
 """In bits. Independent geometry hashes differ in 128, with a standard deviation of 8."""
 
 _HASH_BYTES = ENTRY_HASH_BYTES + GEOMETRY_HASH_BYTES
+_WORD_COUNT, _ENTRY_WORD_COUNT = _HASH_BYTES // 8, ENTRY_HASH_BYTES // 8
+_PADDING = 24
+"""Rows whose length is a power of two would compete for one cache set."""
 
 
 class SimilarityIndex:
@@ -22,7 +28,7 @@ class SimilarityIndex:
 
     def __init__(self) -> None:
         self._fingerprints: dict[int, bytes] = {}
-        self._words = np.zeros((_HASH_BYTES // 8, MAX_RECEIVER_COUNT), np.uint64)
+        self._words = np.zeros((_WORD_COUNT, MAX_RECEIVER_COUNT + _PADDING), np.int64)
         self._ids = np.zeros(MAX_RECEIVER_COUNT, np.int64)
         self._columns: dict[int, int] = {}
         """Each receiver's index in both arrays. Without gaps, a new fleet takes half the time."""
@@ -40,18 +46,12 @@ class SimilarityIndex:
         self._fingerprints[receiver_id] = fingerprint
         column = self._columns.setdefault(receiver_id, len(self._columns))
         hashes, channel_count = fingerprint[:-2], int.from_bytes(fingerprint[-2:], "little")
-        words = np.frombuffer(hashes[:_HASH_BYTES].ljust(_HASH_BYTES, b"\0"), np.uint64)
+        words = np.frombuffer(hashes[:_HASH_BYTES].ljust(_HASH_BYTES, b"\0"), np.int64)
         self._words[:, column], self._ids[column] = words, receiver_id
-        differences = self._words[:, : len(self._columns)] ^ words[:, None]
-        counts = np.bitwise_count(differences)
-        entry_distances = counts[: ENTRY_HASH_BYTES // 8].sum(axis=0, dtype=np.int16)
-        # Both tails count: a negated matrix gives the same terms.
-        deviations = np.abs(entry_distances - 4 * ENTRY_HASH_BYTES)
-        is_similar = deviations > _compute_max_deviation(channel_count)
-        if len(hashes) == _HASH_BYTES:
-            distances = counts[ENTRY_HASH_BYTES // 8 :].sum(axis=0, dtype=np.int16)
-            is_similar |= distances <= MAX_GEOMETRY_DISTANCE
-        is_similar[column] = False
+        is_similar = np.empty(len(self._columns), np.bool_)
+        max_distance = MAX_GEOMETRY_DISTANCE if len(hashes) == _HASH_BYTES else -1
+        max_deviation = int(_compute_max_deviation(channel_count))
+        _compare_hashes(self._words, column, max_deviation, max_distance, is_similar)
         if is_similar.any():
             self._matches[receiver_id] = pack_ids(self._ids[np.flatnonzero(is_similar)])
 
@@ -64,6 +64,28 @@ class SimilarityIndex:
                 if matches & receivers & bit - 1:
                     duplicates |= bit
         return duplicates
+
+
+@compile_entry_point
+def _compare_hashes(
+    words: NDArray[np.int64], column: int, max_deviation: int, max_distance: int, is_similar: Flags
+) -> None:
+    """Set `is_similar` for the other columns of `words` that resemble `column`."""
+    own = words[:, column].copy()
+    for other in range(len(is_similar)):
+        entry_distance = geometry_distance = 0
+        for row in range(_ENTRY_WORD_COUNT):
+            entry_distance += count_bits(words[row, other] ^ own[row])
+        for row in range(_ENTRY_WORD_COUNT, _WORD_COUNT):
+            geometry_distance += count_bits(words[row, other] ^ own[row])
+        # Both tails count: a negated matrix gives the same terms.
+        deviation = abs(entry_distance - 4 * ENTRY_HASH_BYTES)
+        is_similar[other] = (deviation > max_deviation) | (geometry_distance <= max_distance)
+    is_similar[column] = False
+
+
+def compile_similarity_kernel() -> None:
+    SimilarityIndex().add_fingerprint(0, b"")
 
 
 def _compute_max_deviation(channel_count: int) -> float:

@@ -202,7 +202,7 @@ class Poll(Message, frozen=True, tag=25):
 
     sent_at: Duration
     membership_count: Number = 0
-    """How many `Membership` messages the coordinator has read from this link."""
+    """How many `Membership` messages the coordinator has applied from this link."""
     assignment: Assignment | None = None
     """None unless the coordinator leads."""
 
