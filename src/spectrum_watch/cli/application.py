@@ -17,6 +17,7 @@ _PANELS = {
         "init": "cluster.init_cluster",
         "up": "cluster.start_cluster",
         "node": "cluster.start_node",
+        "radio": "radio.run_radio",
         "provision": "cluster.provision_receivers",
         "status": "monitor.show_status",
         "explain": "explain.explain_frame",

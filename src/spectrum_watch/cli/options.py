@@ -117,13 +117,13 @@ def count_frames(duration_s: float, band: Band) -> int:
     return max(math.ceil(round(duration_s * 1000 / band.frame_period_ms, 6)), 1)
 
 
-def parse_radios(text: str | None, receiver_count: int) -> range:
+def parse_radios(text: str | None, receiver_count: int, name: str = "--radios") -> range:
     """Return the receiver ids of `--radios FIRST-LAST`, or all of them."""
     if text is None:
         return range(receiver_count)
     match = re.fullmatch(r"(\d{1,9})-(\d{1,9})", text)
     if not match or not int(match[1]) <= int(match[2]) < receiver_count:
-        raise InputError(f"--radios must be FIRST-LAST within 0-{receiver_count - 1}, got {text!r}")
+        raise InputError(f"{name} must be FIRST-LAST within 0-{receiver_count - 1}, got {text!r}")
     return range(int(match[1]), int(match[2]) + 1)
 
 

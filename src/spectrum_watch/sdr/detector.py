@@ -1,0 +1,123 @@
+"""Turns a frame's spectrum into the measurement `y = A x + dither`.
+
+`x` is zero unless a channel's power passes a threshold over its own noise floor. So the noise of N
+channels does not fold into M projections, and the passband's shape does not reach the scores. The
+white dither then gives idle channels SOMP's null law. Nothing is kept between frames, so a gain
+change or a restart has no transient. See journal/decisions/receiver/sdr-projection.md.
+"""
+
+import math
+import zlib
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.ndimage import grey_opening, maximum_filter1d
+from scipy.special import gammainccinv
+
+from spectrum_watch.configuration import Band
+from spectrum_watch.recovery.statistics import Shape, compute_threshold
+from spectrum_watch.sdr.channelizer import Channelizer, Powers, Spectrum
+
+BLOCK_COUNT = 64
+MIN_BLOCK_SIZE = 16
+MAX_RIPPLE = 10 ** (3 / 10)
+"""A rise of the floor by more, over less than a quarter of the sample rate, is a signal."""
+MAX_TILT = 10 ** (10 / 10)
+"""A floor this far above the lowest in the central 70% of the sample rate is a signal."""
+DYNAMIC_RANGE = 10 ** (80 / 10)
+MIN_THRESHOLD = 10 ** (0.5 / 10)
+"""However long the average, a passband is not flatter than this within one block."""
+DEFAULT_REJECTION_DB = 30.0
+MAX_EXCEEDANCE_RATE = 0.02
+SHARED_EXCEEDANCE_RATE = 1e-9
+"""Per frame, where all receivers get the same noise and so cannot outvote it."""
+SHARED_SHAPE_FACTOR = 0.6
+"""That far out, the tail is a gamma law's whose scale is the noise's largest eigenvalue."""
+
+
+class Detection(NamedTuple):
+    channels: NDArray[np.int64]
+    amplitudes: Powers
+    dither_deviation: float
+    digest: int
+    """Equal samples give equal measurements, so a receiver recognizes a repeated buffer."""
+
+
+class Detector:
+    """`is_shared` says that several receivers get its detections. Any thread may call it."""
+
+    def __init__(
+        self,
+        band: Band,
+        channelizer: Channelizer,
+        roster_size: int,
+        rejection_db: float = DEFAULT_REJECTION_DB,
+        *,
+        is_shared: bool = False,
+    ) -> None:
+        self._first_channel = channelizer.first_channel
+        self._band_slice = slice(
+            max(-self._first_channel, 0), max(band.channel_count - self._first_channel, 0)
+        )
+        self._leakage = 10 ** (-rejection_db / 10)
+        # With this dither, the roster lists a channel at about the power that passes the threshold.
+        # So the detection limit that maps state, which follows the residual, is the true one.
+        shape = Shape(band.projection_count, band.channel_count)
+        listed_ratio = 2 * (compute_threshold(shape, roster_size) / roster_size - 1)
+        # Idle channels that pass add about half of the dither's power.
+        rate = 0.4 * band.projection_count / band.channel_count / listed_ratio
+        rate, gamma_shape = min(rate, MAX_EXCEEDANCE_RATE), channelizer.gamma_shape
+        self._median = gammainccinv(gamma_shape, 0.5) / gamma_shape
+        if is_shared:
+            rate = SHARED_EXCEEDANCE_RATE / band.channel_count
+            gamma_shape *= SHARED_SHAPE_FACTOR
+        self.threshold: float = max(gammainccinv(gamma_shape, rate) / gamma_shape, MIN_THRESHOLD)
+        """Relative to the noise floor."""
+        self._dither_ratio = (self.threshold - 1) / listed_ratio
+
+    def detect_channels(self, spectrum: Spectrum) -> Detection:
+        powers, band_slice = spectrum.powers, self._band_slice
+        floor = self._estimate_floor(powers) / self._median
+        floor = np.maximum(floor, spectrum.peak_power / DYNAMIC_RANGE)[band_slice]
+        # The I/Q image, and the main lobe and phase noise of the adjacent channels.
+        sources = spectrum.mirrored_powers + np.convolve(powers, [1, 0, 1], "same")
+        excess = (powers - self._leakage * sources)[band_slice] - floor
+        indices = np.flatnonzero(excess > (self.threshold - 1) * floor)
+        return Detection(
+            indices + max(self._first_channel, 0),
+            np.sqrt(excess[indices]),
+            math.sqrt(self._dither_ratio * floor.max()),
+            zlib.crc32(powers.data),
+        )
+
+    def _estimate_floor(self, powers: Powers) -> Powers:
+        """Return the median noise power of each channel."""
+        count = min(BLOCK_COUNT, max(len(powers) // MIN_BLOCK_SIZE, 1))
+        edges, size = np.arange(count + 1) * len(powers) // count, len(powers) // count
+        blocks = powers[edges[:-1, None] + np.arange(size)]
+        medians = np.partition(blocks, size // 2)[:, size // 2]
+        margin = round(0.15 * count)
+        limit = MAX_TILT * medians[margin : count - margin].min()
+        baseline = grey_opening(medians, count // 4 | 1)
+        floor = np.minimum(medians, np.minimum(MAX_RIPPLE * baseline, limit))
+        # The block with a filter's edge has the stopband's median, but also passband channels.
+        return np.repeat(maximum_filter1d(floor, 3), np.diff(edges))
+
+
+class Projector:
+    """One radio's matrix, signs and dither, which `seed` determines."""
+
+    def __init__(self, columns: NDArray[np.float32], seed: int) -> None:
+        self.columns = columns
+        """Shape [N, M], with norms of about 1."""
+        self._seed = seed
+
+    def project_detection(self, detection: Detection) -> NDArray[np.float32]:
+        """Random signs make channels uncorrelated, as the phases of independent emitters are."""
+        generator = np.random.default_rng([self._seed, detection.digest])
+        dither = detection.dither_deviation * generator.standard_normal(self.columns.shape[1])
+        amplitudes = np.copysign(
+            detection.amplitudes, generator.random(len(detection.channels)) - 0.5
+        )
+        return np.asarray(amplitudes @ self.columns[detection.channels] + dither, np.float32)
