@@ -1,7 +1,12 @@
 """Makes files and directory entries survive a power loss."""
 
 import os
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+
+WRITER_COUNT = 32
 
 
 def sync_path(path: Path) -> None:
@@ -27,6 +32,14 @@ def write_file(path: Path, data: bytes, *, private: bool = False, durable: bool 
         temporary.unlink(missing_ok=True)
     if durable:
         sync_path(path.parent)
+
+
+def write_private_files(contents: Mapping[Path, bytes]) -> None:
+    """Like `write_file` for each. Concurrent flushes share the file system's journal commits."""
+    for directory in {path.parent for path in contents}:
+        create_directory(directory)
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        list(pool.map(partial(write_file, private=True), contents, contents.values()))
 
 
 def create_directory(directory: Path) -> None:

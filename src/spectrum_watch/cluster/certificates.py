@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.cluster import authority, settings
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.durability import write_file
+from spectrum_watch.durability import write_private_files
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.settings import TRUST
 from spectrum_watch.signatures import HOLDER_COUNT_PREFIX, Signer
@@ -49,7 +49,7 @@ def issue_certificates(
     issuer, trust = authority.load_certificate_issuer(cluster), settings.read_trust(cluster)
     key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer.key.public_key())
     configuration = cluster.configuration
-    issued = []
+    issued, contents = [], {}
     for node in list_subjects(cluster):
         names: list[x509.GeneralName] = [x509.DNSName(str(node))]
         extensions: list[x509.ExtensionType] = [key_id]
@@ -79,12 +79,9 @@ def issue_certificates(
         for extension in extensions:
             builder = builder.add_extension(extension, critical=False)
         certificate = builder.sign(issuer.key, hashes.SHA256())
-        write_file(
-            path,
-            authority.encode_key(key) + authority.encode_certificate(certificate),
-            private=True,
-        )
+        contents[path] = authority.encode_key(key) + authority.encode_certificate(certificate)
         issued.append(node)
+    write_private_files(contents)
     return issued
 
 
