@@ -73,6 +73,7 @@ def test_csv_has_one_row_per_frame_of_the_range():
         "single_receiver_channels": "",
         "detection_limit_db": "",
         "unproven_contributors": "",
+        "method": "somp",
     }
     assert (rows[3]["status"], rows[3]["active_channel_count"]) == ("insufficient", "")
 

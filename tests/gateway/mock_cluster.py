@@ -42,6 +42,7 @@ from spectrum_watch.protocol.reads import (
 from spectrum_watch.protocol.records import (
     Exclusion,
     MapRecord,
+    Method,
     Status,
     compute_genesis_hash,
     encode_record,
@@ -89,8 +90,21 @@ def wait_until(condition, timeout_s=30):
     return result
 
 
-def create_record(frame, channels=(), status=Status.OK, frame_count=1, offline_count=0):
-    """An `offline_count` over 5 leaves the region "north" uncovered."""
+def create_record(
+    frame, channels=(), status=Status.OK, frame_count=1, offline_count=0, covariance_score=None
+):
+    """An `offline_count` over 5 leaves the region "north" uncovered.
+
+    With a `covariance_score`, it is a covariance map whose channels all have that score.
+    """
+    if covariance_score:
+        record = create_record(frame, channels, Status.SATURATED, 1, offline_count)
+        return msgspec.structs.replace(
+            record,
+            method=Method.COVARIANCE,
+            score_tenths=(10 * covariance_score,) * len(record.channels),
+            detection_limit_tenths_db=45,
+        )
     if status is Status.INSUFFICIENT:
         channels, offline_count = (), 30
     channels = tuple(sorted(channels))

@@ -50,6 +50,11 @@ def generate_uncovered_maps(generator):
         )
 
 
+def generate_covariance_maps(generator):
+    for frame in generate_uncovered_maps(generator):
+        yield frame | {"covariance_score": generator.choice([None, 100, 100])}
+
+
 def summarize_log(directory, frames, seed, outage_rate):
     """Return the alerts' channels and the incidents. Some frames outwait the reorder timeout."""
     generator, log, due_indexes, is_outage = random.Random(seed), RecoveringLog(), {}, False
@@ -70,7 +75,8 @@ def summarize_log(directory, frames, seed, outage_rate):
 
 @pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize(
-    "generate_frames", [generate_hops, generate_hold_changes, generate_uncovered_maps]
+    "generate_frames",
+    [generate_hops, generate_hold_changes, generate_uncovered_maps, generate_covariance_maps],
 )
 def test_recovered_outages_change_no_incident(tmp_path_factory, generate_frames, seed):
     frames = list(islice(generate_frames(random.Random(seed)), FRAME_COUNT))

@@ -3,7 +3,7 @@
 import httpx
 from prometheus_client.parser import text_string_to_metric_families
 
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.records import Method, Status
 from tests.gateway.mock_cluster import MockCluster, wait_until
 
 
@@ -21,12 +21,13 @@ def test_status_and_metric_report_a_saturated_band_until_it_clears(tmp_path):
         mock.start_gateways(0)
         with httpx.Client(base_url=mock.urls[0], trust_env=False) as client:
 
-            def append_map(channels, status):
-                frame = mock.log.append(channels, status).frame
+            def append_map(channels, status, **fields):
+                frame = mock.log.append(channels, status, **fields).frame
                 wait_until(lambda: client.get("/v1/status").json()["last_saved_frame"] == frame)
                 return read_saturation(client)
 
             (problem,), gauge = append_map(range(12), Status.SATURATED)
             assert "more than the 12 listed channels are occupied" in problem
             assert gauge == 1
+            assert append_map(range(50), Status.SATURATED, method=Method.COVARIANCE) == ([], 0)
             assert append_map([5], Status.OK) == ([], 0)

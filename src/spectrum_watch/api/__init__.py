@@ -70,6 +70,7 @@ from spectrum_watch.api.maps import (
     RecoveredMapPage,
     count_ids,
     expand_record,
+    get_method_name,
 )
 from spectrum_watch.api.operations import (
     ChangeList,

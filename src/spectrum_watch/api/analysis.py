@@ -15,9 +15,10 @@ Verdict = Literal["active", "idle", "unknown"]
 class Occupancy(Struct, gc=False):
     """Counts of samples, a sample being one channel in one frame.
 
-    A sample is observed if its map is `ok` with every region covered, or `saturated` and lists it.
+    A sample is observed if its map is resolved (see `Observation`) with every region covered, or
+    is unresolved and lists it.
     `occupancy` is occupied / observed, or null if none was observed; `coverage` is observed / all.
-    `ok` maps with an uncovered region are counted apart, and `partial_occupancy` is a lower bound.
+    Resolved maps with an uncovered region are counted apart: `partial_occupancy` is a lower bound.
     """
 
     occupied_count: int
@@ -108,7 +109,7 @@ class Waterfall(Struct):
 
     `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
     times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
-    in the row's `ok` frames that are not partial. `Observation` defines the counts and limits.
+    in the row's resolved maps that are not partial. `Observation` defines the counts and limits.
     """
 
     interval: Interval
@@ -125,3 +126,4 @@ class Waterfall(Struct):
     partial_counts: list[int]
     recovered_counts: list[int]
     detection_limits_db: list[float | None]
+    covariance_counts: list[int] = []

@@ -8,14 +8,20 @@ from msgspec import Struct
 from spectrum_watch.api.supporters import list_single_receiver_channels
 from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.bitmaps import Ranges
-from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Method, Status
 
 MapStatus = Literal["ok", "saturated", "insufficient"]
+MapMethod = Literal["somp", "covariance"]
 ExclusionReason = Literal[
     "offline", "late", "no_measurement", "invalid", "quarantined", "radio_silent", "unproven_time"
 ]
 STATUS_NAMES = {status: cast(MapStatus, status.name.lower()) for status in Status}
+_METHOD_NAMES = {method: cast(MapMethod, method.name.lower()) for method in Method}
 REASON_NAMES = {reason: cast(ExclusionReason, reason.name.lower()) for reason in Exclusion}
+
+
+def get_method_name(record: MapRecord) -> MapMethod | None:
+    return None if record.status is Status.INSUFFICIENT else _METHOD_NAMES[record.method]
 
 
 def count_ids(ranges: Ranges) -> int:
@@ -31,6 +37,7 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     listed in 90% of frames, in dBm if the receivers are calibrated. It is null for an
     `insufficient` frame, and unknown (null) for a map of release 0.6.0 or earlier.
     `single_receiver_channels` rest on one receiver, so each can be a spur of its radio.
+    An unlisted channel is idle down to that limit if `status` is `ok` or `method` is `covariance`.
     """
 
     frame: int
@@ -44,7 +51,7 @@ class OccupancyMap(Struct, frozen=True, gc=False):
     hash: str
     supporter_counts: list[int] | None
     residual_level_db: float | None
-    method: Literal["somp"] | None = None
+    method: MapMethod | None = None
     detection_limit_db: float | None = None
     single_receiver_channels: list[int] | None = None
 
@@ -71,7 +78,7 @@ def expand_record(
             record_hash.hex(),
             list(record.supporter_counts) if is_known else None,
             record.residual_level_tenths_db / 10 if is_known else None,
-            "somp" if is_known else None,
+            get_method_name(record),
             record.detection_limit_db,
             list_single_receiver_channels(record) if is_known else None,
         )

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from spectrum_watch.api.access import SettingChange
-from spectrum_watch.api.maps import ExclusionReason, MapStatus
+from spectrum_watch.api.maps import ExclusionReason, MapMethod, MapStatus
 from spectrum_watch.api.selection import Interval
 from spectrum_watch.api.sites import SiteChangeSummary
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band
@@ -70,6 +70,7 @@ class ClusterStatus(Struct, kw_only=True):
     last_saved_frame: int | None
     last_saved_time: str | None
     last_map_status: MapStatus | None
+    last_map_method: MapMethod | None = None
     detection_limit_db: float | None = None
     quiet_level_db: float | None = None
     is_quiet_level_fixed: bool = False

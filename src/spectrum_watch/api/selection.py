@@ -22,14 +22,17 @@ class Interval(Struct):
 class Observation(Struct, omit_defaults=True):
     """How much of an interval the maps show. A recovered map counts under its own status.
 
-    A region is uncovered in a map if under half of its roster contributed. `partial_count` `ok`
-    maps have such a region; `uncovered_regions` counts maps per region. `stale_s` is the age of
+    The resolved maps are the `ok` ones, and the `covariance_count` `saturated` ones whose method is
+    `covariance`. Only they can show a channel idle.
+
+    A region is uncovered in a map if under half of its roster contributed. `partial_count`
+    resolved maps have one; `uncovered_regions` counts maps per region. `stale_s` is the age of
     the latest map, if that is overdue and the query reaches beyond it. `includes_unknown_regions`
     is present if this page's `region` filter kept items that have no levels. `truncated_count` is
     present if the interval starts before the log's `oldest_frame`; no other count has those frames.
 
-    `detection_limit_db` is the highest of the `ok` maps: a weaker emitter can be present where they
-    list nothing. It is null if there is no `ok` map, or if one has no limit (up to release 0.6.0).
+    `detection_limit_db` is the highest of the resolved maps: a weaker emitter can be present where
+    they list nothing. It is null if there is none, or if one has no limit (up to release 0.6.0).
     """
 
     frame_counts: dict[MapStatus, int]
@@ -41,6 +44,7 @@ class Observation(Struct, omit_defaults=True):
     detection_limit_db: float | None
     includes_unknown_regions: bool = False
     truncated_count: int = 0
+    covariance_count: int = 0
 
 
 def convert_to_frame(band: Band, instant: datetime) -> int:

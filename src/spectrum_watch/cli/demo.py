@@ -178,8 +178,9 @@ def _print_maps(maps: Iterable[TimedMap], tally: "Tally", maps_per_line: int) ->
         if tally.totals["maps"] % maps_per_line == 0:
             latency = summarize_latency(tally.latencies_ms[-maps_per_line:])
             change, previous = tally.totals - previous, tally.totals.copy()
+            status = item.method if item.method == "covariance" else item.status
             print(
-                f"{item.time[11:-1]}  {item.status:12}  {len(item.channels or ()):8}  "
+                f"{item.time[11:-1]}  {status:12}  {len(item.channels or ()):8}  "
                 f"{item.contributor_count:9}  {latency.p50_ms:8}  {latency.p99_ms:6}  "
                 f"{change['false']:5}  {change['missed']:6}",
                 flush=True,

@@ -10,7 +10,7 @@ from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
 from spectrum_watch.cli.queries import follow_stream, inject_subscriber
 from spectrum_watch.cli.reporting import print_rows
-from spectrum_watch.cli.tables import format_ids, format_level, format_ranges
+from spectrum_watch.cli.tables import format_ids, format_level, format_map_status, format_ranges
 from spectrum_watch.client.subscriber import Subscriber
 
 
@@ -30,7 +30,8 @@ def watch_maps(
             if numbers := item.single_receiver_channels:
                 channels += f"  (on one receiver: {' '.join(map(str, numbers))})"
             receivers = f"{item.contributor_count} receivers"
-            print(item.frame, item.time, item.status, receivers, channels, sep="  ", flush=True)
+            status = format_map_status(item.status, item.method)
+            print(item.frame, item.time, status, receivers, channels, sep="  ", flush=True)
 
 
 @inject_subscriber()
@@ -54,8 +55,9 @@ def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[Occ
 def _describe_status(report: ClusterStatus) -> dict[str, str]:
     rows = {"Latest map": "none"}
     if report.last_saved_frame is not None:
+        status = format_map_status(report.last_map_status, report.last_map_method)
         rows["Latest map"] = (
-            f"frame {report.last_saved_frame}, {report.last_saved_time}, {report.last_map_status}, "
+            f"frame {report.last_saved_frame}, {report.last_saved_time}, {status}, "
             f"{report.contributor_count} contributors"
         )
     rows["Detection limit"] = format_level(report.detection_limit_db)

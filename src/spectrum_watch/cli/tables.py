@@ -131,6 +131,10 @@ def replace_unprintable(text: str) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
 
 
+def format_map_status(status: str | None, method: str | None) -> str:
+    return f"{status} (covariance)" if method == "covariance" else str(status)
+
+
 def format_level(level_db: float | None) -> str:
     return "unknown" if level_db is None else f"{level_db:.1f} dB"
 
@@ -150,8 +154,10 @@ def list_caveats(observation: Observation) -> Iterator[str]:
     if count := observation.frame_counts["insufficient"]:
         awaiting_count = observation.awaiting_recovery_count
         yield f"{count:,} frames have no map; {awaiting_count:,} of them await recovery."
-    if count := observation.frame_counts["saturated"]:
+    if count := observation.frame_counts["saturated"] - observation.covariance_count:
         yield f"{count:,} maps are saturated, and list only some of the occupied channels."
+    if count := observation.covariance_count:
+        yield f"{count:,} saturated maps are resolved by covariance, down to the detection limit."
     for name, count in observation.uncovered_regions.items():
         yield f"Under half of region {replace_unprintable(name)} contributed to {count:,} maps."
     if observation.includes_unknown_regions:

@@ -29,7 +29,7 @@ from spectrum_watch.protocol.levels import (
     encode_report,
     get_window_size,
 )
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord
 
 TARGET_SAMPLE_COUNT = 50
 """Averages frame-to-frame fading to a standard deviation of 0.9 dB."""
@@ -83,7 +83,7 @@ class LevelCollector:
 
     def reset_state(self) -> None:
         """Forget the records so far: after an election, the log may hold others."""
-        self._first_frame = self._contributors = self._last_ok_frame = 0
+        self._first_frame = self._contributors = self._resolved_frame = 0
         self._supports: dict[int, Sequence[int]] = {}
         self._latest_tracks: dict[int, _Track] = {}
         self._window_tracks: list[_Track] = []
@@ -98,8 +98,8 @@ class LevelCollector:
         self._contributors |= convert_to_bitmap(record.contributors)
         for channel in record.channels:
             self._add_listing(channel, frame)
-        if record.status is Status.OK:
-            self._last_ok_frame = frame
+        if record.is_resolved:
+            self._resolved_frame = frame
         oldest = next(iter(self._reports.values()), None)
         if oldest is None or (oldest.pending_aggregators and now < oldest.deadline):
             return record
@@ -125,7 +125,7 @@ class LevelCollector:
         track = self._latest_tracks.get(channel)
         if track is None or frame > track.last_frame + MAX_GAP_FRAME_COUNT + 1:
             track = _Track(channel, frame, frame, frame)
-        elif track.last_frame < self._last_ok_frame:
+        elif track.last_frame < self._resolved_frame:
             if track.last_frame - track.emission_start_frame >= self._max_slot_frames:
                 track = _Track(channel, frame, frame, frame)
             track.emission_start_frame = frame
@@ -182,7 +182,7 @@ class LevelCollector:
             return True
         if track.last_frame - track.emission_start_frame < self._max_slot_frames:
             return following.frame > track.last_frame + MAX_GAP_FRAME_COUNT + 1
-        return track.last_frame < self._last_ok_frame or track.channel not in following.channels
+        return track.last_frame < self._resolved_frame or track.channel not in following.channels
 
     def _create_request(self, tracks: Sequence[_Track]) -> tuple[LevelRequest, LevelReport]:
         """Sample the same frames for all `tracks` where possible: a receiver fits each once."""

@@ -4,7 +4,7 @@ Each channel is tracked separately, as a run from its first listing to its last.
 the same start and end are one emission, so an emission covers no sample that a map shows idle.
 
 A run ends at the first map that shows its channel idle. Other frames that do not list it are gaps:
-`insufficient` and `saturated` frames, and maps with an uncovered region that has lost a receiver
+`insufficient` frames, unresolved maps, and maps with an uncovered region that has lost a receiver
 since the channel was last listed.
 """
 
@@ -48,7 +48,7 @@ class TrackerState(msgspec.Struct, array_like=True):
     previous_contributors: Ranges = ()
     previous_missing: Ranges = ()
     ok_end_frame: int = -1
-    """One past the latest `ok` frame."""
+    """One past the latest resolved map."""
 
 
 class EmissionTracker:
@@ -70,6 +70,10 @@ class EmissionTracker:
             convert_to_ranges(self._previous_missing),
             self.ok_end_frame,
         )
+
+    def is_covered(self, end_frame: int) -> bool:
+        """Return whether the latest map ends at `end_frame`, is resolved and covers all regions."""
+        return self.ok_end_frame == end_frame and not self._previous_missing
 
     def add_record(self, record: MapRecord) -> tuple[list[Emission], list[Emission]]:
         """Return the runs that `record` starts and those that it ends."""
@@ -100,13 +104,13 @@ class EmissionTracker:
         missing = self._regions.get_coverage(record).missing_receivers
         ended = self._end_unlisted(record, missing) if len(runs) > len(record.channels) else []
         self._previous_contributors, self._previous_missing = record.contributors, missing
-        if record.status is Status.OK:
+        if record.is_resolved:
             self.ok_end_frame = end_frame
         return started, ended
 
     def _end_unlisted(self, record: MapRecord, missing: int) -> list[Emission]:
         frame, suspended, ended = record.frame, self._suspended, []
-        is_saturated = record.status is Status.SATURATED
+        is_saturated = not record.is_resolved
         for run in [run for run in self.runs.values() if run.end_frame <= frame]:
             channel = run.first_channel
             if is_saturated or missing:

@@ -1,10 +1,11 @@
-"""The evidence bundle (version 3): JSON Lines with a manifest, the log's records, and a summary.
+"""The evidence bundle (version 4): JSON Lines with a manifest, the log's records, and a summary.
 
 Every byte is a function of the manifest and the raw records, and the summary holds a checksum of
 all that precedes it. Verification writes the bundle again from those inputs and compares the bytes.
 The holders' checkpoints vouch for the records, and the gateway's signature of the checksum vouches
 for the rest. A version 1 bundle has neither, and lacks the fields that have defaults.
-Version 3 adds each map's `detection_limit_db`.
+Version 3 adds each map's `detection_limit_db`, and version 4 the `method` of a covariance map.
+A bundle of frames without such a map has version 3, which earlier releases can verify.
 """
 
 import hashlib
@@ -30,6 +31,7 @@ from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import (
     Frame,
     MapRecord,
+    Method,
     Status,
     compute_genesis_hash,
     extend_hash,
@@ -67,7 +69,7 @@ class Section(msgspec.Struct):
 
 class Manifest(msgspec.Struct, omit_defaults=True):
     format: Literal["spectrum-watch-evidence"]
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[1, 2, 3, 4]
     cluster_id: str
     first_frame: Frame
     band: Band
@@ -111,7 +113,7 @@ class Bundle(NamedTuple):
     single_receiver_counts: Counter[int]
     """By channel, the maps of the manifest's frames in which it rests on one receiver."""
     detection_limit_db: float | None
-    """The highest of those frames' `ok` maps. None if there is none, or if one has no limit."""
+    """The highest of those frames' resolved maps. None without any, or if one has no limit."""
 
 
 class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
@@ -128,6 +130,7 @@ class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
     record: bytes | None = None
     recovered: "list[_MapLine] | None" = None
     unproven_contributors: Ranges | None = None
+    method: str | None = None
 
 
 class _RawRecord(msgspec.Struct):
@@ -184,6 +187,7 @@ def verify_bundle(path: Path, authority: Authority | None = None) -> Bundle:
 
 def _describe_map(manifest: Manifest, record: MapRecord) -> _MapLine:
     is_observed = record.status is not Status.INSUFFICIENT
+    has_method = manifest.format_version >= 4 and record.method is Method.COVARIANCE
     return _MapLine(
         record.frame,
         record.frame_count,
@@ -196,6 +200,7 @@ def _describe_map(manifest: Manifest, record: MapRecord) -> _MapLine:
         record.detection_limit_db if manifest.format_version >= 3 else msgspec.UNSET,
         recovered=[_describe_map(manifest, item) for item in record.recovered] or None,
         unproven_contributors=record.unproven_contributors or None,
+        method="covariance" if has_method else None,
     )
 
 
@@ -226,7 +231,7 @@ def _decode_manifest(line: bytes) -> Manifest:
     try:
         manifest = msgspec.json.decode(line, type=Manifest)
     except msgspec.DecodeError as error:
-        raise InputError(f"line 1 is not an evidence manifest of version 1 to 3: {error}") from None
+        raise InputError(f"line 1 is not an evidence manifest of version 1 to 4: {error}") from None
     if line != _encode(manifest) + b"\n":
         raise InputError("line 1 has an unknown or repeated field, or was reformatted")
     start, end = manifest.from_frame, manifest.to_frame
@@ -276,7 +281,7 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
                 for item in (entry.record, *entry.record.recovered):
                     if manifest.from_frame <= item.frame < manifest.to_frame:
                         single_receiver_counts.update(list_single_receiver_channels(item))
-                        if item.status is Status.OK:
+                        if item.is_resolved:
                             limits_db.add(item.detection_limit_db)
             section_hashes[section.to_frame - 1] = entry.hash.hex()
             audit.add_checkpoint(section.checkpoint)

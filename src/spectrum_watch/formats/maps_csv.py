@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from functools import cache, lru_cache
 
-from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids
+from spectrum_watch.api import REASON_NAMES, STATUS_NAMES, count_ids, get_method_name
 from spectrum_watch.api.supporters import list_single_receiver_channels
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.log_range import join_chunks
@@ -13,7 +13,7 @@ from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 HEADER = (
     b"frame,time,status,active_channel_count,channels,centre_frequencies_mhz,scores,"
     b"contributor_count,roster_size,contributors,excluded,hash,log_frame,"
-    b"single_receiver_channels,detection_limit_db,unproven_contributors\r\n"
+    b"single_receiver_channels,detection_limit_db,unproven_contributors,method\r\n"
 )
 
 
@@ -39,7 +39,7 @@ def _format_rows(band: Band, rows: Iterable[Row]) -> Iterator[bytes]:
             f"{_format_roster(record.contributors, record.excluded)},{record_hash.hex()},"
             f"{log_frame or ''},{' '.join(map(str, list_single_receiver_channels(record)))},"
             f"{'' if record.detection_limit_db is None else record.detection_limit_db},"
-            f"{_format_ranges(record.unproven_contributors)}"
+            f"{_format_ranges(record.unproven_contributors)},{get_method_name(record) or ''}"
         )
         for frame in range(record.frame, record.end_frame):
             yield f"{frame},{band.format_time(frame)},{cells}\r\n".encode()

@@ -17,7 +17,7 @@ from spectrum_watch.api.supporters import rests_on_one_receiver
 from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import Emission
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord, Method
 
 SIGMF_VERSION = "1.2.6"
 CHUNK_ANNOTATION_COUNT = 512
@@ -72,7 +72,8 @@ def list_spans(
     edges = pairwise([frames.start - 1, *(record.frame for record in maps), frames.stop])
     spans = [(range(last + 1, frame), "insufficient") for last, frame in edges if frame > last + 1]
     for label, members in (
-        ("saturated", (record for record in maps if record.status is Status.SATURATED)),
+        ("saturated", (record for record in maps if not record.is_resolved)),
+        ("covariance", (record for record in maps if record.method is Method.COVARIANCE)),
         ("partial", (record for record in maps if regions.get_coverage(record).uncovered_regions)),
         ("recovered", recovered),
     ):

@@ -1,5 +1,6 @@
 """Worker jobs that list checkpoints and assemble evidence bundles."""
 
+import sqlite3
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -8,10 +9,11 @@ from typing import NamedTuple
 from spectrum_watch import api
 from spectrum_watch.formats.checkpoints import describe_checkpoint
 from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, generate_bundle
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.history.archived import open_with_archive
+from spectrum_watch.gateway.history.counts import sum_channels
 from spectrum_watch.gateway.history.database import open_snapshot
-from spectrum_watch.gateway.history.recovered import list_log_frames
+from spectrum_watch.gateway.history.recovered import iterate_maps, list_log_frames
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
@@ -20,7 +22,7 @@ from spectrum_watch.protocol.checkpoints import (
     MAX_CHECKPOINT_DISTANCE,
     decode_checkpoint,
 )
-from spectrum_watch.protocol.records import compute_genesis_hash
+from spectrum_watch.protocol.records import Method, compute_genesis_hash
 from spectrum_watch.signatures import load_signer
 
 MAX_PAGE_RECORD_COUNT = 100_000
@@ -66,6 +68,8 @@ def generate_signed_bundle(
     frames = range(manifest.from_frame, manifest.to_frame)
     with open_with_archive(reader, frames) as database:
         carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
+        if _has_covariance_maps(reader, database, frames):
+            manifest.format_version = 4
     signer = load_signer(author.certificate_path)
     exported_at = manifest.exported_at
     if signer and exported_at and int(exported_at.timestamp()) not in signer.valid_times:
@@ -86,6 +90,14 @@ def generate_signed_bundle(
             section.from_frame, section.previous_hash = earlier.from_frame, earlier.previous_hash
         manifest.sections.append(section)
     yield from generate_bundle(manifest, reader.iterate_segments, signer)
+
+
+def _has_covariance_maps(reader: LogReader, database: sqlite3.Connection, frames: range) -> bool:
+    try:
+        return bool(sum_channels(reader, database, frames).covariance_count)
+    except TruncatedError:  # The index has no counts of archived frames.
+        maps = iterate_maps(reader, database, frames)
+        return any(record.method is Method.COVARIANCE for record in maps)
 
 
 def _merge_ranges(ranges: Iterable[range]) -> list[range]:

@@ -142,7 +142,7 @@ def generate_maps_part(
 
 def _encode_sigmf_header(reader: LogReader, frames: range) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
-        code = counts.sum_channels(reader, database, frames).item(counts.WORST_LIMIT)
+        code = counts.sum_channels(reader, database, frames).vector.item(counts.WORST_LIMIT)
     return sigmf.encode_header(reader.configuration.band, frames, counts.decode_limit(code))
 
 

@@ -156,8 +156,8 @@ def _list_gauges(status: ClusterStatus, unix_time: float) -> list[tuple[str, str
         ("quorum_margin", "Contributors above 60% of the roster.", status.quorum_margin),
         (
             "band_saturated",
-            "1 if the latest map is saturated.",
-            status.last_map_status == "saturated",
+            "1 if the latest map is saturated, and the covariance method has not resolved it.",
+            status.last_map_status == "saturated" and status.last_map_method != "covariance",
         ),
         ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
     ]

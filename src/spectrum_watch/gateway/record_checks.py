@@ -12,7 +12,7 @@ from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.errors import MalformedRecordError
 from spectrum_watch.protocol.levels import decode_report
-from spectrum_watch.protocol.records import MapRecord, Status, decode_frames, decode_record
+from spectrum_watch.protocol.records import MapRecord, Method, Status, decode_frames, decode_record
 
 
 def find_record(encoded: list[bytes], frame: int) -> int:
@@ -65,6 +65,8 @@ def _check_map(record: MapRecord, channel_count: int) -> None:
     channels = record.channels
     if record.frame_count > 1 and record.status is not Status.INSUFFICIENT:
         raise ProtocolError(f"a map has a `frame_count` of {record.frame_count}")
+    if record.method is Method.COVARIANCE and record.status is not Status.SATURATED:
+        raise ProtocolError(f"a covariance map has the status {record.status.name.lower()}")
     if not len(channels) == len(record.score_tenths) == len(record.supporter_counts):
         raise ProtocolError("`channels`, `score_tenths` and `supporter_counts` differ in length")
     if channels and not 0 <= min(channels) <= max(channels) < channel_count:

@@ -44,6 +44,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
         last_saved_frame=last_frame,
         last_saved_time=None if last_frame is None else configuration.band.format_time(last_frame),
         last_map_status=api.STATUS_NAMES[record.status] if record else None,
+        last_map_method=api.get_method_name(record) if record else None,
         detection_limit_db=record.detection_limit_db if record else None,
         quiet_level_db=active.quiet_level_db,
         is_quiet_level_fixed=active.is_quiet_level_fixed,

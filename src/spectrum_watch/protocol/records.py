@@ -1,10 +1,10 @@
-"""The map log's record format (version 3) and its hash chain.
+"""The map log's record format (version 4) and its hash chain.
 
 A record is stored, replicated and hashed as the MessagePack array of `MapRecord`'s fields.
 Records cover consecutive frames without gaps, starting at the configuration's `first_frame`.
 
-Version 2 adds the fields after `attachments`, and version 3 those after `unrecovered_page`. They
-have defaults, so every older record stays valid, with the same hash.
+Version 2 adds the fields after `attachments`, version 3 those after `unrecovered_page`, and version
+4 `method`. They have defaults, so every older record stays valid, with the same hash.
 """
 
 import hashlib
@@ -40,6 +40,12 @@ class Status(IntEnum):
     OK = 0
     SATURATED = 1
     INSUFFICIENT = 2
+
+
+class Method(IntEnum):
+    SOMP = 0
+    COVARIANCE = 1
+    """Resolves a frame that SOMP cannot. Its map has the status `SATURATED`."""
 
 
 class Exclusion(IntEnum):
@@ -121,6 +127,12 @@ class MapRecord(msgspec.Struct, array_like=True, frozen=True, gc=False):
     retired_quarantined: _Ranges = ()
     """Receivers that were quarantined after their retirement, and are not `discarded`. No
     recovered map uses them, but frames that need them stay open."""
+    method: Method = Method.SOMP
+
+    @property
+    def is_resolved(self) -> bool:
+        """Whether an unlisted channel is idle, down to the detection limit."""
+        return self.status is Status.OK or self.method is Method.COVARIANCE
 
     @property
     def end_frame(self) -> int:

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +21,7 @@ from spectrum_watch.gateway.history.database import compress, decompress, requir
 from spectrum_watch.gateway.history.recovered import iterate_maps, read_maps
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.records import LIMIT_BOUND, Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import LIMIT_BOUND, Exclusion, MapRecord, Method, Status
 
 Vector = NDArray[np.int64]
 
@@ -28,11 +29,11 @@ MINUTE_MS = 60_000
 DURATIONS_MS = (1000, 10_000, MINUTE_MS, 10 * MINUTE_MS, 60 * MINUTE_MS, 360 * MINUTE_MS)
 
 COVERED, SATURATED, PARTIAL = range(GROUP_COUNT := 3)
-"""The groups of maps: `ok` with every region covered, `saturated`, and the other `ok` ones."""
+"""The groups of maps: resolved with every region covered, unresolved, and other resolved ones."""
 RECOVERED, WORST_LIMIT = GROUP_COUNT, GROUP_COUNT + 1
 HEADER_SIZE = GROUP_COUNT + 2
 _UNKNOWN_LIMIT_CODE = 2 * LIMIT_BOUND
-"""A detection limit's code is its tenths of a dB plus `LIMIT_BOUND`, or 0 without an `ok` map."""
+"""A detection limit's code is its tenths of a dB plus `LIMIT_BOUND`; 0 if none is resolved."""
 
 USED, FRAME_INSUFFICIENT = len(Exclusion), len(Exclusion) + 1
 FATE_COUNT = len(Exclusion) + 2
@@ -67,23 +68,27 @@ def count_channels(
 ) -> Vector:
     """Return the counts of `maps`, of which `recovered_count` are recovered ones.
 
-    In order: each group's frames, `recovered_count`, the code of the `ok` maps' worst detection
+    In order: each group's frames, `recovered_count`, the code of the resolved maps' worst detection
     limit, each group's listings per channel, and each region's uncovered frames.
     """
     groups: list[list[tuple[int, ...]]] = [[] for _ in range(GROUP_COUNT)]
     uncovered: list[tuple[int, ...]] = []
     limit_code = 0
     for record in maps:
-        if record.status is Status.OK:
+        if is_resolved := record.is_resolved:
             tenths = record.detection_limit_tenths_db
             code = _UNKNOWN_LIMIT_CODE if tenths is None else tenths + LIMIT_BOUND
             limit_code = max(limit_code, code)
         uncovered.append(regions.get_coverage(record).uncovered_regions)
         group = PARTIAL if uncovered[-1] else COVERED
-        groups[group if record.status is Status.OK else SATURATED].append(record.channels)
+        groups[group if is_resolved else SATURATED].append(record.channels)
     listings = (_count_values(group, band.channel_count) for group in groups)
     header = [*map(len, groups), recovered_count, limit_code]
     return np.concatenate([header, *listings, _count_values(uncovered, 0)])
+
+
+def count_covariance_maps(maps: Iterable[MapRecord]) -> int:
+    return [record.method for record in maps].count(Method.COVARIANCE)
 
 
 def decode_limit(code: int) -> float | None:
@@ -225,16 +230,28 @@ _DATA_TYPES: dict[int, np.dtype[np.integer]] = {
 CHANNEL_SERIES = Series(0, DURATIONS_MS, _add_channel_vectors)
 FATE_SERIES = Series(1, DURATIONS_MS[1:])
 RECOVERED_FATE_SERIES = Series(2, DURATIONS_MS[1:])
+COVARIANCE_SERIES = Series(3, DURATIONS_MS)
+"""One element. It is not in `CHANNEL_SERIES`, so that older indexes and snapshots stay valid."""
+ALL_SERIES = CHANNEL_SERIES, FATE_SERIES, RECOVERED_FATE_SERIES, COVARIANCE_SERIES
 
 
-def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range) -> Vector:
+class ChannelSums(NamedTuple):
+    vector: Vector
+    """See `count_channels`."""
+    covariance_count: int
+
+
+def sum_channels(reader: LogReader, database: sqlite3.Connection, frames: range) -> ChannelSums:
     band = reader.configuration.band
+    total = _sum_range(band, database, COVARIANCE_SERIES, frames, 1, lambda _: _EMPTY)
 
     def count_edge(edge: range) -> Vector:
-        maps = iterate_maps(reader, database, edge)
+        maps = list(iterate_maps(reader, database, edge))
+        total[0] += count_covariance_maps(maps)
         return count_channels(band, read_regions(database), maps, count_recovered(database, edge))
 
-    return _sum_range(band, database, CHANNEL_SERIES, frames, get_vector_size(band), count_edge)
+    vector = _sum_range(band, database, CHANNEL_SERIES, frames, get_vector_size(band), count_edge)
+    return ChannelSums(vector, total.item())
 
 
 def count_recovered(database: sqlite3.Connection, frames: range) -> int:

@@ -4,6 +4,7 @@ A channel's run raises one alert: in the first frame that lists it without a lic
 usually its first frame, but a carrier also alerts when its licence expires or when the first table
 is loaded. Before that table, nothing alerts. Adjacent runs that started together share an alert.
 Once a licence covers the run, it is no longer in violation, and can alert again.
+`repeats.py` has the exception, for weak runs in covariance maps.
 """
 
 import sqlite3
@@ -16,7 +17,8 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.emissions import Emission, EmissionTracker, TrackerState, merge_runs
 from spectrum_watch.gateway.history.licences import load_licensing
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.gateway.history.repeats import MAX_WEAK_SCORE_TENTHS, RepeatFilter, RepeatState
+from spectrum_watch.protocol.records import MapRecord, Method
 
 
 class Listings(NamedTuple):
@@ -51,11 +53,16 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     tracker: TrackerState
     alerted_channels: list[int]
     covered_end_frame: int = 0
+    repeats: RepeatState = {}
+
+    def encode(self) -> bytes:
+        """Checkpoints are compared as bytes, also with those stored before `repeats` existed."""
+        return msgspec.msgpack.encode(msgspec.structs.astuple(self)[: None if self.repeats else -1])
 
 
 def create_checkpoint(frame: int) -> bytes:
     """Return the checkpoint of a detector that knows no map before `frame`."""
-    return msgspec.msgpack.encode(_Checkpoint(frame, TrackerState(), []))
+    return _Checkpoint(frame, TrackerState(), []).encode()
 
 
 class Detector:
@@ -69,8 +76,10 @@ class Detector:
         self.alerted_channels = set(state.alerted_channels)
         """The channels whose open run has alerted, and has not become licensed since."""
         self.covered_end_frame = state.covered_end_frame
-        """One past the latest `ok` map that covers every region, and so ends every unlisted run."""
-        self._regions = regions
+        """One past the latest resolved map that covers every region: it ends every unlisted run."""
+        self.repeats: list[Violation] = []
+        """The violations of the latest record that raise no alert."""
+        self._repeat_filter = RepeatFilter(band, state.repeats)
         self._tracker = EmissionTracker(regions, state.tracker)
         self._database = database
         self._band = band
@@ -82,7 +91,9 @@ class Detector:
 
     def encode_checkpoint(self) -> bytes:
         state = self._tracker.get_state(), sorted(self.alerted_channels)
-        return msgspec.msgpack.encode(_Checkpoint(self.end_frame, *state, self.covered_end_frame))
+        repeats = self._repeat_filter.get_state(self.end_frame)
+        checkpoint = _Checkpoint(self.end_frame, *state, self.covered_end_frame, repeats)
+        return checkpoint.encode()
 
     def encode_open_runs(self) -> bytes:
         """Return a checkpoint with only what decides later violations' channels, in canonical form.
@@ -98,7 +109,8 @@ class Detector:
             canonical.append(Emission(start_frame, run.end_frame, channel, channel, False))
         state.runs, state.suspended = canonical, dict(sorted(state.suspended.items()))
         checkpoint = _Checkpoint(self.end_frame, state, sorted(self.alerted_channels))
-        return msgspec.msgpack.encode(checkpoint)
+        checkpoint.repeats = self._repeat_filter.get_state(self.end_frame)
+        return checkpoint.encode()
 
     def has_open_run(self, channel: int) -> bool:
         return channel in self._tracker.runs
@@ -116,8 +128,11 @@ class Detector:
     def add_record(self, record: MapRecord) -> list[Violation]:
         candidates, ended = self._tracker.add_record(record)
         frame, self.end_frame, alerted = record.frame, record.end_frame, self.alerted_channels
-        if record.status is Status.OK and not self._regions.get_coverage(record).missing_receivers:
+        if self._tracker.is_covered(record.end_frame):
             self.covered_end_frame = self.end_frame
+        self.repeats = []
+        if ended:
+            self._repeat_filter.end_runs(ended)
         if record.attachments:
             self.load_licences(frame)
         if self._licensing is None:
@@ -138,5 +153,12 @@ class Detector:
                 alerted.update(channels)
                 fields = frame, first, last, item.start_frame, item.peak_score_tenths, channels
                 evidence = item.peak_supporter_count, bool(record.unproven_contributors)
-                violations.append(Violation(*fields, None, *evidence))
+                is_repeat = (
+                    record.method is Method.COVARIANCE
+                    and item.start_frame == frame
+                    and item.peak_score_tenths < MAX_WEAK_SCORE_TENTHS
+                    and self._repeat_filter.start_weak_run(channels, frame)
+                )
+                target = self.repeats if is_repeat else violations
+                target.append(Violation(*fields, None, *evidence))
         return sorted(violations, key=lambda item: item.first_channel)

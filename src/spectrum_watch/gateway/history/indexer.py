@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from itertools import groupby
 
+import numpy as np
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import Band
@@ -210,11 +211,15 @@ def _index_channels(
     *,
     are_recovered: bool,
 ) -> None:
-    cells, duration_ms = {}, counts.CHANNEL_SERIES.durations_ms[0]
+    cells, covariance_cells, duration_ms = {}, {}, counts.CHANNEL_SERIES.durations_ms[0]
     for cell, group in groupby(maps, lambda item: counts.get_cell(band, item.frame, duration_ms)):
         members = list(group)
         cells[cell] = counts.count_channels(band, regions, members, are_recovered * len(members))
+        if covariance_count := counts.count_covariance_maps(members):
+            covariance_cells[cell] = np.array([covariance_count])
     counts.CHANNEL_SERIES.add_cells(database, cells)
+    if covariance_cells:
+        counts.COVARIANCE_SERIES.add_cells(database, covariance_cells)
 
 
 def _index_strips(

@@ -25,7 +25,7 @@ from spectrum_watch.protocol.levels import (
     decode_report,
     get_window_size,
 )
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord
 
 REPEAT_WINDOW_COUNT = 3 * REFRESH_WINDOW_COUNT
 """A transmission alerts again after this many windows of other reports than its position."""
@@ -187,9 +187,7 @@ def _is_continuous(
     """
     regions, idle_count = read_regions(database), 0
     for record in reader.iterate_records(frames.start, frames.stop):
-        is_observed = (
-            record.status is Status.OK and not regions.get_coverage(record).missing_receivers
-        )
+        is_observed = record.is_resolved and not regions.get_coverage(record).missing_receivers
         idle_count = idle_count + 1 if is_observed and channel not in record.channels else 0
         if idle_count > MAX_GAP_FRAME_COUNT:
             return False

@@ -35,8 +35,8 @@ def index_unrecoverable(database: sqlite3.Connection, records: list[MapRecord]) 
 def read_observation(
     reader: LogReader, database: sqlite3.Connection, frames: range, stale_s: float | None
 ) -> api.Observation:
-    vector = counts.sum_channels(reader, database, frames)
-    return describe_observation(reader, database, frames, stale_s, vector)
+    sums = counts.sum_channels(reader, database, frames)
+    return describe_observation(reader, database, frames, stale_s, sums)
 
 
 def read_retained_observation(
@@ -57,16 +57,17 @@ def describe_observation(
     database: sqlite3.Connection,
     frames: range,
     stale_s: float | None,
-    vector: counts.Vector,
+    sums: counts.ChannelSums,
 ) -> api.Observation:
-    """`vector` is the result of `sum_channels` for `frames`."""
+    """`sums` is the result of `sum_channels` for `frames`."""
+    vector, covariance_count = sums
     covered, saturated, partial, recovered, limit_code = vector[: counts.HEADER_SIZE].tolist()
     region_counts = vector[counts.get_vector_size(reader.configuration.band) :].tolist()
     insufficient_count = len(frames) - covered - partial - saturated
     return api.Observation(
         frame_counts={
-            "ok": covered + partial,
-            "saturated": saturated,
+            "ok": covered + partial - covariance_count,
+            "saturated": saturated + covariance_count,
             "insufficient": insufficient_count,
         },
         recovered_count=recovered,
@@ -79,6 +80,7 @@ def describe_observation(
         },
         stale_s=stale_s,
         detection_limit_db=counts.decode_limit(limit_code),
+        covariance_count=covariance_count,
     )
 
 
@@ -89,7 +91,8 @@ def _count_awaiting(reader: LogReader, database: sqlite3.Connection, frames: ran
     overlaps = [range(max(start, frames.start), min(stop, frames.stop)) for start, stop in ranges]
     if not position.unrecovered_count or not (merged := overlaps.pop()):
         return sum(map(len, overlaps))
-    map_count = int(counts.sum_channels(reader, database, merged)[: counts.GROUP_COUNT].sum())
+    vector, _ = counts.sum_channels(reader, database, merged)
+    map_count = int(vector[: counts.GROUP_COUNT].sum())
     (closed_count,) = database.execute(
         "SELECT coalesce(sum(min(end_frame, :stop) - max(frame, :start)), 0) FROM unrecoverable "
         "WHERE frame >= :first AND frame < :stop AND end_frame > :start",

@@ -21,7 +21,8 @@ ACTIVITY_EMISSION_COUNT = 20
 DETECTION_RULE = (
     "A channel is occupied in a frame if the frame's live or recovered map lists it. Frames "
     "without a map, maps with an uncovered region, and the unlisted channels of saturated maps "
-    "are unobserved and leave the ratio. An emitter below the detection limit can be unlisted."
+    "that the covariance method did not resolve are unobserved and leave the ratio. "
+    "An emitter below the detection limit can be unlisted."
 )
 
 
@@ -34,8 +35,8 @@ def read_occupancy(
 ) -> bytes:
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
-        vector = counts.sum_channels(reader, database, frames)
-        observation = describe_observation(reader, database, frames, stale_s, vector)
+        vector, _ = sums = counts.sum_channels(reader, database, frames)
+        observation = describe_observation(reader, database, frames, stale_s, sums)
         minutes = _Minutes(reader, database, frames, channels)
     listings = counts.split_listings(band, vector, channels).T.tolist()
     frame_counts = vector[: counts.GROUP_COUNT].tolist()
@@ -75,8 +76,8 @@ def read_activity(
     """
     band = reader.configuration.band
     with open_snapshot(reader, frames.stop) as database:
-        vector = counts.sum_channels(reader, database, frames)
-        observation = describe_observation(reader, database, frames, stale_s, vector)
+        vector, _ = sums = counts.sum_channels(reader, database, frames)
+        observation = describe_observation(reader, database, frames, stale_s, sums)
         arguments = frames, channels, 1, None, ACTIVITY_EMISSION_COUNT
         origins = OriginSearch(reader, database)
         emissions, next_cursor = find_emissions(reader, database, origins, *arguments)
@@ -123,7 +124,8 @@ class _Minutes:
         totals[self._whole.start - self._first + 1 :][: len(self._whole)] = whole_totals
         for minute in {self._first, self._end - 1}:
             if minute not in self._whole:
-                vector = counts.sum_channels(reader, database, self._get_frames(minute, minute + 1))
+                edge = self._get_frames(minute, minute + 1)
+                vector, _ = counts.sum_channels(reader, database, edge)
                 totals[minute - self._first + 1] = counts.total_channels(band, vector, channels)
         self._totals = totals.cumsum(axis=0)
         listings = self._totals[:, counts.GROUP_COUNT :]

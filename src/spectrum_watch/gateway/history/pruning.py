@@ -60,7 +60,7 @@ def delete_rows(database: sqlite3.Connection, band: Band, frame: int) -> None:
     }
     for table, condition in _CONDITIONS.items():
         database.execute(f"DELETE FROM {table} WHERE {condition}", values)
-    for series in counts.CHANNEL_SERIES, counts.FATE_SERIES, counts.RECOVERED_FATE_SERIES:
+    for series in counts.ALL_SERIES:
         for duration_ms in series.durations_ms:
             end_cell = counts.get_cell(band, frame, duration_ms)
             if duration_ms == counts.MINUTE_MS:  # A strip is written from its whole hour.

@@ -35,13 +35,15 @@ def read_waterfall(
     column_starts = np.arange(0, len(channels), column_width)
     cells = np.zeros((len(edges) - 1, len(column_starts)), np.uint8)
     headers = np.zeros((len(edges) - 1, counts.HEADER_SIZE), np.int64)
+    covariance_counts = np.zeros(len(edges) - 1, np.int64)
     with open_snapshot(reader, edges[-1]) as database:
-        for row, vector in _count_rows(reader, database, edges, duration_ms):
+        for row, (vector, covariance_count) in _count_rows(reader, database, edges, duration_ms):
             listings = counts.split_listings(band, vector, channels)
             samples = vector[counts.COVERED] + vector[counts.PARTIAL] + listings[counts.SATURATED]
             shares = np.ceil(255 * listings.sum(axis=0) / np.maximum(samples, 1))
             cells[row] = np.maximum.reduceat(shares, column_starts)
             headers[row] = vector[: counts.HEADER_SIZE]
+            covariance_counts[row] = covariance_count
     covered, saturated, partial, recovered, limit_codes = headers.T
     waterfall = api.Waterfall(
         api.describe_interval(band, range(edges[0], edges[-1])),
@@ -51,13 +53,14 @@ def read_waterfall(
         len(cells),
         len(column_starts),
         edges,
-        (covered + partial).tolist(),
-        saturated.tolist(),
+        (covered + partial - covariance_counts).tolist(),
+        (saturated + covariance_counts).tolist(),
         (np.diff(edges) - covered - partial - saturated).tolist(),
         cells.tobytes(),
         partial.tolist(),
         recovered.tolist(),
         list(map(counts.decode_limit, limit_codes.tolist())),
+        covariance_counts.tolist(),
     )
     return encode_json(waterfall)
 
@@ -74,8 +77,8 @@ def _choose_row_duration(band: Band, frames: range, max_rows: int) -> int:
 
 def _count_rows(
     reader: LogReader, database: sqlite3.Connection, edges: list[int], duration_ms: int
-) -> Iterator[tuple[int, counts.Vector]]:
-    """Yield `count_channels` of every row that may have observed frames."""
+) -> Iterator[tuple[int, counts.ChannelSums]]:
+    """Yield the sums of every row that may have observed frames."""
     band = reader.configuration.band
     if duration_ms >= counts.DURATIONS_MS[0]:
         for row, (start, stop) in enumerate(pairwise(edges)):
@@ -86,4 +89,6 @@ def _count_rows(
     for cell, group in groupby(maps, lambda item: counts.get_cell(band, item.frame, duration_ms)):
         row = cell - first_row
         recovered_count = counts.count_recovered(database, range(edges[row], edges[row + 1]))
-        yield row, counts.count_channels(band, regions, group, recovered_count)
+        members = list(group)
+        vector = counts.count_channels(band, regions, members, recovered_count)
+        yield row, counts.ChannelSums(vector, counts.count_covariance_maps(members))

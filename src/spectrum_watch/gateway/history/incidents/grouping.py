@@ -136,6 +136,8 @@ class GroupingPass:
             detector.update_licences(frame)
         for violation in detector.add_record(record):
             self._add_violation(violation.unlicensed_channels, frame, 1, is_outside_area=False)
+        for violation in detector.repeats:
+            self._add_violation(violation.unlicensed_channels, frame, 0, is_outside_area=False)
         channels = detector.alerted_channels
         if state.area_channels or state.claimed_end_frames or self.inputs.claims:
             self._follow_claims(record)
