@@ -145,7 +145,9 @@ class Detector:
         if self._must_recheck:
             candidates = [self._tracker.runs[channel] for channel in record.channels]
             self._must_recheck = len(candidates) < len(self._tracker.runs)
-        violations = []
+        if not candidates:
+            return []
+        violations: list[Violation] = []
         for item in merge_runs(candidates):
             first, last = item.first_channel, item.last_channel
             channels = self._licensing.list_unlicensed(range(first, last + 1), frame, period)
