@@ -165,7 +165,9 @@ def report_false_channels(fleet: Fleet) -> None:
         recall, false_count, share = fleet.run_frames(
             fleet.options.frame_count, draw_carriers, defects
         )
-        print(f"{name}: recall {recall:.0%}, {false_count} false, {share:.0%} saturated", flush=True)
+        print(
+            f"{name}: recall {recall:.0%}, {false_count} false, {share:.0%} saturated", flush=True
+        )
 
 
 def report_throughput(options: argparse.Namespace) -> None:

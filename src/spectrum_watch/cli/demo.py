@@ -33,6 +33,8 @@ RESERVED_CORE_COUNT = 2
 """For the roles whose cost does not depend on the roster."""
 BYTES_PER_RECEIVER = 16 << 20
 MAX_FRAME_PERIOD_MS = 40
+IQ_FRAME_PERIODS_MS = (10, 20, 40, 100)
+IQ_CPU_MS_PER_FRAME = 70
 
 LATE_FRAME_COUNT = 20
 """A map is late after this many frame periods: 200 ms at the full frame rate."""
@@ -90,6 +92,8 @@ def run_demo(
         duration = UNATTENDED_DURATION_S
     source = ScenarioSource(Scenario(scenario, seed))
     loads = [Load(receivers)] if receivers else list_loads(count_cores(), measure_memory_bytes())
+    if source.scenario.has_iq_samples and not receivers:
+        loads = list_iq_loads(count_cores())
     if not receivers and loads[0] != FULL_LOAD:
         console.print(
             f"This machine is too small for {FULL_LOAD}, so the demo uses {loads[0]}. "
@@ -123,6 +127,13 @@ def list_loads(core_count: int, memory_bytes: int) -> list[Load]:
         loads.append(Load(MIN_RECEIVER_COUNT, frame_period_ms))
         frame_period_ms *= 2
     return loads
+
+
+def list_iq_loads(core_count: int) -> list[Load]:
+    """Like `list_loads`, where synthesizing the radios' samples takes most of the CPU time."""
+    *periods_ms, longest_ms = IQ_FRAME_PERIODS_MS
+    periods_ms = [period for period in periods_ms if period * core_count >= 2 * IQ_CPU_MS_PER_FRAME]
+    return [Load(MIN_RECEIVER_COUNT, period) for period in (*periods_ms, longest_ms)]
 
 
 def detect_backlog(maps: Iterable[TimedMap], frame_period_ms: int) -> Iterator[TimedMap]:

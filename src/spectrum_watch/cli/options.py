@@ -51,7 +51,8 @@ ScenarioOption = Annotated[
     str,
     typer.Option(
         help="mixed, equal, hopping, limit-20, limit-30, path-loss, channel-noise, faulty, empty, "
-        "surge, crowded, jammed, co-sited, bursts, dense and others; an unknown name lists all."
+        "surge, crowded, jammed, co-sited, bursts, dense, iq and others; an unknown name lists "
+        "all."
     ),
 ]
 LinksOption = Annotated[

@@ -98,6 +98,7 @@ def open_recording(path: Path, overrides: Overrides) -> list[Segment]:
     """Open a metadata file, a dataset file or an archive, and verify its checksum if it has one."""
     try:
         with warnings.catch_warnings(action="ignore"):  # `_check_metadata` makes errors of them.
+            warnings.filterwarnings("error", "Data source does not contain an integer number")
             recording = sigmf.fromfile(path, skip_checksum=True)
             if not isinstance(recording, sigmf.SigMFFile):
                 raise InputError("it is a collection; name one of its recordings")
@@ -105,10 +106,12 @@ def open_recording(path: Path, overrides: Overrides) -> list[Segment]:
                 recording = sigmf.fromfile(path)
         metadata = msgspec.convert(recording.ordered_metadata(), _Metadata)
         return _split_captures(metadata, _get_dataset(recording, metadata), overrides)
+    except UserWarning:
+        cause = "it is truncated: its last sample is incomplete"
     except Exception as error:  # The library passes on those of its parsers and decompressors.
         cause = f"it has no key {error}" if isinstance(error, KeyError) else str(error)
         cause = cause.partition("\n")[0]
-        raise InputError(f"cannot read {path} as a SigMF recording: {cause}") from None
+    raise InputError(f"cannot read {path} as a SigMF recording: {cause}")
 
 
 def iterate_frames(

@@ -12,7 +12,7 @@ from spectrum_watch.errors import InputError
 
 WINDOW_S = 0.25
 MAX_UNCONFIRMED_S = 2.0
-RATE_TIMEOUT_S = 5.0
+RATE_INTERVAL_S = 3.0
 MAX_RATE_ERROR = 0.02
 
 
@@ -30,7 +30,7 @@ class SampleClock:
         self._window_start = self._previous_minimum = math.nan
         self._minimum = math.inf
         self._first_read: tuple[int, float] | None = None
-        self._has_locked = self._is_origin_new = False
+        self._has_locked = self._is_origin_new = self._was_rate_wrong = False
 
     def observe_read(self, end_index: int, now: float) -> None:
         """Note that the samples before `end_index` had arrived at the Unix time `now`."""
@@ -43,14 +43,13 @@ class SampleClock:
             or end_index - self.confirmed_index > MAX_UNCONFIRMED_S * self._sample_rate_hz
         ):
             self.origin = None
-        if self.origin is None:
+        if self.origin is None or self._is_origin_new:  # A loss may precede this read.
             self.first_index = self.confirmed_index = end_index
+        if self.origin is None:
             self._check_rate(end_index, now)
         elif offset <= self.origin + self._tolerance_s:
-            self.origin, self._has_locked = min(self.origin, offset), True
-            if self._is_origin_new:  # A loss may precede this read.
-                self.first_index, self._is_origin_new = end_index, False
-            self.confirmed_index = end_index
+            self.origin, self.confirmed_index = min(self.origin, offset), end_index
+            self._has_locked, self._is_origin_new = True, False
 
     def _close_window(self, now: float) -> None:
         """Two windows with the same minimum have no backlog, which would be draining."""
@@ -63,13 +62,15 @@ class SampleClock:
         self._window_start, self._previous_minimum, self._minimum = now, self._minimum, math.inf
 
     def _check_rate(self, end_index: int, now: float) -> None:
-        """Refuse a stream that has never had the stated rate."""
+        """Refuse a stream that has never had the stated rate. One stall spoils one interval."""
         first_index, first_time = self._first_read = self._first_read or (end_index, now)
         duration_s, elapsed_s = (end_index - first_index) / self._sample_rate_hz, now - first_time
-        if self._has_locked or max(duration_s / 4, elapsed_s) < RATE_TIMEOUT_S:
+        if self._has_locked or max(duration_s / 4, elapsed_s) < RATE_INTERVAL_S:
             return
         self._first_read = None
-        if abs(duration_s - elapsed_s) > MAX_RATE_ERROR * elapsed_s:
+        was_wrong = self._was_rate_wrong
+        self._was_rate_wrong = abs(duration_s - elapsed_s) > MAX_RATE_ERROR * elapsed_s
+        if was_wrong and self._was_rate_wrong:
             raise InputError(
                 f"{duration_s:.1f} s of samples arrived in {elapsed_s:.1f} s: check --sample-rate "
                 "and --format. To play a file, name it instead of piping it"

@@ -28,11 +28,13 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.simulation.batched_radio import BatchedRadio
 from spectrum_watch.simulation.links import LOOPBACK
 from spectrum_watch.simulation.network import Network
-from spectrum_watch.simulation.sources import Signals, Source
+from spectrum_watch.simulation.sources import ScenarioSource, Signals, Source
 
 BATCH_FRAME_COUNT = 5
 POLL_BATCH_INTERVAL = 5
 """Measurements and polls are batched, since only the first of a batch runs with cold caches."""
+IQ_RADIOS_PER_PROCESS = 2
+"""Each takes about 2 ms per frame, and a batch must not delay its first frame much."""
 MAX_SLEEP_S = 0.1
 """Radios are polled during a longer wait."""
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
@@ -60,7 +62,11 @@ class RadioFleet:
 
     def __enter__(self) -> Self:
         raise_descriptor_limit()
-        for group in self.network.group_receivers(self._receiver_ids):
+        groups = self.network.group_receivers(self._receiver_ids)
+        if isinstance(self._source, ScenarioSource) and self._source.scenario.has_iq_samples:
+            size = IQ_RADIOS_PER_PROCESS
+            groups = [ids[n : n + size] for ids in groups for n in range(0, len(ids), size)]
+        for group in groups:
             pipe, child_pipe = multiprocessing.Pipe()
             self._pipes[fork_child(partial(self._run_radios, group, child_pipe))] = pipe
             child_pipe.close()

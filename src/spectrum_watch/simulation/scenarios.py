@@ -6,7 +6,7 @@ id, frame), however the radios are divided among processes.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,7 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.geography import Terrain
+from spectrum_watch.simulation.iq_synthesis import SdrArray
 from spectrum_watch.simulation.matrices import STRUCTURED_KINDS, MatrixKind, generate_columns
 from spectrum_watch.simulation.traffic import (
     EmitterGroup,
@@ -41,6 +42,8 @@ class Conditions:
     structured_matrices: bool = False
     fading_correlation: float = 0.0
     """Between an amplitude's values within a block of `COHERENCE_FRAME_COUNT` frames."""
+    iq_samples: bool = False
+    """The radios channelize synthetic samples, and `snr_db` is over the noise in one channel."""
 
 
 # With 800 receivers and 20 active channels, the detection limit is near -2.4 dB.
@@ -132,6 +135,11 @@ SCENARIOS = {
         (EmitterGroup(24, (-10, 10), (100, 100), duty_cycle=0.7),),
         3.5,
     ),
+    "iq": Conditions(
+        "Carriers, bursts and hoppers in the 8-bit I/Q samples of SDRs; 20 dB spread",
+        tuple(replace(group, snr_db=(10, 30)) for group in _MIXED),
+        iq_samples=True,
+    ),
     "dense": Conditions("150 carriers, bursts and hoppers; 30 dB spread", _DENSE, 3.5),
     "dense-faulty": Conditions(
         "Dense, with 5% faulty receivers and correlated fading",
@@ -192,6 +200,10 @@ class Scenario:
         if not 1e-30 <= self.scale <= 1e30:
             raise InputError(f"scale must be between 1e-30 and 1e30, got {self.scale}")
 
+    @property
+    def has_iq_samples(self) -> bool:
+        return SCENARIOS[self.name].iq_samples
+
     def create_traffic(self) -> Traffic:
         return RandomTraffic(SCENARIOS[self.name].groups, self.seed, self.channel_count)
 
@@ -226,6 +238,9 @@ class RadioArray:
         """Each channel's latest `snr_db` and position, which `_amplitudes` is valid for."""
         self._amplitudes = np.empty(shape[:2])
         self._slow_fading: tuple[int, NDArray[np.float64]] | None = None
+        self._sdrs = None
+        if self._conditions.iq_samples:
+            self._sdrs = SdrArray(scenario.seed, receiver_ids, self._columns)
         self._noise_factors = None
         if self._conditions.channel_noise:
             # White noise w in every channel reaches the radio as A w, with covariance A Aᵀ.
@@ -241,6 +256,8 @@ class RadioArray:
     def generate_measurements(self, frame: int) -> NDArray[np.float32]:
         """Return shape [radios, M]. Each amplitude fades independently per radio."""
         emitters = self.traffic.get_emitters(frame)
+        if self._sdrs is not None:
+            return self._sdrs.generate_measurements(frame, emitters) * self._scenario.scale
         count = len(emitters.channels)
         normals = _draw_normals(
             self._scenario.seed % 2**63,
