@@ -106,7 +106,7 @@ class Detector:
 
 
 class Projector:
-    """One radio's matrix, signs and dither, which `seed` determines."""
+    """One radio's matrix, phases and dither, which `seed` determines."""
 
     def __init__(self, columns: NDArray[np.float32], seed: int) -> None:
         self.columns = columns
@@ -114,10 +114,12 @@ class Projector:
         self._seed = seed
 
     def project_detection(self, detection: Detection) -> NDArray[np.float32]:
-        """Random signs make channels uncorrelated, as the phases of independent emitters are."""
+        """Give each channel a random phase, so that a Rayleigh-faded one has a Gaussian `x`.
+
+        A random sign would also decorrelate the channels, but receivers would diagnose spurs.
+        """
         generator = np.random.default_rng([self._seed, detection.digest])
         dither = detection.dither_deviation * generator.standard_normal(self.columns.shape[1])
-        amplitudes = np.copysign(
-            detection.amplitudes, generator.random(len(detection.channels)) - 0.5
-        )
+        phases = 2 * np.pi * generator.random(len(detection.channels))
+        amplitudes = math.sqrt(2) * detection.amplitudes * np.cos(phases)
         return np.asarray(amplitudes @ self.columns[detection.channels] + dither, np.float32)
