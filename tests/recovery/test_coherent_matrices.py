@@ -115,15 +115,26 @@ def test_one_sketch_per_candidate_detects_two_sub_bands():
     assert Iteration(query, total).decode_evidence(fleet.shape).is_coherent
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/fusion/shared-low-rank-part-is-saturated.md",
+def create_low_rank_matrices(world, rank, weight):
+    generator, count = np.random.default_rng(0), world.receiver_count
+    shared = generator.standard_normal((rank, world.channel_count), np.float32)
+    shape = count, world.projection_count
+    matrices = generator.standard_normal((*shape, world.channel_count), np.float32)
+    return matrices + weight * generator.standard_normal((*shape, rank), np.float32) @ shared
+
+
+@pytest.mark.parametrize(
+    ("receiver_count", "projection_count", "rank", "weight"),
+    [(32, 24, 2, 1.7), (100, 16, 1, 2.5), (100, 24, 3, 0.8), (100, 32, 3, 1.2)],
 )
-def test_empty_band_is_ok_if_small_matrices_share_a_low_rank_part():
-    world = World(0, 32, wide_area_db=(-200, -200), projection_count=24, channel_count=2048)
-    generator = np.random.default_rng(0)
-    shared = generator.standard_normal((2, 2048), np.float32)
-    matrices = generator.standard_normal((32, 24, 2048), np.float32)
-    matrices += 1.7 * generator.standard_normal((32, 24, 2), np.float32) @ shared
+def test_only_crowded_band_is_saturated_if_small_matrices_share_a_low_rank_part(
+    receiver_count, projection_count, rank, weight
+):
+    world = World(
+        0, receiver_count, wide_area_db=(-200, -200), projection_count=projection_count,
+        channel_count=2048,
+    )  # fmt: skip
+    matrices = create_low_rank_matrices(world, rank, weight)
     assert count_unsaturated_frames(world, matrices, 10) == 10
+    crowded = replace(world, wide_area_count=3 * projection_count // 2, wide_area_db=(20, 20))
+    assert count_unsaturated_frames(crowded, matrices, 10) == 0

@@ -131,25 +131,42 @@ def create_band_with_spurs(channel_count, is_noiseless=False):
     return matrices, frames.astype(np.float32)
 
 
-SPUR_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fusion/spurs-saturate-maps.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("channel_count", "is_noiseless"),
-    [
-        (512, True),
-        pytest.param(512, False, marks=SPUR_XFAIL),
-        pytest.param(4096, True, marks=SPUR_XFAIL),
-    ],
-)
+@pytest.mark.parametrize("channel_count", [512, 4096])
+@pytest.mark.parametrize("is_noiseless", [False, True])
 def test_status_matches_the_reference_if_12_of_48_receivers_have_five_spurs(
     channel_count, is_noiseless
 ):
     matrices, frames = create_band_with_spurs(channel_count, is_noiseless)
     expected = [result.saturated for result in Reference(matrices, 1).run_consecutive(frames)]
     assert list_saturated_flags(Fleet(matrices), frames) == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_status_equals_the_reference_with_random_spurs(seed):
+    """A third of the bands have no noise, and a third are crowded. Frames within one standard
+    error of a limit may differ, since only doubtful frames are audited."""
+    generator = np.random.default_rng(seed)
+    receiver_count, channel_count = generator.choice([32, 48]), generator.choice([512, 1024, 4096])
+    matrices = create_matrices(receiver_count, 64, channel_count) / 8
+    faulty_count, gains = generator.integers(6, 14), np.zeros((receiver_count, channel_count))
+    gains[:, :6] = 20
+    for receiver in range(faulty_count):
+        gains[receiver, generator.choice(channel_count, 5)] = 10 ** generator.uniform(1, 2.2, 5)
+    if seed % 3 == 2:
+        gains[:, -150:] += 8 * (generator.random((receiver_count, 150)) < 0.2)
+    amplitudes = np.float32(gains * generator.standard_normal((12, *gains.shape)))
+    noise = generator.standard_normal((12, receiver_count, 64), np.float32)
+    noise[:, faulty_count:] *= seed % 3 != 1
+    frames = np.einsum("lmn,fln->flm", matrices, amplitudes) + noise
+    fleet, expected_results = Fleet(matrices), Reference(matrices, 1).run(frames)
+    for frame, expected in zip(frames, expected_results, strict=True):
+        result = fleet.solve(frame).occupancy
+        if expected.crowding_evidence < -1 and not expected.saturated:
+            assert result.crowding_evidence <= 0
+        if expected.crowding_evidence > 1:
+            assert result.crowding_evidence > 0
+        if result.saturated != expected.saturated:
+            assert result.crowding_evidence == pytest.approx(expected.crowding_evidence, abs=1)
 
 
 @pytest.mark.parametrize(("crowded_count", "coverage"), [(100, 1), (100, 0.2)])
@@ -163,7 +180,7 @@ def test_crowded_band_is_saturated_if_12_of_48_receivers_have_an_exact_fit(crowd
     assert all(list_saturated_flags(Fleet(matrices), frames))
 
 
-def test_spur_audit_is_not_used_once_the_contributors_have_dependent_terms():
+def test_score_audit_is_not_used_once_the_contributors_have_dependent_terms():
     """48 more receivers answer from the audit on. One of their sub-bands has more noise."""
     matrices, frames = create_band_with_spurs(512, is_noiseless=True)
     world = World(0, 48, "sub-band", channel_count=512)

@@ -88,6 +88,11 @@ class Crowding(NamedTuple):
     evidence: float
     """The frame's input to `CrowdingMonitor`."""
 
+    @property
+    def is_suspected(self) -> bool:
+        """Whether the frame is `saturated`, or could make others so."""
+        return self.is_saturated or self.evidence > 0
+
 
 OVERFULL = Crowding(True, _MAX_LEVEL)
 """For a frame whose exact scores show more occupied channels than SOMP can list."""

@@ -9,15 +9,22 @@ _MAX_DEPENDENCE = 4.0
 _MAX_INDEPENDENT_DEPENDENCE = 1.1
 _SAMPLE_COUNT = 128
 _BLOCK_SIZE = 64
+_MAX_ATTENUATED_GAIN = 0.7  # Of the median gain.
+_MAX_EVEN_VARIANCE = 0.5  # One direction with Gaussian weights gives 2, and a constant one 0.
 
 
-def compute_dependence_code(columns: NDArray[np.float32]) -> int:
+def compute_dependence_code(
+    columns: NDArray[np.float32], whitening: NDArray[np.float64] | None
+) -> int:
     """Return the code of unit `columns`. Its square is linear in the dependence.
 
     Two idle terms have a correlation of about the columns' squared correlation, less 1 / M. The
     dependence is the larger of two ratios that are at most 1 for a Gaussian matrix: the mean square
-    of those correlations, and the variance of the sum of `_BLOCK_SIZE` adjacent terms.
+    of those correlations, and the variance of the sum of `_BLOCK_SIZE` adjacent terms. It is
+    the maximum if `whitening` gives idle terms uneven means, since other receivers may share those.
     """
+    if whitening is not None and _has_uneven_means(columns, whitening):
+        return MAX_COARSE_CODE
     channel_count, projection_count = columns.shape
     sample = np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
     correlations = (columns[sample] @ columns.T) ** 2 - 1 / projection_count
@@ -28,6 +35,17 @@ def compute_dependence_code(columns: NDArray[np.float32]) -> int:
         mean = float(np.mean((blocks @ blocks.mT) ** 2)) - 1 / projection_count
         dependence = max(dependence, _BLOCK_SIZE * mean)
     return round(min(dependence / _MAX_DEPENDENCE, 1) ** 0.5 * MAX_COARSE_CODE)
+
+
+def _has_uneven_means(columns: NDArray[np.float32], whitening: NDArray[np.float64]) -> bool:
+    """Return whether `columns` differ in their share of the directions that `whitening` attenuates.
+
+    Those hold little of a measurement's noise, so that share lowers an idle term's mean.
+    """
+    gains, directions = np.linalg.eigh(whitening)
+    attenuated = directions[:, gains < _MAX_ATTENUATED_GAIN * np.median(gains)]
+    shares = ((columns @ attenuated) ** 2).sum(axis=1)
+    return bool(shares.var() * len(gains) ** 2 > _MAX_EVEN_VARIANCE)
 
 
 def detect_dependence(square_sum: int, contributor_count: int) -> bool:

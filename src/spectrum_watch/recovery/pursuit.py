@@ -80,7 +80,7 @@ class LocalPursuit:
         """Each channel's sketches, and then a row with the dependence and the front end's code."""
         if codes is None:
             self.codes[:-1] = compute_sketch_codes(exact)
-            self.codes[-1] = compute_dependence_code(exact)
+            self.codes[-1] = compute_dependence_code(exact, prepared.whitening)
         else:
             self.codes[:] = codes
         self._calibration_db = math.nan
