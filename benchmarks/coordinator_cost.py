@@ -28,7 +28,7 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from benchmarks.aggregator_cost import read_cpu_time_s
+from benchmarks.aggregator_cost import POLL_PERIOD_S, read_cpu_time_s
 from benchmarks.recorded_answers import load_frames
 from benchmarks.server_cost import UPTIME_S
 from benchmarks.tables import format_table
@@ -37,7 +37,7 @@ from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.protocol import fusion, levels, solving
 from spectrum_watch.protocol.bitmap_arrays import pack_ids, unpack_ids
-from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
+from spectrum_watch.protocol.bitmaps import decode_bitmap
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.radio_conditions import RadioCondition
@@ -52,7 +52,7 @@ from spectrum_watch.simulation.harness import connect_subscriber
 from spectrum_watch.transport.server import Server
 
 PLAN_DELAY_S, RESULT_DELAY_S, ROUND_TRIP_MS = 0.025, 0.075, 45
-LATE_SHARE = 0.01
+LATE_SHARE, COUNTERS = 0.01, {"link_timeouts": 1}
 WARM_UP_S = 8.0
 MAX_STEP_COUNT = 1 << 20
 GENERATOR = np.random.default_rng(1)
@@ -61,11 +61,11 @@ Schedule = Callable[[float, StateMachine, NodeId, Message], None]
 
 
 class _Aggregator(StateMachine):
-    def __init__(self, healths: dict[int, fusion.Health]) -> None:
+    def __init__(self, healths: dict[int, fusion.Health], schedule: Schedule) -> None:
         super().__init__()
         self.healths = healths
         self.changes: dict[NodeId, dict[int, fusion.Health | None]] = {}
-        self._probe_time = 0.0
+        self._schedule = schedule
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         self.changes[peer] = dict(self.healths)
@@ -78,10 +78,9 @@ class _Aggregator(StateMachine):
                 rows = np.full((len(ids), 3), ROUND_TRIP_MS, "<u2")
                 rows[:, 0] = ids
                 delays = rows.tobytes()
-                self._probe_time = max(self._probe_time, now - 1)
-                while len(ids) and self._probe_time < now:
-                    self._probe_time += MAX_PROBE_PERIOD_S / len(ids)
-                    self.send(peer, fusion.ClockProbe(0, now))
+                for _ in range(GENERATOR.poisson(len(ids) * POLL_PERIOD_S / MAX_PROBE_PERIOD_S)):
+                    due_time = now + POLL_PERIOD_S * GENERATOR.random()
+                    self._schedule(due_time, self, peer, fusion.ClockProbe(0, now))
             changes, self.changes[peer] = self.changes[peer], {}
             clock = fusion.ClockReading(time.time(), len(self.healths))
             fields = changes, {}, message.sent_at, delays, False, None, ROUND_TRIP_MS / 1e3, clock
@@ -133,7 +132,15 @@ def run_fleet(cluster: Cluster, occupancies: list[Occupancy]) -> None:
     receiver_count, pending, servers = len(configuration.receivers), [], {}
     healths = defaultdict(dict)
     for number in range(receiver_count):
-        fields = GENERATOR.bytes(96) + b"\0\x10", None, {}, True, 0, RadioCondition.SIGNAL, "1.0"
+        fields = (
+            GENERATOR.bytes(96) + b"\0\x10",
+            None,
+            COUNTERS,
+            True,
+            0,
+            RadioCondition.SIGNAL,
+            "1",
+        )
         for node in configuration.get_aggregators(number):
             healths[node][number] = fusion.Health(*fields)
     results = [create_result(item, receiver_count) for item in 64 * occupancies]
@@ -157,7 +164,7 @@ def run_fleet(cluster: Cluster, occupancies: list[Occupancy]) -> None:
         due_time = time.monotonic() + UPTIME_S / receiver_count
         heapq.heappush(pending, (due_time, next(order), change_health))
 
-    aggregators = {node: _Aggregator(healths[node]) for node in healths}
+    aggregators = {node: _Aggregator(healths[node], schedule_message) for node in healths}
     for node, machine in aggregators.items():
         servers[machine] = Server(cluster, node, machine, listen=True)
     for node in configuration.list_nodes(Role.SOLVER):

@@ -39,6 +39,7 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
         import_module("spectrum_watch.recovery.compilation").compile_fusion_kernels()
     if role is Role.COORDINATOR:
         import_module("spectrum_watch.coordinator.similarity").compile_similarity_kernel()
+        import_module("spectrum_watch.coordinator.routing").compile_routing_kernel()
     if role is Role.RECEIVER:
         import_module(RECEIVER_MIGRATION_MODULE)
         import_module("spectrum_watch.receiver.levels").compile_level_kernel()

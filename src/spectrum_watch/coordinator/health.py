@@ -5,14 +5,14 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import Configuration, NodeId, Role
+from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.coordinator.duplicates import MatrixHistory
 from spectrum_watch.coordinator.fleet_summary import FleetSummary
 from spectrum_watch.coordinator.pending_changes import Changes
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmap_arrays import unpack_ids
-from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
-from spectrum_watch.protocol.control import CoordinatorStatus, ProcessCounters
+from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits, iterate_ids
+from spectrum_watch.protocol.control import PAGE_SIZE, CoordinatorStatus, ProcessCounters
 from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.versions import group_versions
@@ -40,13 +40,10 @@ class FleetHealth:
         self.aggregator_counters: dict[NodeId, dict[str, int]] = {}
         self._with_counters = 0
         """The receivers that have ever reported an event."""
-        self._receiver_counters: dict[str, ProcessCounters] = {}
-        """By node name. At 10,000 receivers, a rebuild for each status would outlast two ticks."""
-        self._counted = self._recounted = 0
-        """The receivers in `_receiver_counters`, and those whose entries are stale."""
         self._late_counts: Counter[int] = Counter()
-        self._late_shares: dict[int, float] = {}
         self._map_count = 0
+        self._late_sample = self._late_counts.copy(), 1
+        """Those two at the end of the last complete sample."""
         self.matrices = MatrixHistory()
         self._compared: int | None = None
         self._summary = FleetSummary(configuration.receivers)
@@ -110,8 +107,6 @@ class FleetHealth:
         self._updated |= 1 << receiver_id
         if health.counters:
             self._with_counters |= 1 << receiver_id
-        if health.counters != previous.counters or health.instance != previous.instance:
-            self._recounted |= 1 << receiver_id
         self.sending &= ~(1 << receiver_id)
         self.sending |= health.is_radio_sending << receiver_id
         if previous.idle_radio_end_frame != health.idle_radio_end_frame:
@@ -154,11 +149,10 @@ class FleetHealth:
     def count_late_receivers(self, records: list[MapRecord]) -> None:
         for record in records:
             if record.status is not Status.INSUFFICIENT:
-                self._late_counts.update(iterate_bits(record.get_excluded(Exclusion.LATE)))
+                self._late_counts.update(iterate_ids(dict(record.excluded).get(Exclusion.LATE, ())))
                 self._map_count += 1
         if self._map_count >= LATE_SAMPLE_COUNT:
-            counts = self._late_counts.items()
-            self._late_shares = {key: round(count / self._map_count, 3) for key, count in counts}
+            self._late_sample = self._late_counts, self._map_count
             self._late_counts, self._map_count = Counter(), 0
 
     def list_counters(
@@ -172,41 +166,43 @@ class FleetHealth:
             str(node): ProcessCounters(peer_instances.get(node, 0), counts)
             for node, counts in (self.aggregator_counters | solver_counters).items()
         }
-        counted = connected & self._with_counters
-        for receiver_id in iterate_bits(self._counted & ~counted):
-            del self._receiver_counters[f"{Role.RECEIVER}-{receiver_id}"]
-        for receiver_id in iterate_bits(counted & (self._recounted | ~self._counted)):
-            health, name = self._receivers[receiver_id], f"{Role.RECEIVER}-{receiver_id}"
-            self._receiver_counters[name] = ProcessCounters(health.instance, health.counters)
-        self._counted, self._recounted = counted, 0
-        return counters | self._receiver_counters
+        for receiver_id in unpack_ids(connected & self._with_counters).tolist():
+            health, name = self._receivers[receiver_id], f"receiver-{receiver_id}"
+            counters[name] = ProcessCounters(health.instance, health.counters)
+        return counters
 
     def add_reports(
         self, status: CoordinatorStatus, connected: int, peer_versions: Mapping[NodeId, str]
     ) -> CoordinatorStatus:
         """Return `status` with what the `connected` receivers and the aggregators report."""
         summary = self._summary
-        for key in iterate_bits(connected & self._updated | connected ^ self._summarized):
+        for key in unpack_ids(connected & self._updated | connected ^ self._summarized).tolist():
             summary.set_report(key, self._receivers.get(key) if connected >> key & 1 else None)
         self._summarized, self._updated = connected, 0
         faults = summary.conditions.find_faults()
         kinds = {key: fault.kind for key, fault in faults.items()}
-        lagging = convert_to_bitmap(status.lagging)
+        lagging, (late_counts, map_count) = convert_to_bitmap(status.lagging), self._late_sample
         problems = {
             key: _SLOW_PROBLEM if lagging >> key & 1 else _SILENT_RADIO_PROBLEM
-            for key in iterate_bits(connected & (lagging | ~self.sending))
-            if self._late_shares.get(key, 0) >= MIN_REPORTED_LATE_SHARE
+            for key in unpack_ids(connected & (lagging | ~self.sending)).tolist()
+            if late_counts.get(key, 0) >= MIN_REPORTED_LATE_SHARE * map_count
         }
         problems |= {key: fault.description for key, fault in faults.items()}
         problems |= summary.problems
         for receiver_id in iterate_bits(self.duplicates):
             problems[receiver_id] = "another receiver has the same matrix, or nearly the same"
             kinds[receiver_id] = "duplicate_matrix"
+        page = range(status.page_index * PAGE_SIZE, (status.page_index + 1) * PAGE_SIZE)
+        offsets_ms = summary.clock_offsets_ms
         return replace(
             status,
             versions=group_versions(peer_versions, summary.list_versions()),
             problems=problems,
-            late_shares=self._late_shares,
+            late_shares={
+                key: 1000 * late_counts[key] // map_count / 1000
+                for key in page
+                if key in late_counts
+            },
             radio_faults=kinds,
-            clock_offsets_ms=summary.clock_offsets_ms.copy(),
+            clock_offsets_ms={key: offsets_ms[key] for key in page if key in offsets_ms},
         )

@@ -4,6 +4,7 @@ Every coordinator tracks the fleet and takes part in elections. The elected one 
 from the end of the log that it adopted, and appends the solvers' maps through its `Proposer`.
 """
 
+import math
 from collections.abc import Callable
 from random import Random
 
@@ -21,7 +22,7 @@ from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.tracing import Tracer
 from spectrum_watch.protocol.bitmaps import convert_to_ranges, encode_bitmap
 from spectrum_watch.protocol.clock_median import ClockMedian
-from spectrum_watch.protocol.control import Change, CoordinatorStatus
+from spectrum_watch.protocol.control import PAGE_SIZE, Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Assignment, ClockProbe, ClockReply, Membership, Poll
 from spectrum_watch.protocol.levels import LevelSummary
@@ -76,14 +77,18 @@ class Coordinator(StateMachine):
         self._epoch: Epoch | None = None
         self._scheduler: Scheduler | None = None
         self._tick_time = self._poll_time = self._polled_at = self._status_time = 0.0
+        self._page_index = 0
+        self._deadline = -math.inf
+        """Until then `advance` has no work, unless an event resets it."""
         self._gateways: list[NodeId] = []
         self._proposer.gateways = self._gateways
         self._aggregator_refusals: dict[NodeId, str | None] = {}
 
     def handle_configuration(self, configuration: Configuration) -> None:
-        self._routing.configuration = configuration
+        self._routing.configuration, self._deadline = configuration, -math.inf
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
+        self._deadline = -math.inf
         if peer.role is Role.HOLDER:
             self._proposer.handle_connect(peer, now)
         elif peer.role is Role.AGGREGATOR:
@@ -94,6 +99,7 @@ class Coordinator(StateMachine):
             self._gateways.append(peer)
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
+        self._deadline = -math.inf
         if peer.role is Role.HOLDER:
             self._proposer.handle_disconnect(peer, now)
             self._saved_roster.handle_disconnect(peer)
@@ -109,6 +115,8 @@ class Coordinator(StateMachine):
             self._tracer.remove_gateway(peer)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
+        if not self._can_await_deadline(peer, message):
+            self._deadline = -math.inf
         if isinstance(message, Planned | Solved | NoQuorum):
             self._pool.silence.record_answer(peer.number, now)
             if self._scheduler:
@@ -145,6 +153,17 @@ class Coordinator(StateMachine):
                 self.send(peer, read)
 
     def advance(self, now: float) -> float:
+        if now >= self._deadline:
+            self._deadline = self._run_step(now)
+        return self._deadline
+
+    def _can_await_deadline(self, peer: NodeId, message: Message) -> bool:
+        """Most of a large fleet's messages change nothing that is read before the next poll."""
+        if type(message) is Membership:
+            return not message.changes and peer.number in self._routing.silence.responsive
+        return type(message) in (ClockProbe, LevelSummary)
+
+    def _run_step(self, now: float) -> float:
         self._follow_election(now)
         self._follow_fleet(now)
         if self._scheduler:
@@ -304,6 +323,9 @@ class Coordinator(StateMachine):
         routing = self._routing
         keeper = self._scheduler.quiet_levels if self._scheduler else None
         quiet_levels = keeper.levels if keeper and keeper.is_loaded else None
+        receiver_count = max(len(self._configuration.receivers), routing.linked.bit_length())
+        page_index = (self._page_index + 1) % math.ceil(receiver_count / PAGE_SIZE)
+        self._page_index, page = page_index, (1 << PAGE_SIZE) - 1 << page_index * PAGE_SIZE
         status = CoordinatorStatus(
             active=self._scheduler is not None,
             aggregators=sorted(node.number for node in routing.assignments),
@@ -313,14 +335,15 @@ class Coordinator(StateMachine):
             counters={f"coordinator_{name}": count for name, count in self.counters.items()},
             slow_aggregators=routing.list_slow_aggregators(),
             fleet_counters=self._health.list_counters(
-                routing.linked, self._pool.list_counters(), self.peer_instances
+                routing.linked & page, self._pool.list_counters(), self.peer_instances
             ),
-            round_trips_ms=routing.list_round_trips_ms() if self._scheduler else {},
+            round_trips_ms=routing.list_round_trips_ms(page) if self._scheduler else {},
             quiet_level_db=quiet_levels.level_db if quiet_levels else None,
             is_quiet_level_fixed=quiet_levels.is_fixed if quiet_levels else False,
             has_traces=self._tracer.has_traces,
             solvers=sorted(self._pool.usable),
             slow_solvers=sorted(set(self._pool.connected) - self._pool.usable),
+            page_index=page_index,
             refusals=[
                 *self.list_link_problems(),
                 *filter(None, map(self._aggregator_refusals.get, routing.assignments)),

@@ -8,8 +8,10 @@ import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from statistics import median_low
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration, NodeId, Role
 from spectrum_watch.coordinator.delays import FleetDelays
@@ -20,6 +22,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmap_arrays import pack_flags, unpack_flags, unpack_ids
 from spectrum_watch.protocol.deadlines import NORMAL
 from spectrum_watch.protocol.fusion import DELAY_FIELDS, Membership
+from spectrum_watch.recovery.kernels.algebra import Integers, compile_entry_point
 
 SLOW_FACTOR = 3
 """A link is slow if its delay exceeds this multiple of the typical aggregator's median, and half
@@ -128,8 +131,8 @@ class Routing:
             if 2 * (view.primaries & self._displaced).bit_count() > view.primaries.bit_count()
         ]
 
-    def list_round_trips_ms(self) -> dict[int, int]:
-        ids = unpack_ids(self.connected)
+    def list_round_trips_ms(self, receivers: int) -> dict[int, int]:
+        ids = unpack_ids(self.connected & receivers)
         values_ms = np.rint(1000 * self._receivers["mean_s"][ids]).astype(int)
         return dict(zip(ids.tolist(), values_ms.tolist(), strict=True))
 
@@ -149,7 +152,7 @@ class Routing:
             view = self._views[aggregator]
             view.path_delay_s, view.is_congested = membership.path_delay_s, membership.is_congested
             self._record_delays(
-                aggregator, membership.delays, max(now - membership.poll_sent_at, 0)
+                aggregator, membership.delays, max(now - membership.poll_sent_at, 0.0)
             )
 
     def judge_links(self, roster: Roster, now: float) -> None:
@@ -220,18 +223,15 @@ class Routing:
         """A task crosses the aggregator as a poll does, so that delay adds to each link's."""
         if len(data) % np.dtype(DELAY_FIELDS).itemsize:
             raise ProtocolError(f"{len(data)} bytes are no array of delays")
-        delays = np.frombuffer(data, DELAY_FIELDS)
-        ids = (delays["id"] % MAX_RECEIVER_COUNT).astype(np.intp)  # Or each indexing converts it.
-        delays_s = delays["delay_ms"] / 1000 + poll_delay_s
-        is_assigned, receivers = self._owners[ids] == aggregator, self._receivers
-        samples_s = delays["sample_ms"][is_assigned] / 1000 + poll_delay_s
-        receivers["sample_s"][ids[is_assigned]] = samples_s
-        receivers["delay_s"][ids[is_assigned]] = delays_s[is_assigned]
-        receivers["probe_delay_s"][ids[~is_assigned]] = delays_s[~is_assigned]
-        median_s = np.sort(delays_s).item(len(ids) // 2) if len(ids) else None
         view = self._views[aggregator]
-        view.median_delay_s, count = median_s, len(samples_s)
-        view.median_sample_s = np.sort(samples_s).item((count - 1) // 2) if count else 0
+        median_s, view.median_sample_s = _store_delays(
+            np.frombuffer(data, DELAY_FIELDS),
+            poll_delay_s,
+            self._owners,
+            aggregator,
+            self._receivers,
+        )
+        view.median_delay_s = median_s if data else None
 
     def _displace_receivers(self, receivers: int, now: float) -> None:
         if not (added := receivers & ~self._displaced):
@@ -260,3 +260,45 @@ class Routing:
     def _is_stable(self, aggregator: int, now: float) -> bool:
         times = self._disconnect_times.get(aggregator, deque())
         return len(times) < UNSTABLE_DISCONNECT_COUNT or times[0] <= now - STABLE_PERIOD_S
+
+
+@compile_entry_point
+def _store_delays(
+    delays: NDArray[np.void],
+    poll_delay_s: float,
+    owners: Integers,
+    aggregator: int,
+    receivers: NDArray[np.void],
+) -> tuple[float, float]:
+    """Return the upper median of all delays, and the lower one of the assigned links' samples."""
+    values_ms, count = np.empty((2, len(delays)), np.int64), 0
+    for index in range(len(delays)):
+        link: Any = delays[index]
+        receiver: Any = receivers[link.id % MAX_RECEIVER_COUNT]
+        values_ms[0, index], delay_s = link.delay_ms, link.delay_ms / 1000 + poll_delay_s
+        if owners[link.id % MAX_RECEIVER_COUNT] == aggregator:
+            receiver.sample_s, receiver.delay_s = link.sample_ms / 1000 + poll_delay_s, delay_s
+            values_ms[1, count] = link.sample_ms
+            count += 1
+        else:
+            receiver.probe_delay_s = delay_s
+    median_delay_s = _select_value(values_ms[0], len(delays) // 2) / 1000 + poll_delay_s
+    median_sample_s = _select_value(values_ms[1, :count], (count - 1) // 2) / 1000 + poll_delay_s
+    return median_delay_s, median_sample_s if count else 0.0
+
+
+@compile_entry_point
+def _select_value(values: Integers, rank: int) -> int:
+    """Return the 16-bit value with `rank`, bit by bit. Numba's sort mispredicts its branches."""
+    result = 0
+    for bit in range(15, -1, -1):
+        count = 0
+        for index in range(len(values)):
+            count += values[index] < result | 1 << bit
+        result |= (count <= rank) << bit
+    return result
+
+
+def compile_routing_kernel() -> None:
+    receivers = np.zeros(0, _RECEIVER_TYPE)
+    _store_delays(np.frombuffer(b"", DELAY_FIELDS), 0.0, np.zeros(0, np.int64), 0, receivers)

@@ -7,7 +7,7 @@ the next holder only while no answer is arriving. Every request ends in `results
 
 import itertools
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
@@ -20,6 +20,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.fleet_counters import FleetCounters
+from spectrum_watch.gateway.status_pages import StatusPages
 from spectrum_watch.gateway.tail import Tail
 from spectrum_watch.gateway.traces import TraceStore
 from spectrum_watch.protocol.control import (
@@ -116,6 +117,7 @@ class Follower(StateMachine):
         self.results: list[tuple[int, Result]] = []
         """(request id, outcome) of finished requests. The driver clears it."""
         self._coordinators: dict[int, tuple[float, CoordinatorStatus]] = {}
+        self._pages: defaultdict[NodeId, StatusPages] = defaultdict(StatusPages)
         self._requests: dict[int, _Request] = {}
         # A late answer to this gateway's previous process must not match a new request.
         self._request_ids = itertools.count(1 + random.getrandbits(62))
@@ -204,6 +206,7 @@ class Follower(StateMachine):
                     request.retry_time, request.was_sent = now, False
         else:
             self._coordinators.pop(peer.number, None)
+            self._pages.pop(peer, None)
             self.traces.remove_coordinator(peer.number)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
@@ -219,7 +222,7 @@ class Follower(StateMachine):
                 self._note_holder_end(peer.number, message.saved_end_frame, now)
             case CoordinatorStatus():
                 self._coordinators.pop(peer.number, None)
-                self._coordinators[peer.number] = now, message
+                self._coordinators[peer.number] = now, self._pages[peer].merge_status(message)
                 if message.has_traces and (query := self.traces.create_query(peer.number, now)):
                     self.send(peer, query)
             case Traces():

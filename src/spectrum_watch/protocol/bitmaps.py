@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
+from itertools import accumulate, chain
 
 Ranges = tuple[tuple[int, int], ...]
 """Ascending, inclusive id ranges."""
@@ -24,12 +25,18 @@ def decode_bitmap(data: bytes | bytearray) -> int:
 
 @lru_cache(maxsize=256)
 def convert_to_ranges(bitmap: int) -> Ranges:
-    edges = iterate_bits(bitmap ^ (bitmap << 1))
-    return tuple((first, end - 1) for first, end in zip(edges, edges, strict=True))
+    """Search the binary digits, since `iterate_bits` copies the whole bitmap for each bit."""
+    digits = bin(bitmap ^ (bitmap << 1))[:1:-1]
+    edges = list(accumulate(map(len, digits.replace("1", " 1").split(" "))))
+    return tuple(zip(edges[:-1:2], [end - 1 for end in edges[1::2]], strict=True))
+
+
+def iterate_ids(ranges: Iterable[tuple[int, int]]) -> Iterator[int]:
+    return chain.from_iterable(range(first, last + 1) for first, last in ranges)
 
 
 def convert_to_bitmap(ranges: Iterable[tuple[int, int]]) -> int:
     bitmap = 0
     for first, last in ranges:
-        bitmap |= (2 << last) - (1 << first)
+        bitmap |= (2 << last - first) - 1 << first
     return bitmap

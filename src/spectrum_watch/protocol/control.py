@@ -13,6 +13,10 @@ from spectrum_watch.protocol.versions import VersionGroups
 
 MAX_ATTACHMENT_BYTES = 1 << 20
 MAX_CHANGES_PER_FRAME = 8
+PAGE_SIZE = 1024
+PAGED_FIELDS = "round_trips_ms", "late_shares", "clock_offsets_ms", "fleet_counters"
+"""In a `CoordinatorStatus`, these have only one page of PAGE_SIZE receiver ids. The pages take
+turns, since encoding or decoding the entries of 10,000 receivers would delay a map."""
 
 ReceiverId = Annotated[int, Meta(ge=0, lt=MAX_RECEIVER_COUNT)]
 LevelDb = Annotated[float, Meta(ge=-2000, le=2000)]
@@ -71,7 +75,7 @@ class ChangeResult(Message, frozen=True, tag=51):
     """Set if a `DISCARD` was refused only for its `max_frame_count`."""
 
 
-class ProcessCounters(Struct, array_like=True, frozen=True):
+class ProcessCounters(Struct, array_like=True, frozen=True, gc=False):
     instance: int
     """Identifies the process, as in its `Hello`."""
     counts: dict[str, int]
@@ -114,6 +118,8 @@ class CoordinatorStatus(Message, frozen=True, tag=52):
     """The solvers to which this coordinator can assign frames."""
     slow_solvers: list[int] = field(default_factory=list)
     """The connected solvers that it avoids."""
+    page_index: int = 0
+    """Of PAGED_FIELDS."""
 
 
 GatewayToCoordinator = Change | TraceQuery

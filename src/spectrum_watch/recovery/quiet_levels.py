@@ -78,7 +78,9 @@ class QuietLevels:
 
     def retain_receivers(self, roster: int) -> None:
         """Forget the receivers outside the bitmap `roster`."""
-        if ids := [number for number in self._list_ids().tolist() if not roster >> number & 1]:
+        data = np.frombuffer(roster.to_bytes(_ID_COUNT // 8, "little"), np.uint8)
+        ids = self._list_ids()
+        if len(ids := ids[np.unpackbits(data, bitorder="little")[ids] == 0]):
             self._front_ends[ids] = _UNKNOWN
             self._note_change()
 
@@ -121,10 +123,12 @@ class QuietLevels:
 
     def _measure_excess(self, levels: ReceiverLevels) -> int | None:
         """Return the median contributor's code minus its quiet level's, if that is known."""
-        is_known, codes = self._find_known(levels), levels.codes
+        ids, codes = levels.ids.astype(np.intp), levels.codes
+        is_known = self._front_ends.take(ids) == levels.front_ends
         if _represents_fleet(is_known):
-            codes = codes[is_known]
-            excesses = codes - self._codes.take(levels.ids[is_known])
+            if not is_known.all():
+                ids, codes = ids[is_known], codes[is_known]
+            excesses = codes - self._codes.take(ids)
         elif self.is_fixed and self.level_db is not None and len(codes):
             excesses = codes - round(self.level_db * LEVEL_CODES_PER_DB)
         else:
@@ -157,7 +161,7 @@ def _represents_fleet(is_known: NDArray[np.bool_]) -> bool:
 
 def _find_median(values: NDArray[np.integer]) -> int:
     """Return the lower median, which more than half of the `values` reach."""
-    return int(np.sort(values)[(len(values) - 1) // 2])
+    return int(np.partition(values, rank := (len(values) - 1) // 2)[rank])
 
 
 def _compute_medians(samples: list[ReceiverLevels]) -> ReceiverLevels:
