@@ -1,19 +1,18 @@
 """Measure the CPU time of one aggregator with the links of a full-size fleet, on two cores.
 
-    python -m benchmarks.aggregator_cost RECORDING [--duration 5]
+    python -m benchmarks.aggregator_cost RECORDING [--receivers 10000] [--aggregators 32]
 
-The aggregator is a real node with TLS. One other process replaces its 100 receivers, the 100 that
-have it as their backup, the coordinators and the solvers. It replays the queries and answers of 800
-receivers on `mixed`, each answer after the round trip of a `field` link. RECORDING is the file that
-caches them; delete it after a change to their encoding.
+The aggregator is a real node with TLS. One other process replaces its receivers, those that have it
+as their backup, the coordinators and the solvers. It replays the queries and answers of RECORDING
+(see `benchmarks.server_cost`), each answer after the round trip of a `field` link.
 """
 
 import argparse
+import gc
 import heapq
 import itertools
 import math
 import multiprocessing
-import pickle
 import random
 import select
 import tempfile
@@ -23,48 +22,26 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.fusion import Fleet
+from benchmarks.real_nodes import StepMeter, read_cpu_time_s
+from benchmarks.recorded_answers import RecordedFrame, load_frames
 from spectrum_watch.cluster.nodes import load_role, run_node
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.coordinator.machine import STANDBY_POLL_FACTOR
 from spectrum_watch.protocol import fusion, levels
 from spectrum_watch.protocol.bitmaps import encode_bitmap
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.recovery.query import Query
-from spectrum_watch.recovery.sums import ScoreSum
+from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.links import assign_links
-from spectrum_watch.simulation.scenarios import RadioArray, Scenario
 from spectrum_watch.transport.server import Server
 
-FLEET_SIZE, LINK_COUNT, FRAME_COUNT, SEGMENT_COUNT = 800, 100, 40, 28
-FRAME_PERIOD_S, POLL_PERIOD_S, WARM_UP_S = 0.01, 0.025, 3.0
+SEGMENT_COUNT = 28
+FRAME_PERIOD_S, POLL_PERIOD_S, WARM_UP_S = 0.01, 0.025, 5.0
 AGGREGATOR = NodeId(Role.AGGREGATOR, 0)
-EPOCH, ASSIGNED, REPORT_DELAY_S = (1, 0), encode_bitmap((1 << LINK_COUNT) - 1), 0.047
+EPOCH, REPORT_DELAY_S = (1, 0), 0.047
 TASK_LAGS, SAVE_LAG = (0, 5), 9
 """By how many frames each iteration, and the saved log, follow the newest frame."""
-
-Recording = dict[bytes, list[bytes]]
-"""The answers of LINK_COUNT receivers to each query, in the order asked."""
-
-
-class _RecordingFleet(Fleet):
-    recording: Recording
-
-    def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
-        self.recording[query.encoded] = [
-            self.pursuits[number].answer_query(query.encoded, measurements[number])
-            for number in range(LINK_COUNT)
-        ]
-        return super().collect(query, measurements)
-
-
-def record_answers() -> Recording:
-    radios = RadioArray(Scenario("mixed", 1), range(FLEET_SIZE))
-    fleet = _RecordingFleet(radios.matrices, is_round_trip_costly=True)
-    fleet.recording = {}
-    fleet.solve_stream(np.array([radios.generate_measurements(i) for i in range(FRAME_COUNT)]))
-    return dict(list(fleet.recording.items())[-FRAME_COUNT:])
 
 
 class _Peer(StateMachine):
@@ -87,15 +64,22 @@ class _Peer(StateMachine):
 
 
 class Load:
-    def __init__(self, cluster: Cluster, recording: Recording) -> None:
+    def __init__(self, cluster: Cluster, frames: list[RecordedFrame]) -> None:
         self.request_count = self.payload_count = self.sums_count = 0
-        self._recording, self._queries = recording, itertools.cycle(recording)
-        self._links = assign_links("field", LINK_COUNT, 1)
+        self._frames, configuration = frames, cluster.configuration
+        self._payloads = {q.encoded: x for frame in frames for q, x in frame.answers.items()}
+        self._links = assign_links("field", len(configuration.receivers), 1)
+        nodes, assigned = configuration.list_nodes(Role.COORDINATOR, Role.SOLVER), 0
+        for node in configuration.list_nodes(Role.RECEIVER):
+            aggregators = configuration.get_aggregators(node.number)
+            nodes += [node] * (AGGREGATOR in aggregators)
+            assigned |= (aggregators[0] == AGGREGATOR) << node.number
+        self._assigned, self.link_count = encode_bitmap(assigned), assigned.bit_count()
         self._epoll, self._order = select.epoll(), itertools.count()
         self._pending: list[tuple[float, int, Server, Message | None]] = []
-        self._answer_times = [0.0] * LINK_COUNT
+        self._answer_times = [0.0] * len(self._links)
         self._servers: dict[int, tuple[NodeId, Server, _Peer]] = {}
-        for node in cluster.configuration.list_nodes(Role.COORDINATOR, Role.SOLVER, Role.RECEIVER):
+        for node in nodes:
             peer = _Peer()
             if node.role is Role.RECEIVER:
                 health = fusion.Health(bytes(64), None, {}, True, unix_time=time.time())
@@ -140,27 +124,33 @@ class Load:
 
     def _send_polls(self, now: float) -> None:
         end_frame = self._frame - SAVE_LAG
-        assignment = fusion.Assignment(EPOCH, time.time(), end_frame, end_frame, ASSIGNED, b"", b"")
-        for index, server in enumerate(self._coordinators):
-            poll = fusion.Poll(now, self._membership_count, None if index else assignment)
-            self._schedule(now + index * POLL_PERIOD_S / 3, server, poll)
+        assignment = fusion.Assignment(
+            EPOCH, time.time(), end_frame, end_frame, self._assigned, b"", b""
+        )
+        poll = fusion.Poll(now, self._membership_count, assignment)
+        self._schedule(now, self._coordinators[0], poll)
+        if index := self._membership_count % STANDBY_POLL_FACTOR:
+            self._schedule(now + POLL_PERIOD_S / 2, self._coordinators[index], fusion.Poll(now))
 
     def _send_orders(self, now: float) -> None:
         self._frame += 1
         for index, lag in enumerate(TASK_LAGS):
-            frame, query = self._frame - lag, next(self._queries)
-            fields = 2 * frame + index, 2 * frame, frame, 1, query, ASSIGNED, REPORT_DELAY_S
+            frame = self._frame - lag
+            query = list(self._frames[frame % len(self._frames)].answers)[index].encoded
+            fields = 2 * frame + index, 2 * frame, frame, 1, query, self._assigned, REPORT_DELAY_S
             orders = fusion.Orders(EPOCH, b"", [fusion.Order(*fields, is_hurried=True)], [])
             self._schedule(now, self._solvers[frame % len(self._solvers)], orders)
         if self._frame % 100 == 0:
             runs = bytes(4 * SEGMENT_COUNT)
-            query = levels.LevelQuery(ASSIGNED, levels.LevelRequest(self._frame, [], runs, runs))
+            query = levels.LevelQuery(
+                self._assigned, levels.LevelRequest(self._frame, [], runs, runs)
+            )
             self._schedule(now, self._coordinators[0], query)
 
     def _handle_message(self, number: int, server: Server, message: Message, now: float) -> None:
         answer: Message
         if type(message) is fusion.Request:
-            payloads = {task.id: self._recording[task.query][number] for task in message.tasks}
+            payloads = {task.id: self._payloads[task.query][number] for task in message.tasks}
             answer = fusion.Answer(message.sequence, payloads)
             self.request_count += 1
             self.payload_count += len(payloads)
@@ -179,42 +169,52 @@ class Load:
         self._schedule(due_time, server, answer)
 
 
-def read_cpu_time_s(process_id: int | None) -> float:
-    return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) / 1e9
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("recording", type=Path)
+    parser.add_argument("--receivers", type=int, default=800)
+    parser.add_argument("--aggregators", type=int)
     parser.add_argument("--duration", type=float, default=5)
     parser.add_argument("--base-port", type=int)
     options = parser.parse_args()
     threadpool_limits(1, "blas")
-    if not options.recording.exists():
-        options.recording.write_bytes(pickle.dumps(record_answers()))
-    recording = pickle.loads(options.recording.read_bytes())
-    layout = Layout([(0, 0, "all")] * 2 * LINK_COUNT, base_port=options.base_port, tls=True)
+    frames = load_frames(options.recording, options.receivers)
+    layout = Layout(
+        create_locations(range(options.receivers)),
+        aggregator_count=options.aggregators,
+        base_port=options.base_port,
+        tls=True,
+    )
     with tempfile.TemporaryDirectory() as directory:
         cluster = create_cluster(Path(directory), layout)
-        arguments = cluster, AGGREGATOR, load_role(Role.AGGREGATOR)
-        process = multiprocessing.get_context("fork").Process(target=run_node, args=arguments)
+        meter = StepMeter()
+        arguments = run_node, cluster, AGGREGATOR, load_role(Role.AGGREGATOR)
+        process = multiprocessing.get_context("fork").Process(
+            target=meter.run_function, args=arguments
+        )
         process.start()
         try:
-            load = Load(cluster, recording)
+            load = Load(cluster, frames)
+            gc.freeze()
             load.run_for(WARM_UP_S)
             print(f"Measuring process {process.pid}", flush=True)
             load.request_count = load.payload_count = load.sums_count = 0
+            start_steps_ms = meter.take_steps_ms()
             before_s = read_cpu_time_s(process.pid)
             load.run_for(options.duration)
+            steps_ms = meter.take_steps_ms()
             used_s = read_cpu_time_s(process.pid) - before_s
         finally:
             process.terminate()
             process.join()
-    count = LINK_COUNT * options.duration / FRAME_PERIOD_S
+    count = load.link_count * options.duration / FRAME_PERIOD_S
     print(
         f"Per receiver and frame: {1e6 * used_s / count:.1f} µs, {load.request_count / count:.2f} "
         f"requests, {load.payload_count / count:.2f} payloads; "
-        f"{LINK_COUNT * load.sums_count / count:.1f} messages of sums per frame"
+        f"{load.link_count * load.sums_count / count:.1f} messages of sums per frame.\n"
+        f"{load.link_count} receivers: {used_s / options.duration:.3f} cores, "
+        f"{len(steps_ms) / options.duration:.0f} steps/s, p99 {np.percentile(steps_ms, 99):.1f} ms, "
+        f"longest {steps_ms.max():.1f} ms, or {start_steps_ms.max():.1f} ms while they connected."
     )
 
 

@@ -28,7 +28,8 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from benchmarks.aggregator_cost import POLL_PERIOD_S, read_cpu_time_s
+from benchmarks.aggregator_cost import POLL_PERIOD_S
+from benchmarks.real_nodes import StepMeter, read_cpu_time_s
 from benchmarks.recorded_answers import load_frames
 from benchmarks.server_cost import UPTIME_S
 from benchmarks.tables import format_table
@@ -54,7 +55,6 @@ from spectrum_watch.transport.server import Server
 PLAN_DELAY_S, RESULT_DELAY_S, ROUND_TRIP_MS = 0.025, 0.075, 45
 LATE_SHARE, COUNTERS = 0.01, {"link_timeouts": 1}
 WARM_UP_S = 8.0
-MAX_STEP_COUNT = 1 << 20
 GENERATOR = np.random.default_rng(1)
 
 Schedule = Callable[[float, StateMachine, NodeId, Message], None]
@@ -181,30 +181,6 @@ def run_fleet(cluster: Cluster, occupancies: list[Occupancy]) -> None:
             heapq.heappop(pending)[2]()
         for descriptor, _ in epoll.poll(delay_s):
             by_descriptor[descriptor].step()
-
-
-class StepMeter:
-    """The CPU time of each of a forked process's calls of `Server.step`."""
-
-    def __init__(self) -> None:
-        self._values = np.frombuffer(multiprocessing.RawArray("d", MAX_STEP_COUNT))
-        self._count = multiprocessing.RawValue("l")
-
-    def run_function(self, function: Callable[..., None], *arguments) -> None:
-        step = Server.step
-
-        def measure_step(server: Server, timeout_s: float = 0) -> float:
-            started_at, deadline = time.thread_time(), step(server, timeout_s)
-            self._values[self._count.value % MAX_STEP_COUNT] = time.thread_time() - started_at
-            self._count.value += 1
-            return deadline
-
-        Server.step = measure_step
-        function(*arguments)
-
-    def take_steps_ms(self) -> np.ndarray:
-        steps_ms, self._count.value = 1e3 * self._values[: self._count.value], 0
-        return steps_ms if len(steps_ms) else np.zeros(1)
 
 
 def main() -> None:
