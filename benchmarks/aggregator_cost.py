@@ -213,8 +213,9 @@ def main() -> None:
         f"requests, {load.payload_count / count:.2f} payloads; "
         f"{load.link_count * load.sums_count / count:.1f} messages of sums per frame.\n"
         f"{load.link_count} receivers: {used_s / options.duration:.3f} cores, "
-        f"{len(steps_ms) / options.duration:.0f} steps/s, p99 {np.percentile(steps_ms, 99):.1f} ms, "
-        f"longest {steps_ms.max():.1f} ms, or {start_steps_ms.max():.1f} ms while they connected."
+        f"{len(steps_ms) / options.duration:.0f} steps/s, "
+        f"p99 {np.percentile(steps_ms, 99):.1f} ms, longest {steps_ms.max():.1f} ms, "
+        f"or {start_steps_ms.max():.1f} ms while they connected."
     )
 
 

@@ -23,7 +23,7 @@ def decode_bitmap(data: bytes | bytearray) -> int:
     return int.from_bytes(data, "little")
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=16)  # A collection visits every cached range.
 def convert_to_ranges(bitmap: int) -> Ranges:
     """Search the binary digits, since `iterate_bits` copies the whole bitmap for each bit."""
     digits = bin(bitmap ^ (bitmap << 1))[:1:-1]
