@@ -1,6 +1,6 @@
 """Measure history storage and queries through real holders and gateways. See docs/history.md.
 
-    python -m benchmarks.history generate DIRECTORY [--hours N] [--receivers N] [--tls]
+    python -m benchmarks.history generate DIRECTORY [--hours N] [--scenario NAME] [--tls]
     python -m benchmarks.history queries DIRECTORY
 
 The log spans 30 days: one `insufficient` record, then `--hours` of maps. `queries` copies those
@@ -8,6 +8,7 @@ hours' minute cells over the earlier days, so that reports read an index of the 
 """
 
 import argparse
+import math
 import os
 import random
 import shutil
@@ -34,13 +35,14 @@ from spectrum_watch.gateway.history import counts, database, strips
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.holder.store import DATABASE_NAME
 from spectrum_watch.protocol.bitmaps import convert_to_ranges
-from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Method, Status
 from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.scenarios import Scenario
 
 MONTH_FRAMES = 30 * 86_400 * 100
 LATE_FRAME_SHARE = 0.02
 CHUNK_FRAMES = 10_000
+MAX_SOMP_CHANNEL_COUNT, THRESHOLD_TENTHS = 48, 65
 COMMAND = [sys.executable, "-m", "spectrum_watch"]
 GATEWAY = NodeId(Role.GATEWAY, 0)
 PLAIN_PATHS = (
@@ -50,7 +52,10 @@ PLAIN_PATHS = (
 
 
 def generate_records(scenario: str, receiver_count: int, first_frame: int) -> list[MapRecord]:
-    """Return the scenario's true channels, with 3% noise on scores and supporter counts."""
+    """Return the scenario's true channels, with 3% noise on scores and supporter counts.
+
+    Over 48 channels give a covariance map, in which the weakest tenth of the carriers flicker.
+    """
     traffic = Scenario(scenario, seed=1).create_traffic()
     generator = np.random.default_rng(first_frame)
     roster = (1 << receiver_count) - 1
@@ -59,31 +64,41 @@ def generate_records(scenario: str, receiver_count: int, first_frame: int) -> li
         channels, snr_db, _ = traffic.get_emitters(frame)
         noise = generator.normal(1, 0.03, (2, len(channels)))
         power = 10 ** (snr_db / 10)
+        scores = 12_000 * power / (power + 44) * noise[0]
+        supporter_counts = (280 + 15 * snr_db) * noise[1]
+        if is_dense := len(channels) > MAX_SOMP_CHANNEL_COUNT:
+            scores = 3000 * power / (power + 60) * noise[0] + generator.normal(0, 15, len(power))
+            channels, scores, supporter_counts = (
+                column[scores > THRESHOLD_TENTHS] for column in (channels, scores, supporter_counts)
+            )
         late = 0
         if generator.random() < LATE_FRAME_SHARE:
             late = 1 << int(generator.integers(receiver_count))
         record = MapRecord(
             frame,
             1,
-            Status.OK,
+            Status.SATURATED if is_dense else Status.OK,
             convert_to_ranges(roster ^ late),
             ((Exclusion.LATE, convert_to_ranges(late)),) if late else (),
             tuple(channels.tolist()),
-            tuple((12_000 * power / (power + 44) * noise[0]).astype(int).tolist()),
-            tuple(((280 + 15 * snr_db) * noise[1]).astype(int).tolist()),
+            tuple(scores.astype(int).tolist()),
+            tuple(supporter_counts.astype(int).tolist()),
             int(generator.integers(-3, 4)),
             int(generator.integers(2, 5)),
+            detection_limit_tenths_db=int(generator.integers(-14, -10)),
+            method=Method.COVARIANCE if is_dense else Method.SOMP,
         )
         records.append(record)
     return records
 
 
 def generate_history(
-    directory: Path, hours: int, scenario: str, receiver_count: int, tls: bool
+    directory: Path, hours: float, scenario: str, receiver_count: int, tls: bool
 ) -> None:
     cluster = create_cluster(directory, Layout(create_locations(range(receiver_count)), tls=tls))
     end_frame = cluster.configuration.first_frame
-    first_frame, maps_frame = end_frame - MONTH_FRAMES, end_frame - hours * 360_000
+    map_count = CHUNK_FRAMES * math.ceil(hours * 360_000 / CHUNK_FRAMES)
+    first_frame, maps_frame = end_frame - MONTH_FRAMES, end_frame - map_count
     configuration = msgspec.structs.replace(cluster.configuration, first_frame=first_frame)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
     (directory / "maps.txt").write_text(f"{maps_frame} {end_frame}")
@@ -194,7 +209,7 @@ def measure_queries(cluster: Cluster) -> None:
             evict_from_page_cache(path)
         report_requests(client, frames, cluster.configuration.first_frame)
         report_commands(cluster, frames)
-        for count in (50_000, 100_000, 200_000):
+        for count in (item for item in (50_000, 100_000, 200_000) if item <= len(frames)):
             for name in ("csv", "jsonl", "sigmf", "evidence"):
                 edges = {"from_frame": frames.start, "to_frame": frames.start + count}
                 seconds, _ = download(client, f"/v1/exports/{name}", **edges)
@@ -244,7 +259,7 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
         report_times(name, partial(download, client, path, **parameters))
     for name, stream in (("map", client.stream_maps), ("alert", client.stream_alerts)):
         started = time.monotonic()
-        count = sum(1 for _ in islice(stream(frames.start), 100_000))
+        count = sum(1 for _ in islice(stream(frames.start), min(100_000, len(frames))))
         print(f"{name} stream: {count / (time.monotonic() - started):,.0f} events/s")
 
 
@@ -280,7 +295,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=["generate", "queries"])
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--hours", type=int, default=2)
+    parser.add_argument("--hours", type=float, default=2)
     parser.add_argument("--scenario", default="mixed")
     parser.add_argument("--receivers", type=int, default=800)
     parser.add_argument("--tls", action="store_true", help="Not for `queries`.")

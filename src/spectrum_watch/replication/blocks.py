@@ -19,7 +19,7 @@ from spectrum_watch.protocol.records import decode_record, extend_hash
 from spectrum_watch.protocol.replication import Position
 
 BLOCK_RECORD_COUNT = 512
-MAX_BLOCK_BYTES = 4 << 20
+MAX_BLOCK_BYTES = 256 << 10
 """A block ends with the record that takes it past this size."""
 MAX_DECOMPRESSED_BYTES = 64 << 20
 """That last record may have 8 MiB of attachments, and a column takes 4 bytes per value."""
