@@ -41,7 +41,9 @@ class Gateway:
         self.export_pool = WorkerPool(context, size=exports.WORKER_COUNT)
         self.exporter = exports.Exporter(self.export_pool)
         self.maps = MapFeed(self.log, self.stream_pool)
-        self.alerts = IndexFeed(self.index, self.stream_pool, alerts.read_alert_events)
+        self.alerts = IndexFeed(
+            self.index, self.stream_pool, alerts.read_alert_events, self.index.recent_alerts
+        )
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
         self.retention = RetentionKeeper(context, self.index, migration)

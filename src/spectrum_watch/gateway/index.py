@@ -8,9 +8,10 @@ from contextlib import suppress
 from typing import Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
+from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.database import RetentionState, verify_index
 from spectrum_watch.gateway.history.imported import Migration
-from spectrum_watch.gateway.history.indexer import follow_log
+from spectrum_watch.gateway.history.indexer import NewAlerts, follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.tasks import start_detached
@@ -20,6 +21,7 @@ from spectrum_watch.protocol.records import FrameRanges
 RESTART_DELAY_S = 1.0
 MIN_SCRUB_INTERVAL_S = 10.0
 SCRUB_TIME_SHARE = 0.01
+MAX_ALERT_STEP_COUNT = 256
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -36,6 +38,8 @@ class Index:
         """The stored `SiteHistory`, from when the index last reached the log's end."""
         self.retention = RetentionState()
         """As of the same moment."""
+        self.recent_alerts: dict[Key, tuple[bytes, Key]] = {}
+        """By cursor, events and the cursor after them. They can be ahead of `end_frame`."""
         self.changed = Signal()
         self._unrecovered: FrameRanges = ()
         self._log, self._migration = context.log, migration
@@ -112,6 +116,13 @@ class Index:
                 logger.warning("cannot verify the index: %s", error)
             duration_s = time.monotonic() - start_time
 
+    def _add_alerts(self, log_frames: range, events: bytes) -> None:
+        self.recent_alerts[log_frames.start, 0] = events, (log_frames.stop, 0)
+        if len(self.recent_alerts) > MAX_ALERT_STEP_COUNT:
+            del self.recent_alerts[next(iter(self.recent_alerts))]
+        if events:
+            self.changed.notify()
+
     async def _run_indexer(self, must_rebuild: bool) -> None:
         logged_problem = None
         while True:
@@ -119,6 +130,9 @@ class Index:
                 arguments = must_rebuild, not self.end_frame, self._migration
                 has_written = must_rebuild
                 async for progress in self._indexer_pool.iterate(follow_log, *arguments):
+                    if isinstance(progress, NewAlerts):
+                        self._add_alerts(*progress)
+                        continue
                     self.end_frame, self._unrecovered, site_data, retention = progress
                     self.retention = retention if site_data else self.retention
                     self.site_data = site_data or self.site_data

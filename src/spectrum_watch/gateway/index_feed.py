@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Mapping
+from types import MappingProxyType
 
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.blocks import Key
@@ -21,8 +22,16 @@ EventJob = Callable[[LogReader, Key, int], tuple[bytes, Key]]
 
 
 class IndexFeed:
-    def __init__(self, index: Index, pool: WorkerPool, read_events: EventJob) -> None:
-        self._read_events = read_events
+    """`recent` has results of `read_events` by cursor, which the indexer has supplied."""
+
+    def __init__(
+        self,
+        index: Index,
+        pool: WorkerPool,
+        read_events: EventJob,
+        recent: Mapping[Key, tuple[bytes, Key]] = MappingProxyType({}),
+    ) -> None:
+        self._read_events, self._recent = read_events, recent
         self._index = index
         self._pool = pool
         self._jobs: dict[Key, asyncio.Future[tuple[bytes, Key]]] = {}
@@ -38,12 +47,17 @@ class IndexFeed:
         try:
             while True:
                 async with asyncio.timeout(PROGRESS_TIMEOUT_S):
-                    while self._index.end_frame <= cursor[0]:
+                    while self._index.end_frame <= cursor[0] and cursor not in self._recent:
                         await self._index.changed.wait()
-                job = self._get_job(cursor)
-                async for heartbeat in generate_heartbeats(job):
-                    yield heartbeat
-                events, cursor = job.result()
+                if cursor in self._recent:
+                    events, cursor = self._recent[cursor]
+                    while not events and cursor in self._recent:
+                        events, cursor = self._recent[cursor]
+                else:
+                    job = self._get_job(cursor)
+                    async for heartbeat in generate_heartbeats(job):
+                        yield heartbeat
+                    events, cursor = job.result()
                 if events or time.monotonic() - announced_at >= POSITION_INTERVAL_S:
                     events, announced_at = events or encode_cursor(cursor), time.monotonic()
                 yield events or HEARTBEAT

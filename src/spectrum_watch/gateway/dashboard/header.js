@@ -33,7 +33,8 @@ export function renderHeader(live) {
 function createStateBadge(live) {
   const { last_map_status, uncovered_regions, quorum_margin, roster_size } = live.status;
   if (live.describeStaleness() || !last_map_status) return createBadge("stale");
-  if (last_map_status !== "ok") return createBadge(last_map_status);
+  const isResolved = last_map_status === "ok" || live.status.last_map_method === "covariance";
+  if (!isResolved) return createBadge(last_map_status);
   if (uncovered_regions.length) return createBadge("degraded", "partial");
   if (isMarginLow(quorum_margin, roster_size)) return createBadge("degraded", "low margin");
   return live.hasCurrentMap() ? createBadge("live") : createBadge("stale", "connecting");

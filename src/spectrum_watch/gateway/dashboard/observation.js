@@ -5,12 +5,13 @@ import { formatCount, formatDuration } from "./format.js";
 
 function listGaps({ observation, uncheckedFrameCount }) {
   const { frame_counts, awaiting_recovery_count, uncovered_regions, stale_s } = observation;
+  const unresolvedCount = frame_counts.saturated - (observation.covariance_count ?? 0);
   const counts = [
     [uncheckedFrameCount, "have no known licence table, and nothing alerts without one"],
     [observation.truncated_count, "have been archived, so their coverage is not shown"],
     [frame_counts.insufficient, "were not observed"],
     [awaiting_recovery_count, "may still be recovered"],
-    [frame_counts.saturated, "were saturated"],
+    [unresolvedCount, "were saturated"],
     ...Object.entries(uncovered_regions).map(([region, count]) => [
       count,
       `did not cover region ${region}`,
@@ -31,12 +32,12 @@ export const describeDetectionLimit = (limitDb) =>
     : `Emitters weaker than ${limitDb.toFixed(1)} dB can be unlisted.`;
 
 export function renderObservation(answer) {
-  const { recovered_count, frame_counts, detection_limit_db } = answer.observation;
+  const { recovered_count, frame_counts, detection_limit_db, covariance_count } = answer.observation;
   const gaps = listGaps(answer);
   const notes = [
     ...gaps,
     recovered_count && `Includes ${formatCount(recovered_count)} maps recovered after an outage.`,
-    frame_counts.ok && describeDetectionLimit(detection_limit_db),
+    (frame_counts.ok || covariance_count) && describeDetectionLimit(detection_limit_db),
     answer.regrouping && "Recovered maps are still being grouped, so this list can change.",
   ].filter(Boolean);
   const selector = gaps.length || answer.regrouping ? "p.warning" : "p.muted";

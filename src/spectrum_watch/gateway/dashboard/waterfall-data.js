@@ -1,6 +1,6 @@
 // The data behind the waterfall: single maps for a short span, the gateway's grid for a long one.
 // Both are read as rows, `{fromFrame, toFrame, forEachCell}`, with a fraction of the row for each
-// of `ROW_SHARES`, and the `limitDb` of its `ok` maps if it has any.
+// of `ROW_SHARES`, and the `limitDb` of its resolved maps if it has any.
 // A cell's level runs from 1 to 255.
 
 import { getJson } from "./api.js";
@@ -16,6 +16,9 @@ const MAX_GRID_REFRESH_MS = 10_000; // The newest row is incomplete, however lon
 const RECOVERY_REFRESH_MS = 2000;
 const RETRY_DELAY_MS = 1000;
 const REQUEST_OPTIONS = { timeoutMs: 30_000 };
+
+/** Return whether a map's unlisted channels are idle, down to its detection limit. */
+export const isResolved = (map) => map.status === "ok" || map.method === "covariance";
 
 export const showsScores = (view) => view.spanFrames <= MAX_MAP_SPAN_FRAMES;
 
@@ -86,16 +89,16 @@ export class WaterfallData {
       map.levels ??= map.scores?.map(convertScoreToLevel) ?? [];
       if (map.regions !== this.live.regions) {
         map.regions = this.live.regions;
-        map.isPartial = map.status === "ok" && map.regions.listUncovered(map).length > 0;
+        map.isPartial = isResolved(map) && map.regions.listUncovered(map).length > 0;
       }
       yield {
         fromFrame: frame,
         toFrame: frame + 1,
-        saturated: Number(map.status === "saturated"),
+        saturated: Number(map.status === "saturated" && !isResolved(map)),
         insufficient: Number(map.status === "insufficient"),
         partial: Number(map.isPartial),
         recovered: Number("log_frame" in map),
-        limitDb: map.status === "ok" ? map.detection_limit_db : undefined,
+        limitDb: isResolved(map) ? map.detection_limit_db : undefined,
         forEachCell: (visit) =>
           map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),
       };
@@ -115,17 +118,20 @@ export class WaterfallData {
           visit(channel, Math.min(channel + grid.channels_per_column, last_channel + 1), level);
         }
       };
+      const covarianceCount = grid.covariance_counts[row];
       const shares = ROW_SHARES.map((name) => [
         name,
-        grid[`${name}_counts`][row] / (toFrame - fromFrame),
+        (grid[`${name}_counts`][row] - (name === "saturated" ? covarianceCount : 0)) /
+          (toFrame - fromFrame),
       ]);
-      const limitDb = grid.ok_counts[row] ? grid.detection_limits_db[row] : undefined;
+      const hasLimit = grid.ok_counts[row] + covarianceCount > 0;
+      const limitDb = hasLimit ? grid.detection_limits_db[row] : undefined;
       if (toFrame > fromFrame)
         yield { fromFrame, toFrame, limitDb, forEachCell, ...Object.fromEntries(shares) };
     }
   }
 
-  /** Return the highest detection limit of the `ok` maps in `view`, or null if it is unknown. */
+  /** Return the highest detection limit of the resolved maps in `view`, or null if it is unknown. */
   getDetectionLimit(view) {
     const limitsDb = Array.from(this.iterateRows(view), (row) => row.limitDb).filter(
       (limitDb) => limitDb !== undefined,

@@ -63,18 +63,25 @@ class AlertIndexer:
         records: list[MapRecord],
         hashes: dict[int, bytes],
         imported: dict[int, RecordFacts],
-    ) -> None:
-        """Add records that start in one block. `hashes` and `imported` are by their frames."""
-        database, has_alerts = self._database, False
-        row = block_frame, compress(self._live.encode_checkpoint())
-        database.execute("INSERT OR IGNORE INTO alert_checkpoints VALUES (?, ?)", row)
-        for record in records:
-            has_alerts |= self._add_record(record, hashes[record.frame], imported.get(record.frame))
-        if has_alerts:
-            database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
+    ) -> list[Violation]:
+        """Add records that start in one block, and return the live detector's violations.
 
-    def _add_record(self, record: MapRecord, record_hash: bytes, facts: RecordFacts | None) -> bool:
-        """Return whether the live detector has alerts for `record`."""
+        `hashes` and `imported` are by the records' frames.
+        """
+        database, violations = self._database, []
+        query = "SELECT 1 FROM alert_checkpoints WHERE frame = ?"
+        if not database.execute(query, (block_frame,)).fetchone():
+            row = block_frame, compress(self._live.encode_checkpoint())
+            database.execute("INSERT INTO alert_checkpoints VALUES (?, ?)", row)
+        for record in records:
+            violations += self._add_record(record, hashes[record.frame], imported.get(record.frame))
+        if violations:
+            database.execute("INSERT OR IGNORE INTO alert_blocks VALUES (?)", (block_frame,))
+        return violations
+
+    def _add_record(
+        self, record: MapRecord, record_hash: bytes, facts: RecordFacts | None
+    ) -> list[Violation]:
         database, live, incidents = self._database, self._live, self._incidents
         self._keys.start_record(record.frame)
         incidents.start_record(record, is_imported=facts is not None)
@@ -105,7 +112,7 @@ class AlertIndexer:
             self._replays.run_due(record)
         elif facts.ids:
             incidents.import_ids(facts.ids)
-        return bool(violations)
+        return violations
 
     def _index_outage(self, record: MapRecord) -> None:
         was_outage = self._state.is_outage

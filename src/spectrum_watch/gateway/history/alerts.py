@@ -7,10 +7,10 @@ a live or area alert is its first channel, plus a multiple of `KEY_STEP` if that
 
 import sqlite3
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from heapq import merge
-from itertools import dropwhile, islice
+from itertools import chain, dropwhile, islice
 
 from spectrum_watch import api
 from spectrum_watch.api.supporters import rests_on_one_receiver
@@ -78,8 +78,19 @@ def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[b
     with open_snapshot(reader, end_frame) as database:
         arguments = cursor, end_frame, range(0), STREAM_BATCH_SIZE
         found, next_key = _find_violations(reader, database, *arguments)
-        alerts = _describe_alerts(reader.configuration.band, found)
-    return b"".join([encode_event(item.id, item) for item in alerts]), next_key or (end_frame, 0)
+    return _encode_events(reader.configuration.band, found), next_key or (end_frame, 0)
+
+
+def encode_new_alerts(
+    database: sqlite3.Connection, band: Band, frames: range, live: list[Violation]
+) -> bytes:
+    """Return the events of log positions `frames`, for which the live detector found `live`."""
+    stored = _read_stored(database, frames, range(0))
+    return _encode_events(band, list(merge(_omit_channels(database, frames, live), stored)))
+
+
+def _encode_events(band: Band, violations: list[KeyedViolation]) -> bytes:
+    return b"".join([encode_event(item.id, item) for item in _describe_alerts(band, violations)])
 
 
 def store_alert(database: sqlite3.Connection, key: Key, violation: Violation) -> None:
@@ -122,17 +133,23 @@ def _find_violations(
     runs, unsearched_frame = blocks.select_runs(frame for (frame,) in rows)
     if unsearched_frame is not None:
         end_frame, map_frames = unsearched_frame, range(0)
-    rows = database.execute(
-        "SELECT log_frame, number, violation FROM stored_alerts WHERE log_frame >= ? "
-        "AND (log_frame < ? OR frame >= ? AND frame < ?) ORDER BY log_frame, number",
-        (cursor[0], end_frame, map_frames.start, map_frames.stop),
-    )
-    stored = ((row[:2], decode_blob(row[2], Violation)) for row in rows)
+    stored = _read_stored(database, range(cursor[0], end_frame), map_frames)
     merged = merge(_replay_live(reader, database, runs, end_frame), stored)
     found = list(islice(dropwhile(lambda item: item[0] < cursor, merged), limit + 1))
     if len(found) > limit:
         return found[:limit], found[limit][0]
     return found, None if unsearched_frame is None else (unsearched_frame, 0)
+
+
+def _read_stored(
+    database: sqlite3.Connection, log_frames: range, map_frames: range
+) -> Iterator[KeyedViolation]:
+    rows = database.execute(
+        "SELECT log_frame, number, violation FROM stored_alerts WHERE log_frame >= ? "
+        "AND (log_frame < ? OR frame >= ? AND frame < ?) ORDER BY log_frame, number",
+        (log_frames.start, log_frames.stop, map_frames.start, map_frames.stop),
+    )
+    return ((row[:2], decode_blob(row[2], Violation)) for row in rows)
 
 
 def _replay_live(
@@ -143,16 +160,24 @@ def _replay_live(
         query = "SELECT state FROM alert_checkpoints WHERE frame = ?"
         checkpoint = decompress(fetch_blob(database, query, run.start))
         detector = Detector(database, band, regions, checkpoint)
-        query = "SELECT frame, channel FROM omitted_alerts WHERE frame >= ? AND frame < ?"
-        omitted = defaultdict(set)
-        for frame, channel in database.execute(query, (run.start, run.stop)):
-            omitted[frame].add(channel)
-        for record in reader.iterate_records(detector.end_frame, min(run.stop, end_frame)):
-            for violation in detector.add_record(record):
-                if record.frame in omitted:
-                    violation = violation.remove_channels(omitted[record.frame])
-                if violation.unlicensed_channels:
-                    yield get_live_key(violation), violation
+        records = reader.iterate_records(detector.end_frame, min(run.stop, end_frame))
+        violations = chain.from_iterable(map(detector.add_record, records))
+        yield from _omit_channels(database, run, violations)
+
+
+def _omit_channels(
+    database: sqlite3.Connection, frames: range, violations: Iterable[Violation]
+) -> Iterator[KeyedViolation]:
+    """Yield the alerts that remain of the live detector's `violations` in `frames`."""
+    query = "SELECT frame, channel FROM omitted_alerts WHERE frame >= ? AND frame < ?"
+    omitted = defaultdict(set)
+    for frame, channel in database.execute(query, (frames.start, frames.stop)):
+        omitted[frame].add(channel)
+    for violation in violations:
+        if violation.frame in omitted:
+            violation = violation.remove_channels(omitted[violation.frame])
+        if violation.unlicensed_channels:
+            yield get_live_key(violation), violation
 
 
 def _describe_alerts(band: Band, violations: list[KeyedViolation]) -> list[api.Alert]:

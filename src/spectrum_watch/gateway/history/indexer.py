@@ -2,19 +2,13 @@
 
 import sqlite3
 import time
-from collections.abc import Iterator
-from itertools import groupby
+from collections.abc import Generator, Iterator
+from typing import NamedTuple
 
-import numpy as np
-from msgspec.structs import replace
-
-from spectrum_watch.configuration import Band
-from spectrum_watch.formats.coverage import Regions
-from spectrum_watch.gateway.errors import CorruptIndexError, MalformedRecordError, UnavailableError
-from spectrum_watch.gateway.history import counts, timeline
-from spectrum_watch.gateway.history.alert_indexer import AlertIndexer, create_initial_checkpoint
-from spectrum_watch.gateway.history.blocks import get_record_block
-from spectrum_watch.gateway.history.changes import iterate_attachments
+from spectrum_watch.gateway.errors import CorruptIndexError
+from spectrum_watch.gateway.history.alert_indexer import create_initial_checkpoint
+from spectrum_watch.gateway.history.alerts import encode_new_alerts
+from spectrum_watch.gateway.history.batch import Batch
 from spectrum_watch.gateway.history.database import (
     Position,
     RetentionState,
@@ -25,41 +19,39 @@ from spectrum_watch.gateway.history.database import (
     write_position,
 )
 from spectrum_watch.gateway.history.imported import Migration
-from spectrum_watch.gateway.history.observation import index_unrecoverable
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.pruning import delete_rows
 from spectrum_watch.gateway.history.sites import (
-    index_sites,
-    initialize_sites,
-    read_regions,
     read_site_data,
 )
 from spectrum_watch.gateway.history.snapshots import install_snapshot
-from spectrum_watch.gateway.history.strips import HOUR_MINUTES, write_strips
 from spectrum_watch.gateway.worker import LogReader
-from spectrum_watch.protocol.cuts import list_cuts
 from spectrum_watch.protocol.records import (
     FrameRanges,
-    MapRecord,
-    Status,
     compute_genesis_hash,
     extend_hash,
 )
 
-BATCH_FRAMES = 12_000
 POLL_INTERVAL_S = 0.1
-MAX_BATCH_DURATION_MS = 600_000
-"""Bounds a batch's count vectors when frames are long. It touches at most two hours."""
+ALERT_POLL_INTERVAL_S = 0.015
+MAX_LIVE_LAG_FRAMES = 200
 PRUNING_STEP_FRAMES = 60_000
 
 Progress = tuple[int, FrameRanges, bytes, RetentionState]
 
 
+class NewAlerts(NamedTuple):
+    log_frames: range
+    events: bytes
+
+
 def follow_log(
     reader: LogReader, must_rebuild: bool, must_verify: bool, migration: Migration | None = None
-) -> Iterator[Progress]:
+) -> Iterator[Progress | NewAlerts]:
     """Index the log forever. After each commit, yield the end frame and the unrecovered frames.
 
     The third item is the stored `SiteHistory`, or empty while the index is catching up.
+    At the log's end, once a licence table exists, the alerts of all records are yielded too.
     """
     if must_rebuild:
         delete_index(reader.data_directory)
@@ -68,15 +60,29 @@ def follow_log(
             verify_index(reader)
         position = load_position(reader, database)
         yield _describe_progress(database, position, reader.get_end_frame())
+        is_live = False
         while True:
             if position.end_frame < (end_frame := reader.get_end_frame()):
                 if position.end_frame == reader.configuration.first_frame:
                     position = load_position(reader, database)  # The cut is known only now.
-                position = index_batch(reader, database, position, end_frame, migration)
+                if is_live := _is_live(reader, database, position, end_frame):
+                    position = yield from index_live_batch(reader, database, position, end_frame)
+                else:
+                    position = index_batch(reader, database, position, end_frame, migration)
                 yield _describe_progress(database, position, end_frame)
             if position.end_frame >= end_frame:
                 prune_batch(reader, database, position)
-                time.sleep(POLL_INTERVAL_S)
+                time.sleep(ALERT_POLL_INTERVAL_S if is_live else POLL_INTERVAL_S)
+
+
+def _is_live(
+    reader: LogReader, database: sqlite3.Connection, position: Position, end_frame: int
+) -> bool:
+    return (
+        not position.is_importing
+        and end_frame - position.end_frame <= MAX_LIVE_LAG_FRAMES
+        and load_licensing(database, reader.configuration.band, end_frame) is not None
+    )
 
 
 def prune_batch(reader: LogReader, database: sqlite3.Connection, position: Position) -> None:
@@ -145,105 +151,29 @@ def index_batch(
 ) -> Position:
     """Commit the next records before `end_frame`, and return the new position."""
     _check_cut(reader, position)
-    band = reader.configuration.band
-    batch_frames = min(BATCH_FRAMES, MAX_BATCH_DURATION_MS // band.frame_period_ms)
-    end_frame = min(end_frame, position.end_frame + batch_frames)
-    records: list[MapRecord] = []
-    hashes, record_hash = {}, position.hash
-    try:
-        for segment, decoded in reader.iterate_decoded(position.end_frame, end_frame):
-            if segment.previous_hash != record_hash:
-                raise UnavailableError(f"the log's hash chain breaks at frame {decoded[0].frame}")
-            records += decoded
-            for record, data in zip(decoded, segment.records, strict=True):
-                hashes[record.frame] = record_hash = extend_hash(record_hash, data)
-    except MalformedRecordError:
-        if not records:  # Otherwise commit those, and fail in the next batch.
-            raise
-    end_frame = records[-1].end_frame
-    live = [record for record in records if record.status is not Status.INSUFFICIENT]
-    recovered = [item for record in records for item in record.recovered]
-    recovered.sort(key=lambda record: record.frame)
     with database:
-        if position.end_frame == reader.configuration.first_frame:
-            initialize_sites(reader, database, reader.get_end_frame())
-        index_sites(database, records)
-        regions = read_regions(database)
-        facts = migration(reader, database, records) if migration and position.is_importing else []
-        imported = {record.frame: item for record, item in zip(records, facts, strict=False)}
-        alert_indexer = AlertIndexer(reader, database, regions, position.checkpoint)
-        for block_frame, block in groupby(records, get_record_block):
-            alert_indexer.add_block(block_frame, list(block), hashes, imported)
-        timeline.append_maps(database, regions, live)
-        timeline.insert_maps(reader, database, regions, recovered, end_frame)
-        _index_channels(database, band, regions, live, are_recovered=False)
-        _index_channels(database, band, regions, recovered, are_recovered=True)
-        _index_strips(database, band, [records[0], records[-1], *recovered], end_frame)
-        _index_fates(database, band, counts.FATE_SERIES, records)
-        _index_fates(database, band, counts.RECOVERED_FATE_SERIES, recovered)
-        index_unrecoverable(database, records)
-        checkpoint = alert_indexer.finish_batch()
-        unrecovered = records[-1].unrecovered, records[-1].unrecovered_count
-        origin = position.genesis_hash, len(facts) == len(records)
-        retention = _index_retention(position.retention, records)
-        position = Position(end_frame, record_hash, checkpoint, *unrecovered, *origin, retention)
-        write_position(database, position)
-    return position
+        batch = Batch(reader, database, position, migration)
+        batch.add_records(end_frame)
+        return batch.finish()
 
 
-def _index_retention(previous: RetentionState, records: list[MapRecord]) -> RetentionState:
-    state = replace(previous)
-    for record in (item for item in records if item.attachments):
-        state.cut = max([state.cut, *(saved for saved, _ in list_cuts(record))])
-        for _, attachment in iterate_attachments(record):
-            if attachment.retention:
-                state.duration_s = attachment.retention.duration_s
-            if attachment.truncation:
-                state.ordered_frame = max(state.ordered_frame, attachment.truncation.before_frame)
-    return state
+def index_live_batch(
+    reader: LogReader, database: sqlite3.Connection, position: Position, end_frame: int
+) -> Generator[NewAlerts, None, Position]:
+    """Like `index_batch`, but go on with the records that are saved during `POLL_INTERVAL_S`.
 
-
-def _index_channels(
-    database: sqlite3.Connection,
-    band: Band,
-    regions: Regions,
-    maps: list[MapRecord],
-    *,
-    are_recovered: bool,
-) -> None:
-    cells, covariance_cells, duration_ms = {}, {}, counts.CHANNEL_SERIES.durations_ms[0]
-    for cell, group in groupby(maps, lambda item: counts.get_cell(band, item.frame, duration_ms)):
-        members = list(group)
-        cells[cell] = counts.count_channels(band, regions, members, are_recovered * len(members))
-        if covariance_count := counts.count_covariance_maps(members):
-            covariance_cells[cell] = np.array([covariance_count])
-    counts.CHANNEL_SERIES.add_cells(database, cells)
-    if covariance_cells:
-        counts.COVARIANCE_SERIES.add_cells(database, covariance_cells)
-
-
-def _index_strips(
-    database: sqlite3.Connection, band: Band, records: list[MapRecord], end_frame: int
-) -> None:
-    """Write the strips of the finished hours that hold one of `records`."""
-    hour_ms = HOUR_MINUTES * counts.MINUTE_MS
-    for hour in {counts.get_cell(band, record.frame, hour_ms) for record in records}:
-        if hour < counts.get_cell(band, end_frame, hour_ms):
-            write_strips(database, band, hour)
-
-
-def _index_fates(
-    database: sqlite3.Connection, band: Band, series: counts.Series, records: list[MapRecord]
-) -> None:
-    duration_ms = series.durations_ms[0]
-    cells = {}
-    singles = (record for record in records if record.frame_count == 1)
-    for cell, group in groupby(
-        singles, lambda item: counts.get_cell(band, item.frame, duration_ms)
-    ):
-        cells[cell] = counts.count_fates(group, range(0))
-    for record in records:
-        if record.frame_count > 1:
-            frames = range(record.frame, record.end_frame)
-            series.add_constant(database, band, frames, counts.count_fates([record], frames[:1]))
-    series.add_cells(database, cells)
+    Alerts are a function of the saved log, so each step's are yielded before the commit.
+    """
+    _check_cut(reader, position)
+    band, deadline = reader.configuration.band, time.monotonic() + POLL_INTERVAL_S
+    with database:
+        batch = Batch(reader, database, position, None)
+        while True:
+            if (start_frame := batch.end_frame) < end_frame:
+                violations = batch.add_records(end_frame)
+                frames = range(start_frame, batch.end_frame)
+                yield NewAlerts(frames, encode_new_alerts(database, band, frames, violations))
+            if batch.end_frame < end_frame or time.monotonic() >= deadline:
+                return batch.finish()
+            time.sleep(ALERT_POLL_INTERVAL_S)
+            end_frame = reader.get_end_frame()

@@ -9,11 +9,11 @@ from collections.abc import Iterable
 from contextlib import closing, suppress
 from itertools import takewhile
 
+from spectrum_watch.gateway.history.batch import BATCH_FRAMES
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import iterate_attachments
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.imported import RecordFacts
-from spectrum_watch.gateway.history.indexer import BATCH_FRAMES
 from spectrum_watch.gateway.history.sites import read_regions, read_site_data
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.migrations.issued_ids.alert_indexer import (
