@@ -2,9 +2,8 @@
 
 from contextlib import contextmanager
 
-import httpx
-
 from tests.gateway.mock_cluster import ADMIN_TOKEN, wait_until
+from tests.gateway.test_http import ADMIN, create_client, get_when_available
 
 
 def refuse_request(route):
@@ -26,13 +25,10 @@ def enter_token(page, token):
 
 
 def load_licence(mock):
-    httpx.put(
-        f"{mock.urls[0]}/v1/licences",
-        content="id,low MHz,high MHz\nL1,100,101",
-        headers={"authorization": f"Bearer {ADMIN_TOKEN}"},
-        trust_env=False,
-        timeout=30,
-    ).raise_for_status()
+    with create_client(mock.urls[0]) as client:
+        get_when_available(client, "/v1/licences")  # A long log's load needs the index.
+        content = "id,low MHz,high MHz\nL1,100,101"
+        client.put("/v1/licences", content=content, headers=ADMIN).raise_for_status()
 
 
 def click_button(page, name):

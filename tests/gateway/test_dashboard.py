@@ -307,7 +307,8 @@ def test_licences_are_checked_loaded_searched_and_saved_as_text(page):
     enter_token(page, ADMIN_TOKEN)
     expect(page.locator("main")).to_contain_text("Nothing was saved.")
     page.get_by_role("button", name="Replace all licences").click()
-    expect(page.get_by_role("cell", name=HOLDER)).to_be_visible()
+    licences = page.locator("section", has_text="2 licences, loaded")  # The check has cells too.
+    expect(licences.get_by_role("cell", name=HOLDER)).to_be_visible()
     page.goto("/#licences?search=l2")
     expect(page.locator("tbody tr")).to_have_count(1)
     assert [row["holder"] for row in download_csv(page, "licences")] == ["'=1+1"]

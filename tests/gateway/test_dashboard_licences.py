@@ -115,3 +115,29 @@ def test_file_that_was_corrected_on_disk_is_chosen_again(
     page.get_by_label("CSV file").set_input_files(path)
     click_button(page, button)
     expect(output).to_contain_text("register.csv: 1 licences")
+
+
+def test_search_that_was_answered_before_a_replacement_is_repeated(page, output, tmp_path):
+    choose_file(page, tmp_path / "register.csv", "id,low MHz,high MHz\nreplaced,100,101\n")
+    with hold_request(page, "**/v1/licences?dry_run=false*") as changes:
+        click_button(page, "Replace all licences")
+    with hold_request(page, "**/v1/licences?search=*") as searches:
+        page.goto("/#licences?search=replaced")
+    outdated_response = searches[0].fetch()
+    changes[0].continue_()
+    expect(page.locator("#outcomes")).to_contain_text("1 licences apply from")
+    searches[0].fulfill(response=outdated_response)
+    expect(page.get_by_label("CSV file")).to_be_visible()
+    expect(page.get_by_role("cell", name="replaced")).to_be_visible()
+
+
+def test_late_answer_to_a_closed_view_leaves_the_form_in_the_open_one(page, output, tmp_path):
+    choose_file(page, tmp_path / "register.csv", VALID_REGISTER)
+    with hold_request(page, "**/v1/licences?search=first*") as searches:
+        page.goto("/#licences?search=first")
+    page.goto("/#licences?search=second")
+    expect(page.get_by_label("CSV file")).to_be_visible()
+    with page.expect_request_finished(lambda request: "search=first" in request.url):
+        searches[0].continue_()
+    click_button(page, "Check")
+    expect(output).to_contain_text("1 licences would apply")

@@ -82,7 +82,7 @@ function followAlerts(fromFrame, { live, signal }, hasLicences) {
         createElement("p", { key: "link" }, createLink("alerts", { from }, "List, save or print all")),
     ];
   };
-  return createRefreshedElement(render, { live, signal }, RENDER_PERIOD_MS).element;
+  return createRefreshedElement(render, { live, signal }, RENDER_PERIOD_MS);
 }
 
 function renderAlerts(band, alerts, emptyText) {

@@ -6,6 +6,12 @@ import { formatTime } from "./format.js";
 const COORDINATOR_REFUSAL = "the coordinator refused the change";
 
 /**
+ * Gets a "saved" event for each change of this page, which can end after its view was closed.
+ * A view listens before its first request, whose answer can predate the change but arrive after it.
+ */
+export const changeEvents = new EventTarget();
+
+/**
  * Sends the changes of one form, which its initial `path` and `subject` identify. A repeat goes to
  * the path of its first attempt, since the gateway identifies a change by its path too.
  */
@@ -51,6 +57,7 @@ export class ChangeSender {
       throw error;
     }
     this.#forgetChange(id);
+    changeEvents.dispatchEvent(new Event("saved"));
     const saved = isRepeat && getSavedChange(answer);
     const notice =
       saved?.frame < fromFrame &&

@@ -33,16 +33,15 @@ export function showFleet(context) {
   const { live } = context;
   showForm(context, FIELDS, async (values) => {
     const renderOverview = async () => renderFleet(await loadFleet(live), live);
-    const overview = createRefreshedElement(renderOverview, context).element;
+    const overview = createRefreshedElement(renderOverview, context);
     if (!values.receiver) return [overview];
     const renderPanel = async () => {
       const { receivers } = await loadFleet(live);
       const receiver = receivers[Number(values.receiver)];
       if (!receiver) throw new Error(`Receiver ids run from 0 to ${receivers.length - 1}.`);
-      return [await renderReceiver(receiver, values.to, live, refresh)];
+      return [await renderReceiver(receiver, values.to, live)];
     };
-    const { element, refresh } = createRefreshedElement(renderPanel, context);
-    return [element, overview];
+    return [createRefreshedElement(renderPanel, context), overview];
   });
 }
 

@@ -127,7 +127,7 @@ export function followIncidents(parameters, query, context, handlePage = null) {
       renderObservation(page),
     ];
   };
-  return createRefreshedElement(render, context).element;
+  return createRefreshedElement(render, context);
 }
 
 function renderIncidents(incidents, emptyText) {
@@ -154,7 +154,7 @@ function openAlertIncident({ root, live, query, signal }) {
     if (!signal.aborted) location.replace(createLink("incidents", { id }).href);
     return [];
   };
-  root.append(createRefreshedElement(openIncident, { live, signal }).element);
+  root.append(createRefreshedElement(openIncident, { live, signal }));
 }
 
 const createIdError = (text, noun) =>
@@ -174,7 +174,6 @@ function showIncident({ root, live, query, signal }) {
       const { answer, notice } = await sender.postJson(body, ({ actions }) =>
         actions.findLast((item) => item.action === action),
       );
-      refresh();
       const state = `The incident's state is ${answer.state}.`;
       if (notice && action !== "annotate") return `${notice} ${state}`; // Nothing overrides a note.
       clearFields();
@@ -207,6 +206,5 @@ function showIncident({ root, live, query, signal }) {
     panel.dataset.incidentId = incident.id;
     return [panel, await renderOrigin(incident.origin)];
   };
-  const { element, refresh } = createRefreshedElement(renderDetails, { live, signal });
-  root.append(element);
+  root.append(createRefreshedElement(renderDetails, { live, signal }));
 }

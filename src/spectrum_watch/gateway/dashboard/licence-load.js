@@ -13,14 +13,9 @@ const FIELDS = [
 ];
 
 let loadForm = null;
-let handleLoaded = null;
 
-/**
- * Return the page's one form, so that a search or another view keeps its file and choices.
- * `callback` is called after the licences were replaced.
- */
-export function getLoadForm(callback) {
-  handleLoaded = callback;
+/** Return the page's one form, so that a search or another view keeps its file and choices. */
+export function getLoadForm() {
   // The output of an action that ended in another view has moved to the page's outcomes.
   if (!loadForm?.querySelector("output")) loadForm = createLoadForm();
   return loadForm;
@@ -35,7 +30,6 @@ function createLoadForm() {
       const outcome = await submitFile(false);
       clearFields();
       if (!form.elements.file.files.length) choiceTable.reset();
-      handleLoaded();
       return outcome;
     },
   });

@@ -1,6 +1,7 @@
 // The licences view: searches the table in force, and loads a new one.
 
 import { getJson } from "./api.js";
+import { changeEvents } from "./changes.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
 import { formatCount, formatTime } from "./format.js";
@@ -30,6 +31,7 @@ export const createNoLicencesNote = () =>
   );
 
 export function showLicences(context) {
+  const { signal } = context;
   showForm(context, SEARCH_FIELDS, async ({ search, frequency }) => {
     const getLicences = (limit) =>
       getJson("v1/licences", { search, frequency_hz: frequency, limit });
@@ -41,10 +43,13 @@ export function showLicences(context) {
       }
       await refresh(MAX_PRINTED_ROW_COUNT);
     };
-    let shownCount = 0;
+    let [shownCount, latestRequest] = [0, null];
     const loadMore = () => refresh(shownCount + MAX_ROW_COUNT);
     const refresh = async (limit = MAX_ROW_COUNT) => {
-      const { frame, licences, total_count } = await getLicences(limit);
+      const request = (latestRequest = getLicences(limit));
+      await Promise.allSettled([request]);
+      if (request !== latestRequest) return;
+      const { frame, licences, total_count } = await request;
       shownCount = licences.length;
       if (frame === null) return updateChildren(list, [createNoLicencesNote()]);
       const panel = createPanel(
@@ -58,11 +63,12 @@ export function showLicences(context) {
       panel.key = "licences"; // Another title must not replace the form of a running action.
       updateChildren(list, [panel]);
     };
+    const handleSaved = () => refresh().catch((error) => list.replaceChildren(createError(error)));
+    changeEvents.addEventListener("saved", handleSaved, { signal });
     await refresh();
-    const form = getLoadForm(() =>
-      refresh().catch((error) => list.replaceChildren(createError(error))),
-    );
-    return [createElement("div.screen-only", {}, createPanel("Load a register", form)), list];
+    signal.throwIfAborted(); // The form belongs to the view that is open.
+    const loadPanel = createPanel("Load a register", getLoadForm());
+    return [createElement("div.screen-only", {}, loadPanel), list];
   });
 }
 

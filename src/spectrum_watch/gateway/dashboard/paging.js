@@ -46,6 +46,7 @@ export function renderPagedList(name, parameters, page, renderItems) {
   };
   const loadMore = async () => renderList(await extendPage(page, parameters.limit));
   const renderList = (extended) => {
+    if (extended[name].length < page[name].length) return; // A longer list arrived first.
     page = extended;
     const [items, hasMore] = [page[name], page.next_cursor !== null];
     updateChildren(container, [

@@ -26,8 +26,7 @@ export function describeProblem({ id, problem, state, connected, lagging }, stat
   );
 }
 
-/** `handleChange` is called after an action has been saved. */
-export async function renderReceiver(receiver, historyEndMs, live, handleChange) {
+export async function renderReceiver(receiver, historyEndMs, live) {
   const { id, state, region, latitude, longitude, connected, clock_offset_ms } = receiver;
   const sender = new ChangeSender("v1/roster", id);
   const createAction =
@@ -36,7 +35,6 @@ export async function renderReceiver(receiver, historyEndMs, live, handleChange)
       const warnings = await listRosterWarnings(action, id);
       await confirmAction(`${label} receiver ${id}?`, warnings, `${label} anyway`);
       const { answer, notice } = await sender.postJson({ action, receiver_ids: [id], reason });
-      handleChange();
       if (notice) return notice;
       clearFields();
       return `Saved. The ${action} of receiver ${id} applies from ${formatTime(answer.time)}.`;

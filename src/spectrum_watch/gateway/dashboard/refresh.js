@@ -1,6 +1,7 @@
 // Updates a view in place, so that a refresh keeps the focus, the selection and the scroll position.
 
 import { sleep } from "./api.js";
+import { changeEvents } from "./changes.js";
 import { createElement, createError } from "./dom.js";
 import { isViewHeld } from "./hold.js";
 
@@ -8,9 +9,9 @@ const REFRESH_PERIOD_MS = 2000;
 const MAX_CONTENT_AGE_MS = 3 * REFRESH_PERIOD_MS;
 
 /**
- * Return an element that stays equal to what `render` resolves to, and a function that refreshes it
- * now, even in a held view. Content that is not current is labelled but kept, since it may hold a
- * form in use.
+ * Return an element that stays equal to what `render` resolves to. A saved change refreshes it
+ * at once, even in a held view. Content that is not current is labelled but kept, since it may hold
+ * a form in use.
  */
 export function createRefreshedElement(render, { live, signal }, periodMs = REFRESH_PERIOD_MS) {
   const [notice, content] = [createElement("div"), createElement("div.stack")];
@@ -41,8 +42,8 @@ export function createRefreshedElement(render, { live, signal }, periodMs = REFR
       if (!document.hidden) await loadElements().then(updateUnlessHeld);
     }
   })();
-  const refresh = () => loadElements().then(updateElement);
-  return { element: createElement("div.updating", {}, notice, content), refresh };
+  changeEvents.addEventListener("saved", () => loadElements().then(updateElement), { signal });
+  return createElement("div.updating", {}, notice, content);
 }
 
 /** Make the children of `parent` equal to `nodes`, reusing each child with the same tag and `key`. */
