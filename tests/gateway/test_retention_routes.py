@@ -1,5 +1,6 @@
 """Orders, status 410 and archive reads, at real gateways."""
 
+import shutil
 from contextlib import suppress
 from itertools import islice
 from threading import Thread
@@ -7,17 +8,25 @@ from threading import Thread
 import httpx
 import pytest
 
-from spectrum_watch.api import RetentionSetting, TokenEntry
+from spectrum_watch.api import RetentionSetting, TokenEntry, TruncationOrder
+from spectrum_watch.cli import retention as commands
 from spectrum_watch.client.subscriber import RequestRefusedError, Subscriber
 from spectrum_watch.cluster.settings import sign_settings
 from spectrum_watch.gateway.history.blocks import parse_key
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.protocol.records import Status
 from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, TRUST, Trust
+from spectrum_watch.replication.archive import ArchiveError
 from spectrum_watch.simulation.harness import connect_subscriber
 from spectrum_watch.tokens import hash_token
 from spectrum_watch.transport.settings import read_setting_file
-from tests.gateway.mock_cluster import FIRST_FRAME, MockCluster, create_record, wait_until
+from tests.gateway.mock_cluster import (
+    ADMIN_TOKEN,
+    FIRST_FRAME,
+    MockCluster,
+    create_record,
+    wait_until,
+)
 from tests.gateway.test_http import ADMIN, create_client, get_when_available
 from tests.gateway.test_snapshots import create_truncated_reader, truncate_log
 from tests.live_cluster import run_command
@@ -151,6 +160,53 @@ def test_retention_removes_nothing_until_its_archive_can_be_written(tmp_path):
         wait_until(lambda: client.get("/v1/status").json()["oldest_frame"] > FIRST_FRAME, 90)
         state = get_when_available(client, "/v1/retention")
         assert 6000 <= mock.log.end_frame - state["oldest_frame"] < 6250
+        assert len(client.get("/v1/maps", params=OLD).json()["maps"]) == 495
+
+
+def damage_archive(directory):
+    for path in directory.glob("*.archive"):
+        path.write_bytes(path.read_bytes()[:4096])
+
+
+@pytest.mark.parametrize("destroy_archive", [shutil.rmtree, damage_archive])
+def test_archive_that_fails_after_the_order_stops_the_cut(tmp_path, monkeypatch, destroy_archive):
+    archive, send_json = tmp_path / "maps", commands.send_json
+
+    def send_and_destroy(*arguments):
+        send_json(*arguments)
+        destroy_archive(archive)
+
+    monkeypatch.setattr(commands, "send_json", send_and_destroy)
+    monkeypatch.setattr(commands, "NICENESS", 0)
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        mock.start_gateways(0)
+        with (
+            Subscriber(mock.urls[:1], token=ADMIN_TOKEN) as subscriber,
+            pytest.raises(ArchiveError),
+        ):
+            commands.truncate_log.__wrapped__(subscriber, CUT_FRAME, archive)
+        assert "Waiting for" in run_command("retention", "show", "-C", tmp_path).stdout
+        assert len(client.get("/v1/maps", params=OLD).json()["maps"]) == 495
+        shutil.rmtree(archive, ignore_errors=True)
+        truncate = "truncate", "--archive", archive, "-C", tmp_path, "--before-frame"
+        assert str(CUT_FRAME) in run_command(*truncate, CUT_FRAME - 9, check=False).stderr
+        run_command(*truncate, CUT_FRAME)
+        assert "lacks" not in run_command("retention", "verify", archive, "-C", tmp_path).stdout
+        assert client.get("/v1/maps", params=OLD).status_code == 410
+
+
+def test_gateway_archives_the_maps_of_an_order_again_before_it_cuts(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        create_log(mock)
+        order = TruncationOrder(CUT_FRAME, FIRST_FRAME, AWAITED_FRAME, mock.log.hashes[-1].hex())
+        mock.log.append(attachments=[encode_attachment(truncation=order)])
+        set_archive(mock, "lost")
+        mock.start_gateways(0)
+        wait_until(lambda: "cannot list the archive" in client.get("/v1/status").text)
+        assert get_when_available(client, "/v1/retention")["oldest_frame"] == FIRST_FRAME
+        (tmp_path / "lost").mkdir()
+        wait_until(lambda: client.get("/v1/status").json()["oldest_frame"] == CUT_FRAME, 90)
         assert len(client.get("/v1/maps", params=OLD).json()["maps"]) == 495
 
 

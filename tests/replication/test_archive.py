@@ -38,6 +38,15 @@ def test_overlapping_files_form_one_chain(archive):
     assert archive.read_segment(LOG.end.frame) is None
 
 
+def test_verification_fails_if_a_verified_file_is_removed_before_it_ends(archive):
+    list(archive.add_segments(list_segments(0, 100)))
+    positions = archive.verify_frames(FRAMES)
+    list(islice(positions, 5))
+    min(archive.directory.glob("*.archive")).unlink()
+    with pytest.raises(ArchiveError, match="changed during its verification"):
+        list(positions)
+
+
 def test_interrupted_writer_leaves_only_whole_files(archive):
     with closing(archive.add_segments(list_segments(0, 100))) as steps:
         list(islice(steps, 5))

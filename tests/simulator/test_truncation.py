@@ -82,3 +82,39 @@ def test_checker_catches_a_holder_that_gives_up_blocks_after_the_cut():
     mutant = patch.object(HolderLog, "_get_kept_frame", get_last_frame)
     with mutant, pytest.raises(ViolationError, match="promise 1"):
         run_fault_at_step("cut saved", 0, "crash")
+
+
+def lose_archive_at_step(step):
+    cluster = SimulatedCluster(0, SETTINGS)
+    truncation, lost_at = Truncation(cluster, SavedMapChecker(cluster)), []
+    world = cluster.world
+
+    def observe_step(name):
+        if name == step and not lost_at:
+            lost_at.append(world.now)
+        if lost_at and world.now < lost_at[0] + 1.0:
+            truncation.lose_archive()
+
+    truncation.is_active = False  # The first cut then removes many blocks.
+    cluster.start_processes()
+    world.run_for(3.0)
+    truncation.is_active = True
+    truncation.step_observers.append(observe_step)
+    wait_until(world, lambda: lost_at, f"the step {step!r} was not reached")
+    world.run_for(1.0)
+    cut = truncation.cut
+    wait_until(world, lambda: truncation.cut > cut, "no cut followed the archive's return")
+    truncation.check_liveness()
+
+
+@pytest.mark.usefixtures("_small_blocks")
+@pytest.mark.parametrize("step", STEPS[:5])
+def test_no_record_is_lost_when_the_archive_is_lost_at_a_step(step):
+    lose_archive_at_step(step)
+
+
+@pytest.mark.usefixtures("_small_blocks")
+def test_checker_catches_a_cut_without_a_second_verification():
+    mutant = patch.object(Truncation, "is_archived", lambda *_: True)
+    with mutant, pytest.raises(ViolationError, match="not in the archive"):
+        lose_archive_at_step("part saved")

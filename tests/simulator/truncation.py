@@ -1,7 +1,7 @@
 """The map log under repeated truncation: each saved record is in a holder or in the archive.
 
 An operator archives saved records. The leader then appends a snapshot's part, and once that is
-saved the cut, as it does for a gateway.
+saved and the archive is verified again the cut, as it does for a gateway.
 """
 
 import math
@@ -40,7 +40,7 @@ class Truncation:
     def __init__(self, cluster, saved_maps):
         self._cluster, self._world, self._saved_maps = cluster, cluster.world, saved_maps
         self._holders = cluster.list_processes(Role.HOLDER)
-        self._archive_end_frame = cluster.configuration.first_frame
+        self._archive_end_frame = self._verified_frame = cluster.configuration.first_frame
         self._part_frames = {}
         """By the archive's end frame for which the part was saved."""
         self._images = {holder.node: holder.store.image for holder in self._holders}
@@ -56,6 +56,13 @@ class Truncation:
         for process in cluster.list_processes(Role.COORDINATOR):
             process.create_machine = partial(self._create_writer, process.create_machine)
         world.schedule(world.now, self._poll_disks)
+
+    def lose_archive(self):
+        """Lose the records that no cut has been appended for. The operator archives them again."""
+        self._archive_end_frame = self._verified_frame
+
+    def is_archived(self, frame):
+        return frame <= self._archive_end_frame
 
     def check_liveness(self):
         """Every holder has exactly the log from the cut, and the gateway follows that log."""
@@ -99,6 +106,9 @@ class Truncation:
             return record
         frame = max(self._part_frames, default=0)
         if frame > self.cut.start_frame:
+            if not self.is_archived(frame):
+                return record
+            self._verified_frame = max(self._verified_frame, min(frame, self._archive_end_frame))
             item, step = cuts.Cut(frame, frame, b"", (self._part_frames[frame],)), "cut appended"
         elif (frame := self._archive_end_frame) > self._cluster.configuration.first_frame:
             item, step = cuts.SnapshotPart(b"", frame, b"state"), "part appended"

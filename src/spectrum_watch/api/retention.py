@@ -29,7 +29,8 @@ class TruncationOrder(Struct, forbid_unknown_fields=True):
     """Remove the maps before `before_frame`.
 
     The sender has verified an archive from `archive_from_frame` to `archive_to_frame`, at which its
-    hash chain has the hexadecimal `archive_hash`.
+    hash chain has the hexadecimal `archive_hash`. Nothing is removed until it has verified the
+    archive again and repeated the order, once `Retention.awaits_verification` is true.
     """
 
     before_frame: Frame
@@ -45,8 +46,8 @@ class Retention(Struct):
     """What the log keeps.
 
     Maps before `oldest_frame` come only from an archive. It reaches `ordered_frame` once a gateway
-    has saved a snapshot. Holders keep their records from `stored_frame`, which is somewhat earlier.
-    `has_archive` and `problem` are those of the answering gateway.
+    has saved a snapshot, and the archive has been verified again. Holders keep their records from
+    `stored_frame`, which is somewhat earlier. The last three fields are the answering gateway's.
     """
 
     duration_s: float | None
@@ -55,6 +56,7 @@ class Retention(Struct):
     stored_frame: int
     has_archive: bool
     problem: str | None
+    awaits_verification: bool = False
 
 
 class TruncatedErrorBody(Struct):

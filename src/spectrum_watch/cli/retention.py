@@ -52,7 +52,7 @@ def truncate_log(
     ],
 ) -> None:
     """Archive the maps before a frame, and remove them from the cluster. Needs an admin token."""
-    from spectrum_watch.replication.archive import Archive, read_segments
+    from spectrum_watch.replication.archive import Archive, ArchiveError, read_segments
 
     status = _fetch_current_status(subscriber)
     frames = range(status.oldest_frame, before_frame)
@@ -67,15 +67,21 @@ def truncate_log(
     missing = range(target.find_end_frame(frames.start), frames.stop)
     segments = read_segments(partial(_fetch_segment, subscriber), missing)
     _follow_progress("Archiving frames", missing, target.add_segments(segments))
-    end = _verify_frames(target, frames)
-    order = api.TruncationOrder(before_frame, frames.start, end.frame, end.hash.hex())
-    send_json(subscriber, "POST", "/v1/truncation", order)
+    _send_order(subscriber, target, frames)
     print(
         f"{archive} has frames {frames.start} to {frames[-1]}, and their removal is ordered. "
-        "Waiting for a gateway's snapshot, which continues without this command.",
+        "Waiting for a gateway's snapshot, to verify the archive again before the removal.",
         flush=True,
     )
-    _wait_for_cut(subscriber, before_frame)
+    while _wait_for_snapshot(subscriber, before_frame):
+        try:
+            _send_order(subscriber, target, frames)
+        except ArchiveError as error:
+            raise ArchiveError(
+                f"{error}. Move any damaged file away, and repeat this command"
+            ) from None
+        except GatewayUnavailableError as error:
+            print(f"retrying: {error}", file=sys.stderr)
     print(f"The log now starts at frame {before_frame}, {status.band.format_time(before_frame)}.")
 
 
@@ -187,14 +193,30 @@ def _verify_frames(archive: "Archive", frames: range) -> Position:
     return end
 
 
-def _wait_for_cut(subscriber: Subscriber, frame: int) -> None:
-    """The order is saved, so a failure is only reported."""
+def _send_order(subscriber: Subscriber, archive: "Archive", frames: range) -> None:
+    end = _verify_frames(archive, frames)
+    order = api.TruncationOrder(frames.stop, frames.start, end.frame, end.hash.hex())
+    send_json(subscriber, "POST", "/v1/truncation", order)
+
+
+def _wait_for_snapshot(subscriber: Subscriber, frame: int) -> bool:
+    """Return whether the cut at `frame` awaits a verification, or else is saved.
+
+    The order is saved, so a failure is only reported.
+    """
     reported_problem = None
     while True:
         try:
             state = subscriber.get_object("/v1/retention", api.Retention)
             if state.oldest_frame >= frame:
-                return
+                return False
+            if state.awaits_verification and state.ordered_frame == frame:
+                return True
+            if state.awaits_verification and not state.has_archive:
+                raise InputError(
+                    f"the removal of more maps is ordered already; complete it with "
+                    f"--before-frame {state.ordered_frame}"
+                )
             problem = state.problem
         except GatewayUnavailableError as error:
             problem = str(error)
@@ -216,6 +238,10 @@ def _print_retention(subscriber: Subscriber, state: api.Retention, as_json: bool
     }
     if state.ordered_frame > state.oldest_frame:
         rows["Being removed"] = f"the maps before {format_time(state.ordered_frame)}"
+    if state.awaits_verification and not state.has_archive:
+        rows["Waiting for"] = (
+            f"`truncate --before-frame {state.ordered_frame}` to verify its archive"
+        )
     if state.problem:
         rows["Problem"] = state.problem
     print_rows(rows)

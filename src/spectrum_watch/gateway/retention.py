@@ -1,7 +1,8 @@
 """Carries out the log's retention setting and truncation orders. docs/retention.md has the steps.
 
 Each step is saved in the log before the next starts, so any gateway can continue after a failure.
-Gateways that take the same step at once only repeat work.
+Gateways that take the same step at once only repeat work. The cut is the exception: it is saved
+only in answer to a verification of the archive, which can fail in the hours that a snapshot takes.
 """
 
 import asyncio
@@ -43,6 +44,7 @@ class RetentionKeeper:
         self._work_directory = context.data_directory / retention_jobs.WORK_DIRECTORY_NAME
         self._pool = WorkerPool(context, size=1)
         self._archived_frame = 0
+        self._prepared_cut: cuts.Cut | None = None
 
     def describe_retention(self) -> api.Retention:
         state, log = self._index.retention, self._log
@@ -53,12 +55,16 @@ class RetentionKeeper:
             max(log.follower.cut.start_frame, log.configuration.first_frame),
             log.archive is not None,
             self.problem,
+            self._get_prepared_cut() is not None,
         )
 
     async def save_order(
         self, order: api.TruncationOrder, author: str, client: ChangeRequest | None = None
     ) -> None:
-        """Refuse `order` unless its archive has every frame that it removes, as the log has it."""
+        """Refuse `order` unless its archive has every frame that it removes, as the log has it.
+
+        The sender has just verified that archive, so repeating the order saves its prepared cut.
+        """
         log, frame = self._log, order.before_frame
         log.require_holder()
         if order.archive_from_frame > log.oldest_frame or order.archive_to_frame < frame:
@@ -82,6 +88,9 @@ class RetentionKeeper:
                 f"the archive's records before frame {end.frame} are not the log's: "
                 + SUPERSEDED_LOG_ADVICE
             )
+        if (cut := self._get_prepared_cut()) and cut.oldest_frame == frame:
+            await self._save_cut(cut)
+            return
         attachment = encode_attachment(
             client.id if client else b"", truncation=order, author=author
         )
@@ -108,9 +117,16 @@ class RetentionKeeper:
 
     async def _take_next_step(self) -> None:
         state = self._index.retention
-        if self._is_pending(state.ordered_frame):
-            await self._execute_order(state.ordered_frame)
-        elif self._index.end_frame and self._work_directory.exists():
+        is_pending, cut = self._is_pending(state.ordered_frame), self._get_prepared_cut()
+        if is_pending and not cut:
+            await self._prepare_cut(state.ordered_frame)
+        elif cut and self._log.archive:
+            frames = range(self._log.oldest_frame, cut.oldest_frame)
+            await self._pool.call(retention_jobs.extend_archive, frames)
+            await self.save_order(
+                await self._pool.call(retention_jobs.create_order, frames), AUTHOR
+            )
+        elif not is_pending and self._index.end_frame and self._work_directory.exists():
             await asyncio.to_thread(shutil.rmtree, self._work_directory)
         elif state.duration_s is not None and self._log.tail.entries:
             await self._apply_setting(state.duration_s)
@@ -118,6 +134,11 @@ class RetentionKeeper:
     def _is_pending(self, frame: int) -> bool:
         cut = max(self._log.follower.cut, self._index.retention.cut)
         return frame > max(cut.oldest_frame, self._log.configuration.first_frame)
+
+    def _get_prepared_cut(self) -> cuts.Cut | None:
+        """Return the latest order's cut, if its snapshot is saved and it is not."""
+        cut, frame = self._prepared_cut, self._index.retention.ordered_frame
+        return cut if cut and cut.oldest_frame == frame and self._is_pending(frame) else None
 
     def _get_last_record(self) -> MapRecord:
         if (record := self._log.tail.get_last_record()) is None:
@@ -161,7 +182,7 @@ class RetentionKeeper:
                 "reconnect its receivers, or retire and discard them"
             )
 
-    async def _execute_order(self, frame: int) -> None:
+    async def _prepare_cut(self, frame: int) -> None:
         required_frame = cuts.get_required_frame(self._get_last_record())
         job = self._pool.iterate(
             retention_jobs.create_snapshot, frame, required_frame, self._migration
@@ -182,10 +203,15 @@ class RetentionKeeper:
             )
             if not self._is_pending(frame):
                 return
-        cut = cuts.Cut(snapshot.start_frame, frame, snapshot.hash, tuple(part_frames))
+        self._prepared_cut = cuts.Cut(
+            snapshot.start_frame, frame, snapshot.hash, tuple(part_frames)
+        )
+
+    async def _save_cut(self, cut: cuts.Cut) -> None:
         await self._index.wait_for_end(await self._save_item(cut) + 1)
-        if await self._log.wait_for_tail() and self._is_pending(frame):
-            await asyncio.to_thread(shutil.rmtree, self._work_directory)
+        if await self._log.wait_for_tail() and self._get_prepared_cut() is cut:
+            await asyncio.to_thread(shutil.rmtree, self._work_directory, ignore_errors=True)
+            self._prepared_cut = None
             raise UnavailableError(f"the log did not accept a cut at frame {cut.start_frame}")
 
     async def _save_item(self, item: cuts.Cut | cuts.SnapshotPart) -> int:

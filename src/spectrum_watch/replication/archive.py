@@ -102,15 +102,18 @@ class Archive:
         """Check that one hash chain covers `frames`, and yield the end of each of its blocks.
 
         The caller compares the last one with the log, which authenticates all of the others, and
-        every block that `read_segment` returns for `frames`.
+        every block that `read_segment` returns for `frames`. This can take hours, so it also fails
+        if a file was removed or written to after it was read.
         """
         files, frame, chain = self.list_files(), frames.start, None
+        versions: dict[range, tuple[int, int, int] | None] = {}
         while frame < frames.stop:
             if not (file := _find_file(files, frame)):
                 raise ArchiveError(f"no file in {self.directory} has frame {frame}")
             # `read_segment` changes to the next file at its start, even inside this one.
             next_starts = (item.start for item in files if item.start > frame)
             stop = min(file.stop, frames.stop, next(next_starts, file.stop))
+            versions.setdefault(file, self._read_version(file))
             with self._open_file(file) as database:
                 while frame < stop:
                     block = _read_block(database, frame)
@@ -126,6 +129,9 @@ class Archive:
                         chain = window
                         yield block.end
                     frame = min(block.end.frame, stop)
+        for file, version in versions.items():
+            if self._read_version(file) != version:
+                raise ArchiveError(f"{self._get_path(file)} changed during its verification")
 
     def add_segments(self, segments: Iterable[Segment]) -> Iterator[int]:
         """Store consecutive `segments` in new files, and yield the end frame of each block."""
@@ -156,6 +162,13 @@ class Archive:
 
     def _get_path(self, file: range) -> Path:
         return self.directory / f"maps-{file.start:015}-{file.stop:015}.archive"
+
+    def _read_version(self, file: range) -> tuple[int, int, int] | None:
+        try:
+            status = self._get_path(file).stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns
 
     @contextmanager
     def _open_file(self, file: range) -> Iterator[sqlite3.Connection]:

@@ -72,7 +72,10 @@ async def replace_retention(
 async def order_truncation(
     gateway: CurrentGateway, request: Request, author: TokenName, client: ChangeClient
 ) -> Response:
-    """Order archived maps to be removed. `spectrum-watch truncate` writes the archive first."""
+    """Order archived maps to be removed. `spectrum-watch truncate` writes the archive first.
+
+    Once the response or `/v1/retention` has `awaits_verification`, verify it again and repeat this.
+    """
     order = await read_json(request, api.TruncationOrder, MAX_BODY_BYTES)
     identity = await client.identify_change(msgspec.json.encode(order))
     await gateway.retention.save_order(order, author, identity)
