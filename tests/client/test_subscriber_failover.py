@@ -1,6 +1,8 @@
 """`Subscriber` against scripted gateways, named `first` and `second`."""
 
-from itertools import count, islice
+from functools import partial
+from itertools import count, islice, pairwise
+from queue import SimpleQueue
 from types import SimpleNamespace
 
 import httpx
@@ -8,17 +10,19 @@ import msgspec
 import pytest
 
 from spectrum_watch import api
+from spectrum_watch.client import streams
 from spectrum_watch.client import subscriber as subscriber_module
-from spectrum_watch.client.subscriber import MAX_STALL_TIMEOUT_S, MIN_STALL_TIMEOUT_S, Subscriber
+from spectrum_watch.client.subscriber import ChainChangedError, GatewayUnavailableError, Subscriber
 from spectrum_watch.errors import InputError
-from tests.gateway.mock_cluster import BAND, create_record
+from tests.gateway.mock_cluster import BAND, create_record, wait_until
 
 HEADERS = {api.FROM_FRAME_HEADER: "7"}
 
 
 def create_subscriber(handle_request):
     subscriber = Subscriber(["http://first", "http://second"])
-    subscriber._client = httpx.Client(transport=httpx.MockTransport(handle_request))
+    subscriber._create_client = partial(httpx.Client, transport=httpx.MockTransport(handle_request))
+    subscriber._client = subscriber._create_client()
     return subscriber
 
 
@@ -82,26 +86,80 @@ def test_invalid_certificate_is_an_error_only_if_every_gateway_has_one():
         subscriber.get_end_frame()
 
 
-def test_stream_returns_to_the_short_timeout_after_a_stall(monkeypatch):
-    clock = SimpleNamespace(now=0.0, sleep=lambda _: None, monotonic=lambda: clock.now)
+def test_retries_back_off_until_the_timeout(monkeypatch):
+    clock, request_times = SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
+    clock.sleep = lambda duration_s: setattr(clock, "now", clock.now + duration_s)
     monkeypatch.setattr(subscriber_module, "time", clock)
-    timeouts_s = []
-
-    def generate_events(last_frame):
-        for frame in count(last_frame + 1):
-            clock.now += 0.1
-            yield b"id: %d\ndata: %b\n\n" % (frame, msgspec.json.encode(create_map(frame)))
 
     def handle_request(request):
-        timeouts_s.append(request.extensions["timeout"]["read"])
-        if len(timeouts_s) <= 2:
-            raise httpx.ReadTimeout("stalled")
-        events = generate_events(int(request.headers.get("last-event-id", 6)))
-        return httpx.Response(200, headers=HEADERS, content=events)
+        request_times.extend([clock.now] * (request.url.host == "first"))
+        return httpx.Response(503)
 
-    maps = islice(create_subscriber(handle_request).stream_maps(7), 200)
-    assert [item.frame for item in maps] == list(range(7, 207))
-    assert timeouts_s[2:] == [MAX_STALL_TIMEOUT_S, MIN_STALL_TIMEOUT_S]
+    with pytest.raises(GatewayUnavailableError):
+        create_subscriber(handle_request).get_end_frame()
+    delays_s = [second - first for first, second in pairwise(request_times)]
+    assert (clock.now, delays_s[0] <= 0.1, min(delays_s[8:-1]) >= 1) == (60, True, True)
+
+
+def encode_event(item):
+    return b"id: %d\ndata: %b\n\n" % (item.frame, msgspec.json.encode(item))
+
+
+class ScriptedStreams:
+    """Each gateway sends what is put in its queue. `second_events` follows its first request."""
+
+    def __init__(self, second_events):
+        self.queues = {"first": SimpleQueue(), "second": SimpleQueue()}
+        self.requests, self.closed_hosts = [], []
+        self._second_events = second_events
+        self.maps = create_subscriber(self._handle_request).stream_maps(7)
+        self.send_maps("first", 7, 8)
+        assert [item.frame for item in islice(self.maps, 2)] == [7, 8]
+
+    def send_maps(self, host, *frames):
+        self.queues[host].put(b"".join(encode_event(create_map(frame)) for frame in frames))
+
+    def _handle_request(self, request):
+        self.requests.append((request.url.host, request.headers.get("last-event-id")))
+        if request.url.host == "second" and (response := self._second_events(self)):
+            return response
+        chunks = iter(self.queues[request.url.host].get, None)
+        response = httpx.Response(200, headers=HEADERS, content=chunks)
+        response.stream.close = partial(self.closed_hosts.append, request.url.host)
+        return response
+
+
+@pytest.mark.parametrize("status", [200, 401, 410, 503])
+def test_stall_of_the_cluster_keeps_the_connection_whatever_the_next_gateway_answers(status):
+    def resume_first(gateways):
+        gateways.send_maps("first", 9)
+        return None if status == 200 else httpx.Response(status)
+
+    gateways = ScriptedStreams(resume_first)
+    assert next(gateways.maps).frame == 9
+    gateways.send_maps("first", 10)
+    assert next(gateways.maps).frame == 10
+    assert [host for host, _ in gateways.requests].count("first") == 1
+
+
+def test_stream_leaves_a_silent_gateway_and_closes_its_connection_once_steady(monkeypatch):
+    gateways = ScriptedStreams(lambda gateways: gateways.send_maps("second", 8, 9, 10))
+    assert [item.frame for item in islice(gateways.maps, 2)] == [9, 10]
+    assert gateways.requests[1][0] == "second"
+    gateways.send_maps("first", 9, 10, 11)
+    assert next(gateways.maps).frame == 11
+    monkeypatch.setattr(streams, "IDLE_TIMEOUT_S", 0)
+    gateways.send_maps("second", 11, 12)
+    assert next(gateways.maps).frame == 12
+    gateways.send_maps("first", 12)
+    assert wait_until(lambda: gateways.closed_hosts) == ["first"]
+
+
+def test_second_connection_on_another_hash_chain_is_an_error():
+    event = encode_event(msgspec.structs.replace(create_map(8), hash="other"))
+    gateways = ScriptedStreams(lambda gateways: gateways.queues["second"].put(event))
+    with pytest.raises(ChainChangedError):
+        next(gateways.maps)
 
 
 @pytest.mark.parametrize("method", [Subscriber.stream_maps, Subscriber.stream_alerts])

@@ -3,11 +3,13 @@
 import secrets
 import ssl
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlsplit
+from weakref import WeakSet
 
 import httpx
 import msgspec
@@ -30,16 +32,23 @@ from spectrum_watch.api import (
     SiteEntry,
     SiteList,
 )
+from spectrum_watch.client.errors import AttemptError, GatewayUnavailableError, RequestRefusedError
+from spectrum_watch.client.retries import RetrySchedule
+from spectrum_watch.client.streams import IDLE_TIMEOUT_S, EventStream
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError, ProtocolError
 
-MIN_STALL_TIMEOUT_S = 0.5
-"""A stream without data for this long moves to the next gateway. Doubles until an event arrives."""
-MAX_STALL_TIMEOUT_S = 4.0
+__all__ = [
+    "ChainChangedError",
+    "GatewayUnavailableError",
+    "RequestRefusedError",
+    "Subscriber",
+    "UnconfirmedDiscardError",
+]
+
 READ_TIMEOUT_S = 5.0
 CHANGE_TIMEOUT_S = 60.0
-RETRY_DELAY_S = 0.1
-RECONNECT_DELAY_S = 0.01
+MAX_RETRY_DELAY_S = 2.0
 
 T = TypeVar("T")
 Report = TypeVar("Report", ClusterStatus, Fleet)
@@ -47,18 +56,6 @@ Parameters = Mapping[str, Any]
 
 _decode_map = msgspec.json.Decoder(OccupancyMap).decode
 _decode_alert = msgspec.json.Decoder(Alert).decode
-
-
-class GatewayUnavailableError(ConnectionError):
-    """No gateway served the request within `retry_timeout_s`."""
-
-
-class RequestRefusedError(InputError):
-    """A gateway answered with a 4xx status. `body` is that response's body."""
-
-    def __init__(self, message: str, body: bytes = b"") -> None:
-        super().__init__(message)
-        self.body = body
 
 
 class UnconfirmedDiscardError(InputError):
@@ -107,7 +104,11 @@ class Subscriber:
         if cluster_id is not None:
             headers[CLUSTER_ID_HEADER] = quote(cluster_id)
         # Proxy variables are ignored: they would send loopback requests, and the token, elsewhere.
-        self._client = httpx.Client(headers=headers, verify=context, trust_env=False)
+        self._create_client = partial(
+            httpx.Client, headers=headers, verify=context, trust_env=False
+        )
+        self._client = self._create_client()
+        self._streams: WeakSet[EventStream] = WeakSet()
 
     def __enter__(self) -> Self:
         return self
@@ -117,6 +118,8 @@ class Subscriber:
 
     def close(self) -> None:
         self._client.close()
+        for stream in self._streams:
+            stream.close()
 
     def get_status(self) -> ClusterStatus:
         return self._get_report("/v1/status", ClusterStatus)
@@ -195,12 +198,11 @@ class Subscriber:
         Raises `ChainChangedError` instead of continuing on another hash chain. To detect that,
         every new connection starts by repeating the last map.
         """
-        events = self._stream_events(
-            "/v1/maps/stream",
+        from_frame, last_id = (
             self._resolve_start(from_frame, after),
             str(after.frame) if after else None,
-            get_resume_id=lambda last_id: str(int(last_id) - 1),
         )
+        events = self._stream_events("/v1/maps/stream", from_frame, last_id, repeats_last=True)
         return _check_chain(map(_decode_map, events), after)
 
     def stream_alerts(
@@ -215,39 +217,29 @@ class Subscriber:
         return self.get_end_frame() if from_frame is None and not after else from_frame
 
     def _stream_events(
-        self,
-        path: str,
-        from_frame: int | None,
-        last_id: str | None = None,
-        get_resume_id: Callable[[str], str] = str,
+        self, path: str, from_frame: int | None, last_id: str | None, *, repeats_last: bool = False
     ) -> Iterator[bytes]:
-        timeout_s, was_steady = MIN_STALL_TIMEOUT_S, False
-        while True:
-            response = self.open_response(
-                "GET",
-                path,
-                {"from_frame": from_frame},
-                headers={"last-event-id": get_resume_id(last_id)} if last_id else None,
-                timeout_s=timeout_s,
-            )
-            from_frame = int(response.headers[FROM_FRAME_HEADER])
-            timeout_s = min(2 * timeout_s, MAX_STALL_TIMEOUT_S)
-            # A connection's timeout is fixed, so one with a long timeout is replaced once it is
-            # steady, unless it is such a replacement: then the network is too slow for the minimum.
-            is_long = response.request.extensions["timeout"]["read"] > MIN_STALL_TIMEOUT_S
-            events = _EventReader(response, ends_when_steady=is_long and not was_steady)
-            with closing(response):
-                for event_id, data in events:
-                    if data and event_id != last_id:
-                        timeout_s = MIN_STALL_TIMEOUT_S
-                    last_id = event_id
-                    if data:
-                        yield data
-            if was_steady := events.is_steady:
-                timeout_s = MIN_STALL_TIMEOUT_S
-            else:
-                self._url_index += 1
-                time.sleep(RECONNECT_DELAY_S)
+        @contextmanager
+        def connect(url: str, event_id: str | None) -> Iterator[httpx.Response]:
+            if self._client.is_closed:
+                raise RuntimeError("the Subscriber is closed")
+            headers = {}
+            if event_id:
+                headers["last-event-id"] = str(int(event_id) - 1) if repeats_last else event_id
+            query = {} if from_frame is None else {"from_frame": from_frame}
+            with self._create_client(timeout=IDLE_TIMEOUT_S) as client:
+                request = client.build_request("GET", url + path, params=query, headers=headers)
+                with closing(_send_request(client, url, request, stream=True)) as response:
+                    if FROM_FRAME_HEADER not in response.headers:
+                        raise _create_version_error(response, f"no header {FROM_FRAME_HEADER}")
+                    self._url_index = self._urls.index(url)
+                    yield response
+
+        index = self._url_index % len(self._urls)
+        urls = self._urls[index:] + self._urls[:index]
+        stream = EventStream(urls, connect, last_id, self._retry_timeout_s)
+        self._streams.add(stream)
+        return stream.iterate_data(repeats_last=repeats_last)
 
     def get_object(
         self,
@@ -284,39 +276,43 @@ class Subscriber:
             headers = {CHANGE_ID_HEADER: change_id, **(headers or {})}
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + self._retry_timeout_s
+        retries = RetrySchedule(self._urls, deadline, MAX_RETRY_DELAY_S)
         while True:
-            failures, truncated_body = [], None
-            for _ in self._urls:
-                url = self._urls[self._url_index % len(self._urls)]
-                request = self._client.build_request(
-                    method,
-                    url + path,
-                    params=query,
-                    content=content,
-                    headers=headers,
-                    timeout=timeout_s,
-                )
-                try:
-                    response = self._client.send(request, stream=stream)
-                    if response.is_success:
-                        return response
-                    failure = f"{url}: {_read_error(response)}"
-                    if response.status_code == httpx.codes.GONE:  # Another may have an archive.
-                        truncated_body = response.content
-                    elif not response.is_server_error:
-                        raise RequestRefusedError(failure, response.content)
-                except httpx.TransportError as error:
-                    failure = f"{url}: {error}"
-                failures.append(failure)
-                self._url_index += 1
-            if truncated_body is not None:
-                raise RequestRefusedError("; ".join(failures), truncated_body)
-            if all("CERTIFICATE_VERIFY_FAILED" in failure for failure in failures):
-                raise InputError("; ".join([*failures, "check authority_path"]))
-            if time.monotonic() >= deadline:
-                raise GatewayUnavailableError("no gateway is available: " + "; ".join(failures))
-            timeout_s = max(timeout_s, MAX_STALL_TIMEOUT_S)
-            time.sleep(RETRY_DELAY_S)
+            url = self._urls[self._url_index % len(self._urls)]
+            if (delay_s := min(retries.get_retry_time(url), deadline) - time.monotonic()) > 0:
+                time.sleep(delay_s)
+            request = self._client.build_request(
+                method,
+                url + path,
+                params=query,
+                content=content,
+                headers=headers,
+                timeout=timeout_s,
+            )
+            started_at = time.monotonic()
+            try:
+                return _send_request(self._client, url, request, stream=stream)
+            except AttemptError as error:
+                retries.add_failure(url, error, started_at)
+            self._url_index += 1
+            retries.raise_if_final(time.monotonic())
+
+
+def _send_request(
+    client: httpx.Client, url: str, request: httpx.Request, *, stream: bool
+) -> httpx.Response:
+    try:
+        response = client.send(request, stream=stream)
+        if response.is_success:
+            return response
+        failure = f"{url}: {_read_error(response)}"
+    except httpx.TransportError as error:
+        raise AttemptError(f"{url}: {error}") from None
+    if response.status_code == httpx.codes.GONE:  # Another may have an archive.
+        raise AttemptError(failure, response.content)
+    if response.is_server_error:
+        raise AttemptError(failure)
+    raise RequestRefusedError(failure, response.content)
 
 
 def _check_chain(
@@ -348,28 +344,3 @@ def _read_error(response: httpx.Response) -> str:
             return msgspec.json.decode(response.read(), type=ErrorBody).detail
         except msgspec.DecodeError:
             return f"HTTP status {response.status_code}"
-
-
-class _EventReader:
-    def __init__(self, response: httpx.Response, *, ends_when_steady: bool) -> None:
-        self.is_steady = False
-        """Whether iteration ended after `MAX_STALL_TIMEOUT_S` without a stall."""
-        self._response, self._ends_when_steady = response, ends_when_steady
-
-    def __iter__(self) -> Iterator[tuple[str, bytes]]:
-        """Yield each id and its data, if any, until the connection ends, fails or stalls."""
-        partial_event = b""
-        stalled_at = read_at = time.monotonic()
-        with suppress(httpx.TransportError):
-            for chunk in self._response.iter_bytes():
-                if (now := time.monotonic()) - read_at > MIN_STALL_TIMEOUT_S:
-                    stalled_at = now
-                *events, partial_event = (partial_event + chunk).split(b"\n\n")
-                for event in events:
-                    id_line, _, data = event.partition(b"\ndata: ")
-                    if data or id_line.startswith(b"id: "):
-                        yield id_line.removeprefix(b"id: ").decode(), data
-                if self._ends_when_steady and now - stalled_at > MAX_STALL_TIMEOUT_S:
-                    self.is_steady = True
-                    return
-                read_at = time.monotonic()

@@ -17,6 +17,7 @@ from spectrum_watch.api import ErrorBody, TruncatedErrorBody
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import require_admin, require_read
 from spectrum_watch.gateway.audit import AuditMiddleware
+from spectrum_watch.gateway.cancellation import CancellationMiddleware
 from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.routes import (
@@ -76,8 +77,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     application = _Application(
         title="Spectrum Watch",
         version=version("spectrum-watch"),
-        docs_url=None,  # Both documentation pages load scripts from other hosts.
-        redoc_url=None,
+        openapi_url=None,  # Also omits the documentation pages, which load other hosts' scripts.
         redirect_slashes=False,  # Behind a TLS proxy, its absolute URL would name plain HTTP.
         default_response_class=Response,
         responses=ERROR_RESPONSES,
@@ -88,6 +88,7 @@ def create_application(gateway: Gateway) -> FastAPI:
     )
     application.add_exception_handler(405, _report_wrong_method)
     application.add_middleware(AuditMiddleware)
+    application.add_middleware(CancellationMiddleware)
     application.state.gateway = gateway
     modules = maps, evidence, history, incidents, licences, exports, operations, sites, traces
     for module in *modules, retention:
@@ -95,10 +96,15 @@ def create_application(gateway: Gateway) -> FastAPI:
     application.include_router(administration.router, dependencies=[Depends(require_admin)])
     application.include_router(settings.router, dependencies=[Depends(require_admin)])
     application.include_router(operations.health_router)
+    application.add_route("/openapi.json", _get_openapi, include_in_schema=False)
     # As a mount it would also match the API's paths, and turn status 405 into 404.
     application.router.default = _Dashboard(directory=DASHBOARD_DIRECTORY, html=True)
     application.openapi()  # Now, because building it at the first request would pause the stream.
     return application
+
+
+async def _get_openapi(request: Request) -> Response:
+    return JsonResponse(request.app.openapi())
 
 
 async def _report_error(request: Request, error: Exception) -> Response:

@@ -25,6 +25,8 @@ HEAD_TIMEOUT_S = 10.0
 SHUTDOWN_CHECK_INTERVAL_S = 15.0
 PARSE_BYTES = 4096
 """Parsed at once, which bounds the pipelined requests that one connection can queue."""
+DISCONNECT_CALLBACK = "handle_disconnect"
+"""The key in a request's state of what to call if its connection is lost."""
 
 Stream = RequestResponseCycle
 """`request.state.stream`: the response that `write_streams` appends to."""
@@ -75,6 +77,8 @@ class HttpConnection(HttpToolsProtocol):
         for stream in self._unanswered:  # uvicorn notifies only the last of a pipeline.
             stream.disconnected = True
             stream.message_event.set()
+            if handle_disconnect := stream.scope["state"].get(DISCONNECT_CALLBACK):
+                handle_disconnect()
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:

@@ -14,6 +14,10 @@ class UnavailableError(Exception):
     """This gateway cannot answer now, but it or another may later. Sent as HTTP status 503."""
 
 
+class JobCancelledError(Exception):
+    """Nobody awaits the job any more. Unlike an `UnavailableError`, no job retries it."""
+
+
 class TruncatedError(UnavailableError):
     """The frame is before the log's cut. Sent as HTTP status 410."""
 

@@ -2,7 +2,8 @@
 
 It subscribes at every holder and keeps the first copy of each record, so a frozen holder delays
 nothing. Reads go to one holder at a time, which leaves a majority free for commits, and move to
-the next holder only while no answer is arriving. Every request ends in `results`.
+the next holder only while no answer is arriving. Every request that is not cancelled ends in
+`results`.
 """
 
 import itertools
@@ -169,6 +170,10 @@ class Follower(StateMachine):
         request_id = next(self._request_ids)
         self._requests[request_id] = _Request(Read(request_id, frame), now + READ_TIMEOUT_S)
         return request_id
+
+    def cancel_read(self, request_id: int) -> None:
+        """Send the read no more, and give it no result."""
+        self._requests.pop(request_id, None)
 
     def request_change(
         self,

@@ -23,6 +23,9 @@ from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.webhook import Webhook
 
+MAX_QUEUE_DELAY_S = 1.0
+"""Leaves a job most of the Python client's timeout."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -35,8 +38,8 @@ class Gateway:
         context = WorkerContext(self.log, cluster.get_data_directory(node), self.load_configuration)
         self.index = Index(context, migration)
         # Separate pools, so that an export cannot block a report, nor a report a stream or scrape.
-        self.stream_pool = WorkerPool(context, size=3)
-        self.report_pool = WorkerPool(context, size=4)
+        self.stream_pool = WorkerPool(context, size=3, max_delay_s=MAX_QUEUE_DELAY_S)
+        self.report_pool = WorkerPool(context, size=4, max_delay_s=MAX_QUEUE_DELAY_S)
         self.metrics_pool = WorkerPool(context, size=1)
         self.export_pool = WorkerPool(context, size=exports.WORKER_COUNT)
         self.exporter = exports.Exporter(self.export_pool)

@@ -100,13 +100,13 @@ class MapLog:
                 "this gateway reaches no serving holder that knows where the log ends"
             )
 
-    async def wait_for_holder(self, is_abandoned: Callable[[], bool] = bool) -> None:
+    async def wait_for_holder(self) -> None:
         """Like `require_holder`, but fail only if another gateway may do better.
 
         While most holders are reachable but recovering, as at a start, no gateway can serve.
         """
         while not self.follower.is_serving(now := time.monotonic()):
-            if is_abandoned() or now > (self._isolated_since or now) + ISOLATION_TIMEOUT_S:
+            if now > (self._isolated_since or now) + ISOLATION_TIMEOUT_S:
                 self.require_holder()
             await self.changed.wait()
 
@@ -147,7 +147,12 @@ class MapLog:
         if frame in self.tail:
             entries = self.tail.get_entries(frame, SEGMENT_RECORD_COUNT)
             return Segment(0, entries[0].previous_hash, [entry.data for entry in entries])
-        result = await self._wait_for_result(self.follower.request_read(frame, time.monotonic()))
+        request_id = self.follower.request_read(frame, time.monotonic())
+        try:
+            result = await self._wait_for_result(request_id)
+        finally:
+            self.follower.cancel_read(request_id)
+            self._futures.pop(request_id, None)
         assert isinstance(result, Segment)
         return result
 

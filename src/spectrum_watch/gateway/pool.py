@@ -1,22 +1,27 @@
-"""Pools of worker processes. A cancelled or failed job ends its worker; the next job starts one."""
+"""Pools of worker processes. A failed or stopped job ends its worker; the next job starts one."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, suppress
+import math
+import os
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.gateway.child import ChildProcess
-from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.errors import JobCancelledError, UnavailableError
+from spectrum_watch.gateway.job_queue import JobQueue
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.tasks import start_detached
 from spectrum_watch.gateway.worker import LogReader, Reply, import_job_module, serve_jobs
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_frames
 
-QUEUE_TIMEOUT_S = 10.0
+CANCELLED_JOB_TIMEOUT_S = 5.0
+"""A cancelled call's job ends at its next read. Without one, its worker is killed after this."""
+NICENESS = 10
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -34,6 +39,8 @@ class WorkerContext:
 class _Worker(ChildProcess):
     def __init__(self, context: WorkerContext) -> None:
         super().__init__(serve_jobs)
+        # At once, since its imports would otherwise run at the gateway's own priority.
+        os.setpriority(os.PRIO_PROCESS, self._process.pid, max(NICENESS, os.nice(0)))
         self._context, self._log = context, context.log
         self._read_ahead: dict[int, asyncio.Future[Segment]] = {}
 
@@ -44,7 +51,7 @@ class _Worker(ChildProcess):
             self.send_message((log.configuration, self._context.data_directory, log.archive))
         self.send_message((job, arguments))
 
-    async def receive_reply(self) -> tuple[Reply, Any]:
+    async def receive_reply(self, is_cancelled: Callable[[], bool] = bool) -> tuple[Reply, Any]:
         """Serve the job's reads until it produces a chunk or returns."""
         while True:
             try:
@@ -58,6 +65,9 @@ class _Worker(ChildProcess):
             elif kind is Reply.GET_ADDED_RECEIVERS:
                 known_count = len(self._log.configuration.receivers)
                 self.send_message(self._context.load_configuration().receivers[known_count:])
+            elif kind is Reply.READ and is_cancelled():
+                self._cancel_read_ahead()
+                self.send_message(JobCancelledError())
             elif kind is Reply.READ:
                 try:
                     await self._serve_read(*value)
@@ -85,18 +95,30 @@ class _Worker(ChildProcess):
 
 
 class WorkerPool:
-    def __init__(self, context: WorkerContext, size: int) -> None:
+    def __init__(self, context: WorkerContext, size: int, max_delay_s: float = math.inf) -> None:
+        """`max_delay_s` is that of `JobQueue`."""
         self._context = context
-        self._slots = asyncio.Semaphore(size)
+        self._queue = JobQueue(size, max_delay_s)
         self._idle: list[_Worker] = []
 
     async def call(
         self, job: Callable[Concatenate[LogReader, P], T], *arguments: P.args, **_: P.kwargs
     ) -> T:
         """Return `job(reader, *arguments)`, computed in a worker."""
-        async with self._acquire() as worker:
-            await worker.submit_job(job, arguments)
-            kind, value = await worker.receive_reply()
+
+        async def run_job() -> tuple[Reply, Any]:
+            with self._use_slot() as worker:
+                await worker.submit_job(job, arguments)
+                return await worker.receive_reply(result_future.cancelled)
+
+        await self._queue.acquire_slot()
+        task = start_detached(run_job())
+        result_future = asyncio.shield(task)
+        try:
+            kind, value = await result_future
+        except asyncio.CancelledError:
+            asyncio.get_running_loop().call_later(CANCELLED_JOB_TIMEOUT_S, task.cancel)
+            raise
         if kind is Reply.RAISE:
             raise value
         result: T = value
@@ -109,7 +131,8 @@ class WorkerPool:
         **_: P.kwargs,
     ) -> AsyncGenerator[T]:
         """Yield the items of a generator function. A slow consumer blocks the worker."""
-        async with self._acquire() as worker:
+        await self._queue.acquire_slot()
+        with self._use_slot() as worker:
             await worker.submit_job(job, arguments)
             while (reply := await worker.receive_reply())[0] is Reply.CHUNK:
                 yield reply[1]
@@ -125,13 +148,8 @@ class WorkerPool:
         while self._idle:
             self._idle.pop().kill()
 
-    @asynccontextmanager
-    async def _acquire(self) -> AsyncIterator[_Worker]:
-        try:
-            async with asyncio.timeout(QUEUE_TIMEOUT_S):
-                await self._slots.acquire()
-        except TimeoutError:
-            raise UnavailableError("every worker for this kind of request is busy") from None
+    @contextmanager
+    def _use_slot(self) -> Iterator[_Worker]:
         worker = None
         try:
             while self._idle and not self._idle[-1].is_running:
@@ -145,4 +163,4 @@ class WorkerPool:
         else:
             self._idle.append(worker)
         finally:
-            self._slots.release()
+            self._queue.release_slot()

@@ -24,8 +24,8 @@ HEARTBEAT = b": heartbeat\n\n"
 HEARTBEAT_INTERVAL_S = 10.0
 TAIL_CHUNK_FRAMES = 64
 """Bounds the time for which one subscriber that is catching up holds the event loop."""
-REPLAY_HEARTBEAT_INTERVAL_S = 0.25
-"""Below the Python client's stall timeout: reconnecting would lose its position in the queue."""
+REPLAY_HEARTBEAT_INTERVAL_S = 0.1
+"""Below the Python client's stall timeout, after which it would load a second gateway too."""
 
 
 class MapFeed:

@@ -7,7 +7,6 @@ socket pair, which makes pickle safe here.
 
 import gc
 import importlib
-import os
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -18,15 +17,18 @@ from typing import Any
 
 from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
-from spectrum_watch.gateway.errors import MalformedRecordError, TruncatedError, UnavailableError
+from spectrum_watch.gateway.errors import (
+    JobCancelledError,
+    MalformedRecordError,
+    TruncatedError,
+    UnavailableError,
+)
 from spectrum_watch.gateway.record_checks import decode_records, find_record
 from spectrum_watch.logs import configure_logging
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, extend_hash
 from spectrum_watch.replication.archive import Archive, ArchiveError
-
-NICENESS = 10
 
 
 class Reply(Enum):
@@ -115,7 +117,7 @@ def serve_jobs(connection: Connection) -> None:
     def ask_parent(kind: Reply, *arguments: int) -> Any:
         connection.send((kind, arguments))
         result = connection.recv()
-        if isinstance(result, UnavailableError):
+        if isinstance(result, UnavailableError | JobCancelledError):
             raise result
         return result
 
@@ -127,7 +129,6 @@ def serve_jobs(connection: Connection) -> None:
                 return segment
             raise
 
-    os.nice(max(NICENESS - os.nice(0), 0))
     gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
     configuration, data_directory, archive = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
@@ -149,7 +150,7 @@ def serve_jobs(connection: Connection) -> None:
                     connection.send((Reply.CHUNK, chunk))
                 result = None
             connection.send((Reply.RETURN, result))
-        except (InputError, UnavailableError) as error:
+        except (InputError, UnavailableError, JobCancelledError) as error:
             connection.send((Reply.RAISE, error))
         except ProtocolError as error:
             connection.send((Reply.RAISE, UnavailableError(f"the saved log is invalid: {error}")))

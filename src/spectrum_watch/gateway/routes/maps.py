@@ -66,7 +66,7 @@ async def stream_maps(
     """
     log = gateway.log
     event_id = query.get_event_id(last_event_id, "[0-9]{1,18}")
-    await log.wait_for_holder(request.state.stream.transport.is_closing)
+    await log.wait_for_holder()
     from_frame = log.follower.saved_end_frame if query.from_frame is None else query.from_frame
     if event_id:
         from_frame = int(event_id) + 1

@@ -67,7 +67,7 @@ async def open_feed(
     last_event_id: str,
 ) -> Response:
     log, event_id = gateway.log, query.get_event_id(last_event_id, KEY_PATTERN)
-    await log.wait_for_holder(request.state.stream.transport.is_closing)
+    await log.wait_for_holder()
     cursor = log.follower.saved_end_frame if query.from_frame is None else query.from_frame, 0
     if event_id:
         frame, number = parse_key(event_id)

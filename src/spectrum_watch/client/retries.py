@@ -1,0 +1,41 @@
+"""When a request is repeated at each gateway, and when it is given up. No I/O."""
+
+import math
+import random
+from collections.abc import Iterable
+
+from spectrum_watch.client.errors import AttemptError, GatewayUnavailableError, RequestRefusedError
+from spectrum_watch.errors import InputError
+
+MIN_RETRY_DELAY_S = 0.1
+
+
+class RetrySchedule:
+    """Delays double up to `max_delay_s`, with jitter, and count from the failed attempt's start."""
+
+    def __init__(self, urls: Iterable[str], deadline: float, max_delay_s: float) -> None:
+        self._urls, self._deadline, self._max_delay_s = set(urls), deadline, max_delay_s
+        self._errors: dict[str, AttemptError] = {}
+        self._delays_s: dict[str, float] = {}
+        self._retry_times: dict[str, float] = {}
+
+    def get_retry_time(self, url: str) -> float:
+        return self._retry_times.get(url, -math.inf)
+
+    def add_failure(self, url: str, error: AttemptError, started_at: float) -> None:
+        delay_s = self._delays_s.get(url, MIN_RETRY_DELAY_S)
+        self._errors[url], self._delays_s[url] = error, min(2 * delay_s, self._max_delay_s)
+        self._retry_times[url] = started_at + delay_s * random.SystemRandom().uniform(0.5, 1)
+
+    def raise_if_final(self, now: float) -> None:
+        """Raise if every gateway has failed, and either the time is up or a retry cannot help."""
+        if self._errors.keys() != self._urls:
+            return
+        message = "; ".join(map(str, self._errors.values()))
+        for error in self._errors.values():
+            if error.truncated_body is not None:
+                raise RequestRefusedError(message, error.truncated_body)
+        if all("CERTIFICATE_VERIFY_FAILED" in str(error) for error in self._errors.values()):
+            raise InputError(f"{message}; check authority_path")
+        if now >= self._deadline:
+            raise GatewayUnavailableError(f"no gateway is available: {message}")
