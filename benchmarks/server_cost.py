@@ -93,6 +93,7 @@ class Simulation:
         self._links = np.array([link[1:4] for link in links]).T
         self._fingerprints: list[bytes] = []
         self._answer_times = np.zeros(len(links))
+        self._held_tasks: list[list[tuple]] = [[] for _ in links]
         self._multicasts: list[tuple[int, Message]] = []
         self.profiles: dict[Role, cProfile.Profile] = {}
         self.maps: list[tuple[float, MapRecord]] = []
@@ -242,27 +243,40 @@ class Simulation:
         return np.ceil(due_time / MAX_STEP_INTERVAL_S) * MAX_STEP_INTERVAL_S
 
     def _answer_request(self, process: Process, ids: np.ndarray, request: fusion.Request) -> None:
-        """A loss costs one more round trip. A link's answers keep their order."""
+        """A loss costs one more round trip. A link's answers keep their order.
+
+        A task whose frame has not ended is held until the receiver's next request.
+        """
         round_trips_s, jitters_s, loss_probabilities = self._links[:, ids]
         jitter, loss = self._generator.random((2, len(ids)))
         delays_s = (round_trips_s * (1 + (loss < 2 * loss_probabilities)) + jitters_s * jitter) / 2
-        frame = request.progress.saved_end_frame
-        frame += max((task.frame_offset for task in request.tasks), default=-1)
-        ended_at = self._configuration.band.get_start_time(frame + 1) - self._epoch_s
-        times = np.maximum(process.busy_until + delays_s, ended_at * bool(request.tasks)) + delays_s
-        self._answer_times[ids] = times = np.maximum(self._round_up(times), self._answer_times[ids])
-        for due_time in np.unique(times).tolist():
-            action = partial(self._deliver_answers, process, ids[times == due_time], request)
-            self._schedule(due_time, action)
+        arrival_times = process.busy_until + delays_s
+        times = np.maximum(self._round_up(arrival_times + delays_s), self._answer_times[ids])
+        self._answer_times[ids], tasks = times, []
+        for task in request.tasks:
+            end_frame = request.progress.saved_end_frame + task.frame_offset + 1
+            ended_at = self._configuration.band.get_start_time(end_frame) - self._epoch_s
+            tasks.append((task.id, self._payloads.get(task.query), ended_at))
+        answers = defaultdict(dict)
+        for number, arrival_time, due_time in zip(
+            *map(np.ndarray.tolist, (ids, arrival_times, times)), strict=True
+        ):
+            answer, held = fusion.Answer(request.sequence, {}, {}), []
+            for task in self._held_tasks[number] + tasks:
+                task_id, payloads, ended_at = task
+                if payloads is None:
+                    answer.outcomes[task_id] = fusion.Outcome.STORED
+                elif arrival_time < ended_at:
+                    held.append(task)
+                else:
+                    answer.payloads[task_id] = payloads[number]
+                    process.received_bytes += len(payloads[number])
+            self._held_tasks[number], answers[due_time][number] = held, answer
+        for due_time, group in answers.items():
+            self._schedule(due_time, partial(self._deliver_answers, process, group))
 
-    def _deliver_answers(self, process: Process, ids: np.ndarray, request: fusion.Request) -> None:
-        tasks = [(task.id, self._payloads[task.query]) for task in request.tasks if task.query]
-        outcomes = {task.id: fusion.Outcome.STORED for task in request.tasks if not task.query}
-        answers = [
-            fusion.Answer(request.sequence, {key: x[number] for key, x in tasks}, outcomes)
-            for number in ids.tolist()
-        ]
-        process.received_bytes += sum(len(x[ids[0]]) for _, x in tasks) * len(ids)
+    def _deliver_answers(self, process: Process, by_id: dict[int, fusion.Answer]) -> None:
+        ids, answers = np.array(list(by_id)), list(by_id.values())
         handler = process.inbox[-1] if process.inbox else None
         if isinstance(handler, partial) and handler.func == process.machine.handle_answers:
             ids, answers = np.append(handler.args[0], ids), handler.args[1] + answers

@@ -26,7 +26,7 @@ MAX_DELAY_STEPS = 3
 
 
 def scrape_counters(gateway):
-    text = encode_metrics(None, encode_snapshot(gateway, time.monotonic())).decode()
+    text = encode_metrics(None, asyncio.run(encode_snapshot(gateway, time.monotonic()))).decode()
     return {
         (sample.labels["node"], sample.labels["event"]): sample.value
         for family in text_string_to_metric_families(text)

@@ -4,17 +4,20 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from spectrum_watch.configuration import NodeId, Role
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, NodeId, Role
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap, iterate_bits
+from spectrum_watch.protocol.bitmap_arrays import pack_ids, unpack_ids
+from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.levels import (
+    STRONGEST_COUNT,
     LevelAnswer,
     LevelQuery,
     LevelRequest,
     LevelSummary,
-    Strongest,
-    add_levels,
 )
 
 FORWARDING_DURATION_S = 0.8
@@ -32,19 +35,22 @@ class _OpenQuery:
     batch_size: int
     due_time: float
     pending: set[int] = field(default_factory=set)
-    codes: dict[int, list[int | None]] = field(default_factory=dict)
-    """By receiver id."""
+    codes: dict[int, NDArray[np.float64]] = field(default_factory=dict)
+    """By receiver id. NaN is below the noise."""
 
     @property
     def segment_count(self) -> int:
         return len(self.request.segments) // 4
 
     def create_summary(self) -> LevelSummary:
-        strongest: list[Strongest] = [[] for _ in range(self.segment_count)]
-        for levels, codes in zip(strongest, zip(*self.codes.values(), strict=True), strict=False):
-            pairs = zip(codes, self.codes, strict=True)
-            add_levels(levels, [(code, key) for code, key in pairs if code is not None])
-        responders = sum(1 << receiver_id for receiver_id in self.codes)
+        ids = np.fromiter(self.codes, np.int64)
+        codes = np.array(list(self.codes.values())).reshape(len(ids), self.segment_count)
+        keys = -np.sort(-(codes.T * MAX_RECEIVER_COUNT + ids))  # Descending, and then NaN.
+        strongest = [
+            [divmod(int(key), MAX_RECEIVER_COUNT) for key in row if not math.isnan(key)]
+            for row in keys[:, :STRONGEST_COUNT].tolist()
+        ]
+        responders = pack_ids(ids)
         return LevelSummary(self.request.first_frame, encode_bitmap(responders), strongest)
 
 
@@ -55,7 +61,7 @@ class LevelMerger:
 
     def handle_query(self, coordinator: NodeId, query: LevelQuery, now: float) -> None:
         """Start `query`, unless too many are open. The coordinator then gets no summary."""
-        request, receivers = query.request, list(iterate_bits(decode_bitmap(query.assigned)))
+        request, receivers = query.request, unpack_ids(decode_bitmap(query.assigned)).tolist()
         if len(self._queries) < MAX_OPEN_QUERY_COUNT and request.first_frame not in self._queries:
             batch_size = math.ceil(len(receivers) * FORWARDING_PERIOD_S / FORWARDING_DURATION_S)
             self._queries[request.first_frame] = _OpenQuery(
@@ -71,7 +77,7 @@ class LevelMerger:
             return
         if len(answer.codes) != query.segment_count:
             raise ProtocolError(f"{len(answer.codes)} levels for {query.segment_count} segments")
-        query.codes[receiver_id] = answer.codes
+        query.codes[receiver_id] = np.array(answer.codes, np.float64)
 
     def advance(self, now: float) -> float:
         """Do the work that is due, and return the time of the next."""

@@ -88,7 +88,7 @@ class Aggregator(StateMachine):
         self._assigned = self._suspects = 0
         self._due = 0
         """The receivers that get a request in the next tick, whatever their period."""
-        self._has_planned_query = self._was_urgent_sent = False
+        self._has_planned_query = self._was_urgent_sent = self._has_lost_link = False
         self._sequence = self._tick = 0
         self._idle_request_time = 0.0
         self._generations: dict[NodeId, int] = {}
@@ -113,9 +113,9 @@ class Aggregator(StateMachine):
             self._assigned &= self._linked
             self._table.return_receivers(1 << peer.number)
             self._clocks.remove_peer(peer)
-            for coordinator, log in self._logs.items():  # At once, so that no frame waits for it.
+            self._has_lost_link = True
+            for log in self._logs.values():
                 log.add_change(peer.number, None, has_new_matrix=False)
-                self._report_membership(coordinator, None, now)
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Answer:
@@ -153,6 +153,10 @@ class Aggregator(StateMachine):
         self._table.add_answers(zip(ids.tolist(), answers, strict=True))
 
     def advance(self, now: float) -> float:
+        if self._has_lost_link:  # Before the next poll, so that no frame waits for the receiver.
+            self._has_lost_link = False
+            for coordinator in self._logs:
+                self._report_membership(coordinator, None, now)
         tick_time = self._run_tick(self._assignment, now) if self._assignment else math.inf
         messages = self._table.take_sums(now)
         for solver, time in list(self._acknowledgement_times.items()):

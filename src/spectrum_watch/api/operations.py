@@ -98,7 +98,7 @@ class ClusterStatus(Struct, kw_only=True):
     problems: list[str]
 
 
-class ReceiverReport(Struct):
+class ReceiverReport(Struct, gc=False):
     """`state` comes from the latest map; the fields after it come from the active coordinator.
 
     `late_share` is the share of the recent maps that excluded the receiver as `late`.

@@ -28,7 +28,7 @@ from spectrum_watch.protocol.fusion import Assignment, ClockProbe, ClockReply, M
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
-from spectrum_watch.protocol.replication import Epoch, PreVote
+from spectrum_watch.protocol.replication import Accepted, Epoch, PreVote
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solved, SolverPoll, SolverState, View
 from spectrum_watch.protocol.traces import TraceQuery
 from spectrum_watch.replication.proposer import Proposer
@@ -158,9 +158,11 @@ class Coordinator(StateMachine):
         return self._deadline
 
     def _can_await_deadline(self, peer: NodeId, message: Message) -> bool:
-        """Most of a large fleet's messages change nothing that is read before the next poll."""
+        """Most of a large fleet's messages change nothing that a step would act on."""
         if type(message) is Membership:
             return not message.changes and peer.number in self._routing.silence.responsive
+        if type(message) is Accepted:
+            return message.end.frame <= self._proposer.saved_end_frame
         return type(message) in (ClockProbe, LevelSummary)
 
     def _run_step(self, now: float) -> float:

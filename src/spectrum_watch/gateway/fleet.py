@@ -5,47 +5,47 @@ from statistics import fmean, median_low
 
 from spectrum_watch import api
 from spectrum_watch.gateway.gateway import Gateway
-from spectrum_watch.protocol.bitmaps import Ranges
+from spectrum_watch.gateway.tasks import iterate_batches
+from spectrum_watch.protocol.bitmaps import iterate_ids
 from spectrum_watch.protocol.records import compute_quorum
 
 
-def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
+async def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
     follower = gateway.log.follower
+    flags = follower.is_serving(now), bool(gateway.sites.list_saved())
     record = follower.tail.get_last_record()
     states: dict[int, api.ReceiverState] = {}
     if record is not None:
-        states = dict.fromkeys(_expand_ids(record.contributors), "contributing")
+        states = dict.fromkeys(iterate_ids(record.contributors), "contributing")
         for reason, ranges in record.excluded:
-            states |= dict.fromkeys(_expand_ids(ranges), api.REASON_NAMES[reason])
+            states |= dict.fromkeys(iterate_ids(ranges), api.REASON_NAMES[reason])
     active = follower.get_fleet_status(now)
-    connected, lagging = set(_expand_ids(active.connected)), set(_expand_ids(active.lagging))
-    receivers = [
-        api.ReceiverReport(
-            number,
-            site.latitude,
-            site.longitude,
-            site.region,
-            states.get(number, "retired" if record else "unknown"),
-            number in connected,
-            number in lagging,
-            active.problems.get(number),
-            active.radio_faults.get(number),
-            active.clock_offsets_ms.get(number),
-            active.round_trips_ms.get(number),
-            active.late_shares.get(number, 0.0),
-        )
-        for number, site in enumerate(gateway.sites.list_sites())
-    ]
-    members = defaultdict(list)
-    for item in receivers:
-        if item.state != "retired":
-            members[item.region].append(item)
+    connected, lagging = set(iterate_ids(active.connected)), set(iterate_ids(active.lagging))
+    receivers, members = [], defaultdict(list)
+    async for batch in iterate_batches(enumerate(gateway.sites.list_sites())):
+        for number, site in batch:
+            item = api.ReceiverReport(
+                number,
+                site.latitude,
+                site.longitude,
+                site.region,
+                states.get(number, "retired" if record else "unknown"),
+                number in connected,
+                number in lagging,
+                active.problems.get(number),
+                active.radio_faults.get(number),
+                active.clock_offsets_ms.get(number),
+                active.round_trips_ms.get(number),
+                active.late_shares.get(number, 0.0),
+            )
+            receivers.append(item)
+            if item.state != "retired":
+                members[item.region].append(item)
     regions = [_describe_region(name, members[name]) for name in sorted(members)]
     roster_size = len(states) or len(receivers)
     quorum = compute_quorum(roster_size)
     count = api.count_ids(record.contributors) if record else 0
     frame = record.end_frame - 1 if record else None
-    flags = follower.is_serving(now), bool(gateway.sites.list_saved())
     return api.Fleet(frame, roster_size, quorum, count, count - quorum, regions, receivers, *flags)
 
 
@@ -60,7 +60,3 @@ def _describe_region(name: str, members: list[api.ReceiverReport]) -> api.Region
         median_low(round_trips_ms) if round_trips_ms else None,
         round(fmean(item.late_share for item in members), 4),
     )
-
-
-def _expand_ids(ranges: Ranges) -> list[int]:
-    return [number for first, last in ranges for number in range(first, last + 1)]

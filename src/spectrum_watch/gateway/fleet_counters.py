@@ -12,18 +12,14 @@ class FleetCounters:
         self.processes: dict[str, ProcessCounters] = {}
         """By node name. A node that is no longer reported keeps its last counts."""
 
-    def merge_statuses(self, statuses: Iterable[CoordinatorStatus]) -> None:
+    def merge_statuses(self, statuses: Iterable[CoordinatorStatus], names: Iterable[str]) -> None:
         """Keep each process's highest counts, and replace it once no coordinator reports it."""
         ordered = [item.fleet_counters for item in sorted(statuses, key=lambda s: not s.active)]
-        changed_names = dict.fromkeys(
-            name
-            for reports in ordered
-            for name, report in reports.items()
-            if report != self.processes.get(name)
-        )
-        for name in changed_names:
+        for name in names:
             copies = [reports[name] for reports in ordered if name in reports]
             process = self.processes.get(name)
+            if all(item == process for item in copies):
+                continue
             if process is None or all(item.instance != process.instance for item in copies):
                 process = self.processes[name] = ProcessCounters(copies[0].instance, {})
             for copy in copies:

@@ -40,7 +40,7 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     problems += list_certificate_problems(gateway.cluster, node, unix_time)
     problems += describe_receiver_problems(
         dict.fromkeys(
-            gateway.sites.list_differing_ids(),
+            gateway.sites.get_view().differing_ids,
             f"the site in the cluster.toml of {node} differs from the map log's, which applies; "
             "an administrator can synchronize the file, or load its sites",
         )

@@ -3,10 +3,12 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from spectrum_watch.api import SiteChange
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import InputError
+from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.formats.sites import Site, apply_entries, check_new_regions, describe_sites
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.changes import encode_attachment
@@ -17,11 +19,20 @@ from spectrum_watch.gateway.log import MapLog
 RETRY_DELAY_S = 0.5
 
 
+class SiteView(NamedTuple):
+    sites: list[Site]
+    differing_ids: list[int]
+    """The receivers to which `cluster.toml` gives another site than the log."""
+    regions: Regions
+
+
 class SiteRegistry:
     def __init__(
         self, log: MapLog, index: Index, load_configuration: Callable[[], Configuration]
     ) -> None:
         self._log, self._index, self._load_configuration = log, index, load_configuration
+        self._sources: tuple[object, ...] = ()
+        self._view: SiteView | None = None
         self._seeded_count = 0
         self._seed_lock = asyncio.Lock()
 
@@ -30,14 +41,24 @@ class SiteRegistry:
         return decode_current_sites(self._index.site_data) if self._index.site_data else []
 
     def list_sites(self) -> list[Site]:
-        saved = self.list_saved()
-        return saved + describe_sites(self._load_configuration().receivers[len(saved) :])
+        return self.get_view().sites
 
-    def list_differing_ids(self) -> list[int]:
-        """Return the receivers to which `cluster.toml` gives another site than the log."""
-        configured = describe_sites(self._load_configuration().receivers)
-        pairs = enumerate(zip(self.list_saved(), configured, strict=False))
-        return [number for number, (saved, site) in pairs if saved != site]
+    def get_view(self) -> SiteView:
+        """It is rebuilt only after a change, since that takes 20 ms for 10,000 receivers."""
+        sources = self._index.site_data, self._load_configuration().receivers
+        if self._view is None or sources != self._sources:
+            saved, configured = self.list_saved(), describe_sites(sources[1])
+            pairs = enumerate(zip(saved, configured, strict=False))
+            sites = saved + configured[len(saved) :]
+            self._sources, self._view = (
+                sources,
+                SiteView(
+                    sites,
+                    [number for number, (first, second) in pairs if first != second],
+                    Regions([site.region for site in sites]),
+                ),
+            )
+        return self._view
 
     def check_change(self, change: SiteChange) -> None:
         sites = self.list_sites()

@@ -5,7 +5,6 @@ from statistics import median
 
 from spectrum_watch import api
 from spectrum_watch.configuration import Configuration
-from spectrum_watch.formats.coverage import Regions
 from spectrum_watch.gateway.follower import HolderView
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.log_problems import list_holder_lags
@@ -32,7 +31,7 @@ def build_status(gateway: Gateway, now: float) -> api.ClusterStatus:
     last_frame = _get_last_frame(configuration, follower.tail.end_frame)
     active_number, active = follower.get_active_coordinator(now), follower.get_fleet_status(now)
     reachable = follower.get_coordinators(now)
-    regions = Regions([site.region for site in gateway.sites.list_sites()])
+    regions = gateway.sites.get_view().regions
     uncovered = regions.get_coverage(record).uncovered_regions if record else ()
     status = api.ClusterStatus(
         cluster_id=configuration.cluster_id,

@@ -1,15 +1,26 @@
-"""Tasks that can outlive everything that awaits them."""
+"""Helpers for the work on the gateway's event loop."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable, Iterable
+from itertools import islice
 from typing import TypeVar
 
 from spectrum_watch.gateway.errors import UnavailableError
 
 T = TypeVar("T")
+BATCH_SIZE = 512
 
 logger = logging.getLogger(__name__)
+
+
+async def iterate_batches(items: Iterable[T]) -> AsyncIterator[list[T]]:
+    """Yield `items` in lists of BATCH_SIZE, and let the streams run between those."""
+    iterator = iter(items)
+    while batch := list(islice(iterator, BATCH_SIZE)):
+        yield batch
+        if len(batch) == BATCH_SIZE:
+            await asyncio.sleep(0)
 
 
 def start_detached(job: Awaitable[T]) -> asyncio.Future[T]:

@@ -142,6 +142,8 @@ class Proposer(StateMachine):
         self._highest_epoch = NO_EPOCH
         self._term: Term | None = None
         self._log: LogWindow | None = None
+        self._retained_bytes = 0
+        """The size of the saved records in `_log`."""
         self._unsent: list[bytes] = []
 
     @property
@@ -397,6 +399,7 @@ class Proposer(StateMachine):
         if (best := select_log(replies_by_holder, self._majority)) is None:
             return False
         self._log = log = LogWindow(best.saved, best.records)
+        self._retained_bytes = 0
         frames = [reply.computed_from_frame for reply in replies if reply.end == log.end]
         term.computed_from_frame = min(
             (frame for frame in frames if frame is not None), default=log.end.frame
@@ -453,10 +456,12 @@ class Proposer(StateMachine):
         previous, first = log.saved, log.saved_count
         log.commit(accepted[-self._majority])
         segment = Segment(0, previous.hash, log.records[first : log.saved_count])
-        if sum(map(len, segment.records)) <= MAX_PUSHED_BYTES:
+        size = sum(map(len, segment.records))
+        self._retained_bytes += size
+        if size <= MAX_PUSHED_BYTES:
             self.outbox += [(gateway, segment) for gateway in self.gateways]
         self._broadcast(Commit(log.saved))
         self.saved_end_frame = max(self.saved_end_frame, log.saved.frame)
-        log.drop_saved(max(log.saved_count - RETAINED_COUNT, 0))
-        while sum(map(len, log.records[: log.saved_count])) > 2 * MAX_UNSAVED_BYTES:
-            log.drop_saved((log.saved_count + 1) // 2)
+        while log.saved_count > RETAINED_COUNT or self._retained_bytes > 2 * MAX_UNSAVED_BYTES:
+            self._retained_bytes -= len(log.records[0])
+            log.drop_saved(1)

@@ -16,7 +16,13 @@ from numpy.typing import NDArray
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Cluster, NodeId, Role
 from spectrum_watch.protocol.bitmaps import encode_bitmap, iterate_bits
 from spectrum_watch.protocol.compiled_framing import read_array_length, read_big_endian
-from spectrum_watch.protocol.framing import DECODE_ERRORS, HEADER_BYTES, Message, encode_message
+from spectrum_watch.protocol.framing import (
+    DECODE_ERRORS,
+    HEADER_BYTES,
+    HEARTBEAT,
+    Message,
+    encode_message,
+)
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.transport.compiled_link import (
@@ -37,6 +43,8 @@ BatchedMessage = TypeVar("BatchedMessage", bound=Message)
 
 BATCH_BYTES = 16 * BUFFER_BYTES
 MAX_BATCH_SIZE = 4096
+MAX_STEP_HEARTBEAT_COUNT = 32
+"""Half of the links are idle backups. Writing to 300 at once would delay a request by 5 ms."""
 
 _LINK_TYPE = np.dtype(
     [
@@ -72,6 +80,8 @@ class BatchServer(Server, Generic[BatchedMessage]):
         self._spans = np.empty((3, MAX_BATCH_SIZE), np.int64)
         self._remainders = np.empty((MAX_EVENT_COUNT, 3), np.int64)
         self._multicasts: list[tuple[int, Message]] = []
+        self._idle_numbers: set[int] = set()
+        """The nodes whose heartbeats are due."""
 
     def multicast(self, numbers: int, message: Message) -> None:
         """Queue `message` for the nodes of the bitmap `numbers`. It precedes the outbox."""
@@ -112,6 +122,18 @@ class BatchServer(Server, Generic[BatchedMessage]):
             link.received_at = max(link.received_at, received_at)
             link.sent_at = max(link.sent_at, sent_at)
         super().maintain_links(now)
+
+    def send_heartbeat(self, link: Link, now: float) -> None:
+        if (number := self._numbers.get(link.descriptor)) is None:
+            super().send_heartbeat(link, now)
+        else:
+            self._idle_numbers.add(number)
+
+    def advance(self, now: float) -> float:
+        deadline, idle = super().advance(now), self._idle_numbers
+        if count := min(len(idle), MAX_STEP_HEARTBEAT_COUNT):
+            self._send_multicast(sum(1 << idle.pop() for _ in range(count)), HEARTBEAT, now)
+        return now if idle else deadline
 
     def serve_events(self, events: list[tuple[int, int]], now: float) -> None:
         numbers = self._numbers

@@ -275,6 +275,9 @@ class Server:
             if not self.serve_link(link, now):
                 break
 
+    def send_heartbeat(self, link: Link, now: float) -> None:
+        self.send_data(link, HEARTBEAT, now)
+
     def send_heartbeats(self) -> None:
         """Keep every link open, without calling the machine. The next step handles any error."""
         for link in self.peers.values():
@@ -452,7 +455,7 @@ class Server:
             elif link.peer is not None and self.configuration.is_removed(link.peer):
                 self.close_link(link, ConnectionAbortedError("removed from the cluster"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:
-                self.send_data(link, HEARTBEAT, now)
+                self.send_heartbeat(link, now)
         self._update_dialers(now)
         for peer, refused_at in list(self._refusal_times.items()):
             if now - refused_at > REFUSAL_LIFETIME_S or peer in self.peers:

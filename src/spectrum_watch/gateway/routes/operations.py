@@ -37,13 +37,13 @@ async def get_status(gateway: CurrentGateway) -> Response:
 )
 async def get_fleet(gateway: CurrentGateway) -> Response:
     """Return each receiver's location and state, and the coverage of each region."""
-    return JsonResponse(build_fleet(gateway, time.monotonic()))
+    return JsonResponse(await build_fleet(gateway, time.monotonic()))
 
 
 @router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
 async def get_metrics(gateway: CurrentGateway) -> Response:
     """Return the cluster's metrics in the Prometheus text format."""
-    snapshot = encode_snapshot(gateway, time.monotonic())
+    snapshot = await encode_snapshot(gateway, time.monotonic())
     text = await gateway.metrics_pool.call(encode_metrics, snapshot)
     return Response(text, media_type=CONTENT_TYPE_LATEST)
 
