@@ -61,6 +61,8 @@ class AggregatorWithReceivers(Aggregator):
         super().__init__(configuration)
         self._cluster = cluster
         self.link_delay_s, self.link_delays_s = 0, Counter()
+        self.absent = set()
+        """The receivers that have no link to this aggregator."""
         self._healths, self._requests, self._held = {}, {}, {}
 
     def advance(self, now):
@@ -88,16 +90,17 @@ class AggregatorWithReceivers(Aggregator):
         return deadline
 
     def _follow_script(self, now):
-        if self._healths == self._cluster.healths:
+        healths = {key: x for key, x in self._cluster.healths.items() if key not in self.absent}
+        if self._healths == healths:
             return
-        for number in self._healths.keys() - self._cluster.healths.keys():
+        for number in self._healths.keys() - healths.keys():
             self.handle_disconnect(NodeId(Role.RECEIVER, number), now)
-        for number, health in self._cluster.healths.items():
+        for number, health in healths.items():
             if number not in self._healths:
                 self._requests[number], self._held[number] = deque(), []
             if health != self._healths.get(number):
                 self.handle_message(NodeId(Role.RECEIVER, number), health, now)
-        self._healths = dict(self._cluster.healths)
+        self._healths = healths
 
     def _create_answer(self, number, request):
         cluster, saved_end_frame = self._cluster, request.progress.saved_end_frame

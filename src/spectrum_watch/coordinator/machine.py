@@ -235,15 +235,16 @@ class Coordinator(StateMachine):
             self.send(node, Poll(now, self._pending.get_applied_count(node), assignment))
 
     def _create_view(self, now: float) -> View | None:
+        routing = self._routing
+        pace = routing.delays.update_pace(routing.connected, self._health.sending, now)
         if self._scheduler is None or self._epoch is None:
             return None
-        routing = self._routing
         return View(
             self._epoch,
             self._proposer.saved_end_frame,
             {node.number: encode_bitmap(item) for node, item in routing.assignments.items()},
             list(map(encode_bitmap, routing.delays.suspects.values())),
-            encode_bitmap(self._health.sending),
+            pace,
             routing.delays.round_trip_s,
             routing.path_delay_s,
             routing.is_congested,

@@ -28,7 +28,7 @@ from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.tracing import Tracer
 from spectrum_watch.coordinator.window import RecoveryWindow, Window
-from spectrum_watch.protocol.deadlines import OLD, is_old_frame
+from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.traces import Stage
 
@@ -264,7 +264,7 @@ class Scheduler:
     def _await_recovery_quorum(self, job: Job, shortfall: Shortfall, now: float) -> None:
         replies, since = job.replies, job.overdue_since
         is_timed_out = since is not None and now >= since + 2 * self._link_timeout_s
-        is_complete = not replies.pending & ~self._routing.delays.suspects[OLD]
+        is_complete = not replies.pending & self._routing.delays.paced
         if shortfall is Shortfall.UNPROVEN and (is_timed_out or is_complete):
             resending = replies.postponed & self._health.sending
             if not job.is_quorum(replies.contributors | resending):

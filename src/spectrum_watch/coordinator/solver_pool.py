@@ -2,7 +2,7 @@
 
 One rule covers every failure of a solver: a job's latest attempt must be at a usable solver. Its
 earlier attempts go on, and the first result wins. A backlog has no latency to protect, and
-repeating it prolongs the overload that caused it, so it is repeated only after an `OLD` wait.
+repeating it prolongs the overload that caused it, so it is repeated only after `OLD_AGE_BUDGETS`.
 """
 
 import itertools
@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.silence import SilenceDetector
-from spectrum_watch.protocol.deadlines import OLD
+from spectrum_watch.protocol.deadlines import OLD_AGE_BUDGETS
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.solving import Cancel, SolverState
 
@@ -119,7 +119,7 @@ class SolverPool:
             if view.abandon_time is None:
                 jobs = [job for job in view.jobs.values() if not (job.is_recovery or job.record)]
                 is_behind = any(job.is_late(self._budget_s, now) for job in jobs)
-                view.abandon_time = now + is_behind * OLD.query_budgets * self._budget_s
+                view.abandon_time = now + is_behind * OLD_AGE_BUDGETS * self._budget_s
             if now >= view.abandon_time and key not in self.usable:
                 view.abandon_time = math.inf
                 self._orphans += view.jobs.values()

@@ -1,13 +1,17 @@
 """How long an iteration with a quorum awaits the other receivers. See docs/scheduling.md.
 
 Times are multiples of the latency budget B and of the fleet's round trip R, so every deadline
-scales with a fleet that is slow as a whole.
+scales with a fleet that is slow as a whole. Old frames have no deadline, and count *rounds* of the
+other receivers' answers instead (`coordinator/delays.py`).
 """
 
 from typing import NamedTuple
 
 OLD_AGE_BUDGETS = 4
 """A frame that is this late has no latency to protect."""
+BACKLOG_ROUND_COUNT, RECOVERY_ROUND_COUNT = 4, 12
+"""By how many rounds a receiver may trail a quorum. Live frames queue behind a backlog, but not
+behind recovery, where a full window hides the wait at twice real time."""
 
 
 class Wait(NamedTuple):
@@ -32,8 +36,7 @@ NORMAL = Wait(0.7, 0, 1.5, 0.5)
 """The rest of the budget is for the commit and the delivery."""
 EXTENDED = Wait(0, 2, 2, 1)
 """If excluding anyone is too costly. It outlasts a retransmission timeout."""
-OLD = Wait(0, OLD_AGE_BUDGETS, 2, OLD_AGE_BUDGETS)
-WAITS = SHORT, NORMAL, EXTENDED, OLD
+WAITS = SHORT, NORMAL, EXTENDED
 
 
 def is_old_frame(age_s: float, budget_s: float) -> bool:

@@ -17,6 +17,17 @@ from spectrum_watch.protocol.replies import EncodedReplies
 from spectrum_watch.protocol.traces import Span, Time
 
 
+class Pace(Struct, array_like=True, frozen=True):
+    """The fleet's progress, and the bitmaps of the receivers that have recently kept pace."""
+
+    round_count: Annotated[float, Meta(ge=0)]
+    backlog: bytes
+    """Those that a backlog awaits, even if they have no route at present."""
+    recovery: bytes
+    sending: bytes
+    """Those of `recovery` whose radios may still resend a frame."""
+
+
 class View(Struct, array_like=True, frozen=True):
     """What the leader knows of the fleet. One precedes any `Solve`."""
 
@@ -26,8 +37,7 @@ class View(Struct, array_like=True, frozen=True):
     """Disjoint receiver bitmaps, by aggregator id."""
     suspects: Annotated[list[bytes], Meta(min_length=len(WAITS), max_length=len(WAITS))]
     """The receivers that each of `WAITS` does not await."""
-    sending: bytes
-    """The receivers whose radios are sending."""
+    pace: Pace
     round_trip_s: Duration
     """The time from a query to nearly all of its answers."""
     path_delay_s: Duration

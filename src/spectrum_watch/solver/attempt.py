@@ -9,7 +9,15 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
-from spectrum_watch.protocol.deadlines import EXTENDED, NORMAL, OLD, SHORT, WAITS, Wait
+from spectrum_watch.protocol.deadlines import (
+    BACKLOG_ROUND_COUNT,
+    EXTENDED,
+    NORMAL,
+    RECOVERY_ROUND_COUNT,
+    SHORT,
+    WAITS,
+    Wait,
+)
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.replies import Replies
@@ -58,13 +66,16 @@ class Context:
     view: View
     connected: int = 0
     sending: int = 0
+    paced: tuple[int, int] = 0, 0
+    """The receivers that old frames await: in a backlog, and in recovery."""
     suspects: dict[Wait, int] = field(default_factory=dict)
     mismatch_budget: ExclusionBudget = field(default_factory=create_mismatch_budget)
     participation_budget: ExclusionBudget = field(default_factory=create_participation_budget)
     evaluation_count: int = 0
 
     def set_view(self, view: View) -> None:
-        self.view, self.sending, self.connected = view, decode_bitmap(view.sending), 0
+        self.view, self.sending, self.connected = view, decode_bitmap(view.pace.sending), 0
+        self.paced = decode_bitmap(view.pace.backlog), decode_bitmap(view.pace.recovery)
         self.suspects = dict(zip(WAITS, map(decode_bitmap, view.suspects), strict=True))
         for assigned in view.assignments.values():
             self.connected |= decode_bitmap(assigned)
@@ -80,7 +91,8 @@ class Attempt:
         self._enabled = decode_bitmap(order.enabled)
         self._ended_at = now + (order.end_delay_s or 0)
         self._is_old = order.end_delay_s is None
-        self._wait = OLD if self._is_old else NORMAL
+        self._wait = None if self._is_old else NORMAL
+        """None for an old frame, which counts rounds."""
         self.exchanges: list[Exchange] = []
         self._result: Occupancy | None = None
         """What the last iteration verified when it was last evaluated."""
@@ -106,11 +118,11 @@ class Attempt:
             self._improve_result(exchange)
             return math.inf
         if len(self.exchanges) == 1:  # A receiver that joined later would need another scan.
-            exchange.add_receivers(self._enabled & self._context.connected)
+            exchange.add_receivers(self._get_available_receivers())
         if exchange.replies.contributors.bit_count() < self.order.quorum:
             return self._await_quorum(exchange, now)
         if exchange.quorum_at is None:
-            exchange.quorum_at = now
+            exchange.quorum_at, exchange.quorum_round = now, self._context.view.pace.round_count
         if self._shortfall:
             self._report_plan(exchange, None)
         deadline = self._await_stragglers(exchange, now)
@@ -122,7 +134,7 @@ class Attempt:
         possible = replies.holding | replies.expected & ~context.suspects[EXTENDED]
         unasked = self._enabled & context.connected & ~exchange.asked & ~context.suspects[EXTENDED]
         if possible.bit_count() < quorum <= (possible | unasked).bit_count():
-            self.exchanges, self._wait = [], OLD if self._is_old else NORMAL
+            self.exchanges, self._wait = [], None if self._is_old else NORMAL
             self._ask_first_query(now)
             return now
         deadline = self._get_deadline(NORMAL, exchange)
@@ -137,7 +149,7 @@ class Attempt:
     def _await_stragglers(self, exchange: Exchange, now: float) -> float:
         awaited = self._get_awaited_receivers(exchange)
         count, missing_count = exchange.replies.contributors.bit_count(), awaited.bit_count()
-        deadline, short_deadline = self._get_deadline(self._wait, exchange), math.inf
+        deadline, short_deadline = self._get_wait_end(exchange, now), math.inf
         if self._wait is NORMAL:
             short_deadline = self._get_deadline(SHORT, exchange)
         is_due, is_overdue = not awaited or now >= deadline, now >= short_deadline
@@ -165,11 +177,25 @@ class Attempt:
 
     def _get_awaited_receivers(self, exchange: Exchange) -> int:
         replies, context = exchange.replies, self._context
-        if self._is_old:
+        if self._wait is None:
             awaited = replies.expected | replies.postponed & context.sending
-        else:
-            awaited = replies.expected & ~replies.outcomes[Outcome.DELAYED]
+            return awaited & context.paced[self.order.is_recovery]
+        awaited = replies.expected & ~replies.outcomes[Outcome.DELAYED]
         return awaited & context.connected & ~context.suspects[self._wait]
+
+    def _get_available_receivers(self) -> int:
+        """An old frame also asks those that may soon have a route again."""
+        context = self._context
+        paced = context.paced[self.order.is_recovery] if self._is_old else 0
+        return self._enabled & (context.connected | paced)
+
+    def _get_wait_end(self, exchange: Exchange, now: float) -> float:
+        """For an old frame this is a lower bound, since a round takes at least the budget."""
+        if self._wait:
+            return self._get_deadline(self._wait, exchange)
+        count = RECOVERY_ROUND_COUNT if self.order.is_recovery else BACKLOG_ROUND_COUNT
+        remaining_count = exchange.quorum_round + count - self._context.view.pace.round_count
+        return now + math.ceil(remaining_count) * self._context.budget_s
 
     def _get_deadline(self, wait: Wait, exchange: Exchange) -> float:
         round_trip_s, asked_at = self._context.view.round_trip_s, exchange.asked_at
@@ -234,7 +260,7 @@ class Attempt:
                 self._report_result(result)
 
     def _ask_first_query(self, now: float) -> None:
-        asked, query = self._enabled & self._context.connected, None
+        asked, query = self._get_available_receivers(), None
         if self.order.frame_count == 1:
             query = plan_first_query(self._context.shape, self._hints, self._choose_policy(asked))
         self._ask_query(query, asked, now)

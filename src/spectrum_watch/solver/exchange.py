@@ -28,6 +28,8 @@ class Exchange:
     sum can add a receiver, and only once."""
     iteration: Iteration | None = None
     quorum_at: float | None = None
+    quorum_round: float = 0.0
+    """`Pace.round_count` at `quorum_at`."""
     evaluated_count: int = 0
     """How many contributors it had when it was last evaluated."""
 
