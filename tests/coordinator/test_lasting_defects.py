@@ -611,7 +611,6 @@ def test_recovery_advances_while_a_throttled_fleet_solves_hard_frames(monkeypatc
     assert get_backlog_s(cluster) < 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/scheduling/recovery-starved.md")
 def test_throttled_fleet_recovers_at_twice_real_time(monkeypatch, cluster):
     run_outage(cluster, 10)
     require_iterations(monkeypatch, 3)

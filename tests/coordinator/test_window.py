@@ -1,34 +1,40 @@
-from spectrum_watch.coordinator.window import MAX_SIZE, MIN_SIZE, RecoveryWindow
+import pytest
+
+from spectrum_watch.coordinator.window import (
+    MAX_WINDOW_SIZE,
+    create_main_window,
+    create_recovery_window,
+)
 from tests.simulator.cluster import create_configuration
 
 CONFIGURATION = create_configuration(1, 1)
 
 
-def run_recovery(get_latency_s):
-    """Keep the window full. Return it, and the live latencies after it has settled."""
-    window, latencies_s = RecoveryWindow(CONFIGURATION), []
-    for frame in range(500):
-        latencies_s.append(get_latency_s(window.get_size(0)))
-        window.record_live_frame(latencies_s[-1], window.get_size(0), frame / 100)
-    return window, latencies_s[100:]
+def run_ticks(window, get_queueing_s):
+    """Keep the window full. Return the queueing after it has settled."""
+    values_s = []
+    for _ in range(1000):
+        values_s.append(get_queueing_s(window.size))
+        window.record_tick(values_s[-1], window.size)
+    return values_s[500:]
 
 
-def test_window_opens_fully_while_live_frames_are_timely():
-    window, _ = run_recovery(lambda _: 0.15)
-    assert window.get_size(0) == MAX_SIZE
+@pytest.mark.parametrize("create_window", [create_main_window, create_recovery_window])
+@pytest.mark.parametrize("delay_s", [0.01, 0.22, 0.7])
+def test_window_opens_fully_if_its_frames_do_not_cause_the_delay(create_window, delay_s):
+    window = create_window(CONFIGURATION)
+    run_ticks(window, lambda _: 0.01)
+    run_ticks(window, lambda _: delay_s)
+    assert window.size == MAX_WINDOW_SIZE
 
 
-def test_window_uses_the_capacity_that_live_frames_can_spare():
-    _, latencies_s = run_recovery(lambda size: 0.1 + size / 300)
-    assert 0.15 < min(latencies_s) <= max(latencies_s) < 0.18
+def test_recovery_uses_the_capacity_that_live_frames_can_spare():
+    values_s = run_ticks(create_recovery_window(CONFIGURATION), lambda size: 0.01 + size / 2000)
+    assert 0.02 < min(values_s) <= max(values_s) < 0.05
 
 
-def test_window_opens_fully_if_live_frames_are_late_for_another_reason():
-    window, _ = run_recovery(lambda _: 0.7)
-    assert window.get_size(0) == MAX_SIZE
-
-
-def test_filling_measurement_log_overrides_delayed_live_frames():
-    window, _ = run_recovery(lambda size: size / MIN_SIZE)
-    assert window.get_size(0) < 1.5 * MIN_SIZE
-    assert window.get_size(CONFIGURATION.measurement_log_frames // 2) == MAX_SIZE
+def test_baseline_of_an_earlier_delay_does_not_keep_the_window_open():
+    window = create_recovery_window(CONFIGURATION)
+    run_ticks(window, lambda _: 0.7)
+    assert max(run_ticks(window, lambda size: 0.01 + size / 20000)) < 0.07
+    assert max(run_ticks(window, lambda size: 0.01 + size / 500)) < 0.1

@@ -19,6 +19,7 @@ from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers, BlockedR
 from spectrum_watch.coordinator.health import STABILITY_PERIOD_S
 from spectrum_watch.coordinator.log_scan import LogScan
 from spectrum_watch.coordinator.roster import Roster
+from spectrum_watch.coordinator.window import MAX_WINDOW_SIZE
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames
@@ -156,7 +157,7 @@ class Backfill:
 
     def take_range(self) -> tuple[int, int] | None:
         """Return the oldest queued range, unless enough maps already wait for a live record."""
-        has_capacity = len(self._maps) < MAX_RECOVERED_COUNT
+        has_capacity = len(self._maps) < MAX_WINDOW_SIZE
         return heapq.heappop(self._queue) if self._queue and has_capacity else None
 
     def queue_range(self, frame: int, end_frame: int) -> None:

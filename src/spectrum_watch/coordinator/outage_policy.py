@@ -111,7 +111,9 @@ class OutageTimer:
             self.tick_count - (self._timeout_s + 2 * delays.round_trip_s) / self._tick_period_s
         )
         replies, is_outage = job.replies, self._quorum_tick < limit_tick
-        expected = available if is_outage else available | (job.roster.enabled & ~self._timed_out)
+        expected = available | (job.roster.enabled & ~self._timed_out)
+        if is_outage:
+            expected = available & ~replies.outcomes[Outcome.DELAYED]
         if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
         answering = available & ~(delays.suspects[EXTENDED] * is_outage)

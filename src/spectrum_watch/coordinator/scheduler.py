@@ -27,7 +27,7 @@ from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.tracing import Tracer
-from spectrum_watch.coordinator.window import RecoveryWindow, Window
+from spectrum_watch.coordinator.window import create_main_window, create_recovery_window
 from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.traces import Stage
@@ -39,6 +39,8 @@ MIN_RANGE_BACKLOG_COUNT = 96
 BACKLOG_SPEED = 6
 RECOVERY_SPEED = 2.75
 """How fast old frames open, in multiples of real time."""
+URGENT_RECOVERY_COUNT = 192
+"""The least recovery window once the measurement logs are half full. Full ones acknowledge none."""
 
 
 class Scheduler:
@@ -73,8 +75,9 @@ class Scheduler:
         """Those before it that have yet to be appended."""
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
-        self._window = Window(configuration)
-        self._recovery_window = RecoveryWindow(configuration)
+        self._window = create_main_window(configuration)
+        self._recovery_window = create_recovery_window(configuration)
+        self._log_capacity = configuration.measurement_log_frames
         self._statuses = StatusDecider(self._band.frame_period_ms / 1000, last_record)
         self._follows_insufficient = False
         self.next_frame = last_record.end_frame if last_record else configuration.first_frame
@@ -108,8 +111,9 @@ class Scheduler:
             self._outage_timer.record_quorum(self._jobs[0])
         self._collect_recovered_maps(now)
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
-        frame_count = len(self._jobs) + len(self._recovery_jobs)
-        self._window.record_tick(self._routing.answer_queueing_s, frame_count)
+        queueing_s = self._routing.answer_queueing_s
+        self._window.record_tick(queueing_s, len(self._jobs) + len(self._recovery_jobs))
+        self._recovery_window.record_tick(queueing_s, len(self._recovery_jobs))
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
@@ -126,7 +130,7 @@ class Scheduler:
             self._follows_insufficient = record.status is Status.INSUFFICIENT
             if self._follows_insufficient and len(jobs) > 1 and self._join_next_job(end_frame):
                 continue
-            self._adapt_recovery_window(jobs.popleft(), now)
+            jobs.popleft()
             changes = self._changes.list_changes(job.frame)
             record = self.quiet_levels.process_record(record, job.levels, changes)
             record = self.backfill.annotate_record(record, job.is_recoverable)
@@ -154,16 +158,6 @@ class Scheduler:
             self.dispatcher.remove_job(job)
             if job.roster == self.backfill.get_roster(job.frame):
                 self.backfill.add_result(self.quiet_levels.classify_map(record, job.levels))
-
-    def _adapt_recovery_window(self, job: Job, now: float) -> None:
-        """`job` is the live one that is being appended."""
-        recovery_count = len(self._recovery_jobs)
-        if self._follows_insufficient:
-            self._recovery_window.increase_size(recovery_count)  # No live map is delayed.
-        elif job.ended_at is not None:
-            self._recovery_window.record_live_frame(now - job.ended_at, recovery_count, now)
-        elif recovery_count:
-            self._recovery_window.record_backlog()
 
     def _join_next_job(self, end_frame: int) -> bool:
         """Extend the oldest job's record by the next one's, if they differ only in their frames."""
@@ -233,7 +227,8 @@ class Scheduler:
             self.backfill.start_pass(saved_end_frame, now)
         per_tick = RECOVERY_SPEED * self._frames_per_tick
         self._recovery_allowance = min(self._recovery_allowance, 1) + per_tick
-        window_size = self._recovery_window.get_size(self.backfill.unrecovered_count)
+        urgency = min(2 * self.backfill.unrecovered_count / self._log_capacity, 1)
+        window_size = max(self._recovery_window.size, int(urgency * URGENT_RECOVERY_COUNT))
         window_size = min(window_size, self._window.size - len(self._jobs))
         for _ in range(min(window_size - len(jobs), int(self._recovery_allowance))):
             if (frames := self.backfill.take_range()) is None:

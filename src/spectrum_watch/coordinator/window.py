@@ -1,96 +1,58 @@
 """Congestion control: how many frames may be in flight, and how many of those in recovery. No I/O.
 
-See journal/decisions/scheduling/stable-overload.md and unrecovered-frames.md.
+See journal/decisions/scheduling/old-frames.md.
 """
 
 import math
 
 from spectrum_watch.configuration import Configuration
 
-MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 32, 512
+MAX_WINDOW_SIZE = 512
 """More frames would overflow the receivers' caches of measurements."""
 GROWTH_SPEED = 3
 """In frames per frame period."""
-SHRINK_BUDGETS = 2.5
-"""The time constant with which the window shrinks, in latency budgets."""
-
-MIN_SIZE, INITIAL_SIZE, MAX_SIZE = 8, 32, 192
-"""Of the part for recovery."""
-DECREASE_FACTOR = 0.9
-DELAYED_BUDGET_FRACTION = 0.85
+TIME_CONSTANT_BUDGETS = 2.5
+"""With which a window shrinks and its baseline moves, in latency budgets."""
 BASELINE_FACTOR = 1.25
-"""Recovery has delayed a live frame that takes over that share of its budget, and over this
-multiple of the baseline: the highest latency at the minimum window, which has other causes."""
-BASELINE_LIFETIME_S = 30.0
-PROBE_DURATION_S = 0.5
 
 
 class Window:
-    """Shrinks while the median task queues for longer than the latency budget, and grows otherwise.
+    """Shrinks while its frames make the median task queue for too long, and grows otherwise.
 
-    That much queueing fills every batch, so more frames would only have older hints.
+    Throttled receivers delay every task, however few there are. So the limit is relative to a
+    *baseline*: the queueing at the minimum size, or any lower one since.
     """
 
-    def __init__(self, configuration: Configuration) -> None:
+    def __init__(self, configuration: Configuration, min_size: int, added_budgets: float) -> None:
+        """Its frames may add `added_budgets` times the latency budget to the queueing."""
         timing = configuration.timing
         frames_per_tick = timing.tick_period_ms / configuration.band.frame_period_ms
-        self._budget_s = timing.latency_budget_ms / 1000
+        self._max_added_s = added_budgets * timing.latency_budget_ms / 1000
         self._increment = GROWTH_SPEED * frames_per_tick
-        self._factor = math.exp(-timing.tick_period_ms / timing.latency_budget_ms / SHRINK_BUDGETS)
-        self._min_size = self._size = max(MIN_WINDOW_SIZE, self._increment)
+        tick_budgets = timing.tick_period_ms / timing.latency_budget_ms
+        self._factor = math.exp(-tick_budgets / TIME_CONSTANT_BUDGETS)
+        self._min_size = self._size = max(min_size, self._increment)
+        self._baseline_s = 0.0
 
     @property
     def size(self) -> int:
         return int(self._size)
 
     def record_tick(self, queueing_s: float, frame_count: int) -> None:
-        """`frame_count` frames are in flight."""
-        if queueing_s > self._budget_s:
+        """`frame_count` of its frames are in flight."""
+        if frame_count <= self._min_size or queueing_s < self._baseline_s:
+            self._baseline_s += (1 - self._factor) * (queueing_s - self._baseline_s)
+        if queueing_s > BASELINE_FACTOR * self._baseline_s + self._max_added_s:
             self._size = max(self._factor * min(self._size, frame_count), self._min_size)
         else:
             self._size = min(self._size + self._increment, MAX_WINDOW_SIZE)
 
 
-class RecoveryWindow:
-    """Additive increase for each timely live frame, multiplicative decrease for a delayed one."""
+def create_main_window(configuration: Configuration) -> Window:
+    """A budget of queueing fills every batch, so more frames would only have older hints."""
+    return Window(configuration, 32, 1)
 
-    def __init__(self, configuration: Configuration) -> None:
-        self._size: float = INITIAL_SIZE
-        self._limit_s = DELAYED_BUDGET_FRACTION * configuration.timing.latency_budget_ms / 1000
-        self._log_capacity = configuration.measurement_log_frames
-        self._baseline_s = 0.0
-        self._baseline_expiry_time = -math.inf
-        self._probe_start_time: float | None = None
-        """While the baseline is measured: when the window drained to its minimum, or infinity."""
 
-    def get_size(self, unrecovered_count: int) -> int:
-        """A full measurement log acknowledges nothing, so a half-full one opens the window."""
-        urgency = min(2 * unrecovered_count / self._log_capacity, 1)
-        return int(max(self._size, urgency * MAX_SIZE))
-
-    def record_backlog(self) -> None:
-        """Live frames have fallen behind, so their latency was no baseline."""
-        self._size, self._baseline_s = MIN_SIZE, 0.0
-        self._baseline_expiry_time, self._probe_start_time = -math.inf, None
-
-    def record_live_frame(self, latency_s: float, recovery_count: int, now: float) -> None:
-        """`recovery_count` is the number of recovery jobs in the window."""
-        if not recovery_count:
-            return
-        if self._probe_start_time is not None:
-            if recovery_count <= MIN_SIZE:
-                self._probe_start_time = min(self._probe_start_time, now)
-            if (elapsed_s := now - latency_s - self._probe_start_time) > PROBE_DURATION_S:
-                self._baseline_expiry_time, self._probe_start_time = now + BASELINE_LIFETIME_S, None
-            elif elapsed_s > 0:
-                self._baseline_s = max(self._baseline_s, latency_s)
-        elif latency_s > self._limit_s and now >= self._baseline_expiry_time:
-            self._size, self._baseline_s, self._probe_start_time = MIN_SIZE, 0.0, math.inf
-        elif latency_s > max(self._limit_s, BASELINE_FACTOR * self._baseline_s):
-            self._size = max(DECREASE_FACTOR * self._size, MIN_SIZE)
-        else:
-            self.increase_size(recovery_count)
-
-    def increase_size(self, recovery_count: int) -> None:
-        if 2 * recovery_count >= self._size:  # An unused window proves no capacity.
-            self._size = min(self._size + 1, MAX_SIZE)
+def create_recovery_window(configuration: Configuration) -> Window:
+    """Live frames share the queues, once in each iteration."""
+    return Window(configuration, 8, 1 / 8)
