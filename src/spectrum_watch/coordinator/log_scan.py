@@ -5,7 +5,7 @@ from collections.abc import Container
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.reads import Read, Segment
-from spectrum_watch.protocol.records import FrameRanges, MapRecord, decode_record
+from spectrum_watch.protocol.records import FrameRanges, MapRecord, decode_frames, decode_record
 from spectrum_watch.replication.reader import RotatingReader
 
 
@@ -28,10 +28,10 @@ class LogScan:
     def take_records(self, holder: NodeId, segment: Segment, now: float) -> list[MapRecord]:
         """Return the records of `segment` that are next. A late or repeated one has none."""
         records = []
-        for record in map(decode_record, segment.records):
-            if not self.is_complete and record.frame <= self._get_next_frame() < record.end_frame:
-                self.unread.remove_range(record.frame, record.end_frame)
-                records.append(record)
+        for data in segment.records:
+            if not self.is_complete and self._get_next_frame() in (frames := decode_frames(data)):
+                records.append(decode_record(data))
+                self.unread.remove_range(frames.start, frames.stop)
         self._reader.note_reply(holder, now, is_useful=bool(records))
         return records
 
