@@ -33,7 +33,7 @@ from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 from spectrum_watch.simulation.stages import compute_means, summarize_stages
-from spectrum_watch.solver import attempt
+from spectrum_watch.solver import attempt, exclusion_budget
 from spectrum_watch.solver.machine import Solver
 
 SLICE_FRAME_COUNT, SETTLING_FRAME_COUNT = 400, 60
@@ -46,6 +46,8 @@ SETTINGS = {
     "plan": (attempt, "PLANNING_FRACTION"),
     "later": (attempt, "LATER_PLANNING_FRACTION"),
     "cheap": (attempt, "MAX_CHEAP_PATH_DELAY_S"),
+    "cutoff": (exclusion_budget, "CUTOFF_QUANTILE"),
+    "cut": (attempt, "MAX_CUTOFF_MISSING_FRACTION"),
     "quantile": (delays, "ROUND_TRIP_QUANTILE"),
     "level": (pacing.Pacing, "level"),
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),

@@ -39,6 +39,8 @@ from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.solver.exchange import Exchange
 from spectrum_watch.solver.exclusion_budget import (
+    MAX_CUTOFF_MISSING_FRACTION,
+    Cutoff,
     ExclusionBudget,
     create_mismatch_budget,
     create_participation_budget,
@@ -51,7 +53,7 @@ LATER_PLANNING_FRACTION = 0.95
 MAX_UNPINNED_ITERATION_COUNT = 4
 """The verifier starts again whenever the contributors change, so later ones only shrink."""
 MAX_CHEAP_PATH_DELAY_S = 0.005
-"""Over a longer path, wider queries are worth the round trips that they save."""
+"""Over a longer path, wider queries and a cutoff are worth the round trips that they save."""
 
 
 @dataclass(slots=True)
@@ -71,7 +73,12 @@ class Context:
     suspects: dict[Wait, int] = field(default_factory=dict)
     mismatch_budget: ExclusionBudget = field(default_factory=create_mismatch_budget)
     participation_budget: ExclusionBudget = field(default_factory=create_participation_budget)
+    cutoff: Cutoff = field(default_factory=Cutoff)
     evaluation_count: int = 0
+
+    @property
+    def is_distant(self) -> bool:
+        return self.view.path_delay_s > MAX_CHEAP_PATH_DELAY_S
 
     def set_view(self, view: View) -> None:
         self.view, self.sending, self.connected = view, decode_bitmap(view.pace.sending), 0
@@ -147,22 +154,26 @@ class Attempt:
         return deadline if now < deadline else math.inf
 
     def _await_stragglers(self, exchange: Exchange, now: float) -> float:
-        awaited = self._get_awaited_receivers(exchange)
+        awaited, budget = self._get_awaited_receivers(exchange), self._context.participation_budget
         count, missing_count = exchange.replies.contributors.bit_count(), awaited.bit_count()
         deadline, short_deadline = self._get_wait_end(exchange, now), math.inf
         if self._wait is NORMAL:
             short_deadline = self._get_deadline(SHORT, exchange)
-        is_due, is_overdue = not awaited or now >= deadline, now >= short_deadline
         missing_fraction = missing_count / (count + missing_count)
+        cutoff_time = self._get_cutoff_time(exchange, missing_fraction)
+        is_overdue = now >= short_deadline
+        is_due = not awaited or now >= deadline
+        is_due |= is_overdue and budget.can_afford(missing_fraction)
         fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
         has_most = 1 - missing_fraction >= fraction
-        is_affordable = self._context.participation_budget.can_afford(missing_fraction)
-        if is_due or (is_overdue and is_affordable):
-            self._evaluate_answers(exchange, awaited, now, is_early=False)
+        if is_due or now >= cutoff_time:
+            self._evaluate_answers(exchange, awaited, now, is_early=not (is_due or is_overdue))
             if self._result:
                 self._enter_stage(Stage.VERIFICATION, now)
-                self._finish_frame(exchange, self._result, missing_fraction)
-                return math.inf if self.is_solved else now
+                self._finish_frame(exchange, self._result, missing_fraction, now)
+                if self.is_solved:
+                    return math.inf
+                deadline = deadline if now < deadline else self._get_deadline(EXTENDED, exchange)
         elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
             self._evaluate_answers(exchange, awaited, now, is_early=True)
         if exchange is self.exchanges[-1]:
@@ -173,7 +184,25 @@ class Attempt:
                 self._repeat_time = now + self._context.budget_s
                 exchange.repeat_receivers(postponed)
             deadline = min(deadline, self._repeat_time)
-        return deadline if is_overdue else min(deadline, short_deadline)
+        return min(deadline, *(x if x > now else math.inf for x in (short_deadline, cutoff_time)))
+
+    def _get_cutoff_time(self, exchange: Exchange, missing_fraction: float) -> float:
+        """Return from when the frame may end without the slowest `missing_fraction`, if at all."""
+        context = self._context
+        if not (
+            self.is_hurried
+            and context.is_distant
+            and missing_fraction <= MAX_CUTOFF_MISSING_FRACTION
+            and context.participation_budget.can_afford(missing_fraction, uses_reserve=True)
+        ):
+            return math.inf
+        earliest_time = exchange.asked_at + context.view.round_trip_s / 2
+        return max(self._ended_at + context.cutoff.latency_s, earliest_time)
+
+    def get_report_time(self, exchange: Exchange) -> float:
+        """Return from when the answers to `exchange` are needed although some are missing."""
+        cutoff_time = self._get_cutoff_time(exchange, MAX_CUTOFF_MISSING_FRACTION / 2)
+        return min(exchange.asked_at + self._context.view.round_trip_s, cutoff_time)
 
     def _get_awaited_receivers(self, exchange: Exchange) -> int:
         replies, context = exchange.replies, self._context
@@ -208,7 +237,7 @@ class Attempt:
     ) -> None:
         """Set the result or ask the next query, or neither if the awaited answers will do."""
         shape, contributors = self._context.shape, exchange.replies.contributors
-        if self._result and exchange.evaluated_count == contributors.bit_count():
+        if (self._result or is_early) and exchange.evaluated_count == contributors.bit_count():
             return
         self._enter_stage(Stage.VERIFICATION, now)
         iterations = self._start_evaluation(exchange)
@@ -234,16 +263,26 @@ class Attempt:
         self._context.evaluation_count += 1
         return [item.iteration for item in self.exchanges if item.iteration]
 
-    def _finish_frame(self, exchange: Exchange, result: Occupancy, missing_fraction: float) -> None:
+    def _finish_frame(
+        self, exchange: Exchange, result: Occupancy, missing_fraction: float, now: float
+    ) -> None:
         """Report `result`, unless the healthy receivers that it lacks must be awaited."""
         context, first = self._context, self.exchanges[0].replies
         healthy = context.connected & ~context.suspects[EXTENDED]
         missing = (first.contributors | first.silent) & healthy & ~exchange.replies.contributors
         probability = result.estimate_change_probability(missing.bit_count())
-        may_extend = self._wait is NORMAL and exchange.replies.silent & healthy
-        if may_extend and not context.mismatch_budget.can_afford(probability):
-            self._wait = EXTENDED
+        short_deadline = self._get_deadline(SHORT, exchange)
+        if (
+            self._wait is NORMAL
+            and exchange.replies.silent & healthy
+            and now < self._get_deadline(EXTENDED, exchange)
+            and not context.mismatch_budget.can_afford(
+                probability, uses_reserve=now >= short_deadline
+            )
+        ):
             return
+        if self._wait:
+            context.cutoff.record_frame(short_deadline - self._ended_at)
         context.mismatch_budget.record_map(probability)
         context.participation_budget.record_map(missing_fraction)
         self.is_solved = True
@@ -274,9 +313,8 @@ class Attempt:
 
     def _choose_policy(self, expected: int) -> Policy:
         view = self._context.view
-        is_distant = view.path_delay_s > MAX_CHEAP_PATH_DELAY_S
         is_short_of_cpu = self._is_old or view.is_congested or view.is_behind
-        return Policy(expected.bit_count(), is_distant and not is_short_of_cpu)
+        return Policy(expected.bit_count(), self._context.is_distant and not is_short_of_cpu)
 
     def _summarize_replies(self) -> Replies:
         """Return the last iteration's replies, with what only the earlier ones have shown."""

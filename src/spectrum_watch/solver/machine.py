@@ -198,8 +198,7 @@ class Solver(StateMachine):
     def _create_order(
         self, attempt: Attempt, exchange: Exchange, receivers: int, now: float
     ) -> Order:
-        assert self._context is not None
-        solve, report_time = attempt.order, exchange.asked_at + self._context.view.round_trip_s
+        solve, report_time = attempt.order, attempt.get_report_time(exchange)
         return Order(
             exchange.task_id,
             attempt.exchanges[0].task_id,
