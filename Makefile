@@ -1,15 +1,16 @@
 # Every target installs what it needs into .venv. Override the interpreter with PYTHON=...
 PYTHON ?= python3
 BIN := .venv/bin
+PRECOMPILE := $(BIN)/python -c 'from spectrum_watch.cluster.precompilation import *; precompile_kernels()'
 
-.PHONY: demo test test-bounds lint
+.PHONY: demo test test-bounds lint kernel-signatures
 
 demo: .venv/runtime.stamp
 	$(BIN)/spectrum-watch demo $(ARGS)
 
 # The kernels are compiled first, so that the test workers load them from Numba's cache.
 test: .venv/dev.stamp
-	$(BIN)/python -c 'from spectrum_watch.cluster.nodes import Role, load_role; load_role(Role.RECEIVER)'
+	$(PRECOMPILE)
 	$(BIN)/pytest --numprocesses auto --dist loadfile $(ARGS)
 
 # Numba's cache does not record whether bounds were checked, so these kernels have their own.
@@ -17,6 +18,11 @@ test-bounds: .venv/dev.stamp
 	NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(CURDIR)/.venv/bounds-checked-kernels \
 	    $(BIN)/pytest --numprocesses auto --dist loadfile \
 	    tests/recovery tests/location tests/receiver/test_kernels.py $(ARGS)
+
+# Run this after a kernel is added or its arguments change. The first pass fills the cache.
+kernel-signatures: .venv/dev.stamp
+	$(PRECOMPILE)
+	$(BIN)/python -c 'from spectrum_watch.cluster.kernel_signatures import *; generate_entries(); write_entries()'
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .

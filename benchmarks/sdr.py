@@ -31,7 +31,6 @@ from spectrum_watch.simulation.iq_synthesis import Carriers, Defects, SyntheticS
 
 FLAT = Defects(tilt_db=0, ripple_db=0, edge_db=0)
 NO_CARRIERS = Carriers(np.zeros(0), np.zeros(0), np.zeros(0))
-CARRIER_COUNT = 8
 
 
 class Fleet:
@@ -78,11 +77,10 @@ class Fleet:
 
     def draw_carriers(self, snr_db: float, offset: float, width: float) -> Carriers:
         """`offset` from a channel's centre and `width` are in channels."""
-        step, width_hz = self.band.channel_count // CARRIER_COUNT, self.band.channel_width_hz
-        channels = step * np.arange(CARRIER_COUNT) + self.generator.integers(
-            4, step - 4, CARRIER_COUNT
-        )
-        ones = np.ones(CARRIER_COUNT)
+        count = self.options.carrier_count
+        step, width_hz = self.band.channel_count // count, self.band.channel_width_hz
+        channels = step * np.arange(count) + self.generator.integers(4, step - 4, count)
+        ones = np.ones(count)
         frequencies_hz = self.band.start_hz + (channels + 0.5 + offset) * width_hz
         return Carriers(frequencies_hz, snr_db * ones, width * width_hz * ones)
 
@@ -113,7 +111,7 @@ class Fleet:
     def find_limit(
         self, offset: float, width: float, defects: Defects = FLAT, is_fading: bool = False
     ) -> float:
-        """Return the SNR at which 90% of the carriers are listed, to 0.2 dB of bisection."""
+        """Return the SNR at which 90% of the carriers are listed, by bisection to 0.4 dB."""
         low_db, high_db = -16.0, 32.0
         for _ in range(7):
             snr_db = (low_db + high_db) / 2
@@ -195,6 +193,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--sample-rate-hz", type=float, default=2.4e6)
     parser.add_argument("--duty-cycle", type=float, default=1)
     parser.add_argument("--frame-count", type=int, default=10)
+    parser.add_argument("--carrier-count", type=int, default=8)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--shared", action="store_true", help="One input for all receivers.")
     return parser

@@ -118,7 +118,7 @@ def test_fleet_lists_its_carriers_and_nothing_else_at_the_stated_limit():
         channel_count=1024,
         sample_rate_hz=1.28e6,
         duty_cycle=1,
-        frame_count=8,
+        carrier_count=8,
         seed=0,
         shared=False,
     )

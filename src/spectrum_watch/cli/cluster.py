@@ -195,7 +195,7 @@ def start_cluster(
     """
     cluster = Cluster.load(directory)
     nodes = _select_nodes(cluster, host)
-    console.print(f"Starting {len(nodes)} nodes. The first run also compiles their kernels.")
+    console.print(f"Starting {len(nodes)} nodes.")
     supervisor = Supervisor(cluster, nodes, requires_all_nodes=False)
     with supervisor, suppress(KeyboardInterrupt):
         console.print(f"Running {len(nodes)} nodes. API and dashboard: {cluster.get_api_urls()[0]}")

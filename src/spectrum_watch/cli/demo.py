@@ -159,7 +159,7 @@ def _run_cluster(
     frame_count = None if duration_s is None else count_frames(duration_s, band)
     timing = Timing.from_tick_period(load.frame_period_ms)
     layout = Layout(create_locations(range(load.receiver_count)), band, timing, base_port=base_port)
-    console.print(f"Starting {load}. The first run also compiles for a minute or two.")
+    console.print(f"Starting {load}.")
     with tempfile.TemporaryDirectory(prefix="spectrum-watch-") as directory:
         cluster = create_cluster(Path(directory), layout)
         with SimulatedCluster(cluster, tally.source) as simulation, suppress(KeyboardInterrupt):

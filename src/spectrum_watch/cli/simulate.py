@@ -113,7 +113,7 @@ def replay_dataset(
             cluster_directory, Layout(create_locations(range(receiver_count)), band)
         )
     source = DatasetSource(data)
-    error_console.print("Starting the cluster. The first run also compiles its kernels.")
+    error_console.print("Starting the cluster.")
     with SimulatedCluster(cluster, source) as simulation:
         with show_progress("Starting receivers", receiver_count) as set_completed:
             simulation.wait_until_ready(set_completed)

@@ -60,7 +60,7 @@ class Supervisor:
         self._nodes = cluster.configuration.list_nodes() if nodes is None else nodes
         self._prepare_node = prepare_node
         self._lock: int | None = None
-        self._writes_pid_files = False
+        self._writes_pid_files = self._has_precompiled = False
         self._monitors: dict[int, Sequence[NodeId]] = {}
         self._next_restart_time = 0.0
         self._loaded_data: bytes | None = None
@@ -81,6 +81,7 @@ class Supervisor:
             for role in list(Role)[::-1]:
                 nodes = [node for node in self._nodes if node.role is role]
                 if nodes and role not in (Role.HOLDER, Role.GATEWAY):
+                    self._precompile_kernels()
                     load_role(role)  # Once, here, so that the monitors do not each compile.
                 # A removed node is stopped with its monitor, so such a node has its own.
                 share_size = 1 if role in ELASTIC_ROLES else NODES_PER_MONITOR
@@ -93,6 +94,14 @@ class Supervisor:
             self.__exit__()
             raise
         return self
+
+    def _precompile_kernels(self) -> None:
+        """The import is deferred, so that holders and gateways start first and without Numba."""
+        if not self._has_precompiled:
+            from spectrum_watch.cluster.precompilation import precompile_kernels
+
+            self._has_precompiled = True
+            precompile_kernels({node.role for node in self._nodes})
 
     def __exit__(self, *_: object) -> None:
         stop_children(self._monitors, 2 * STOP_TIMEOUT_S)

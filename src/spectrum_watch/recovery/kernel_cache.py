@@ -21,6 +21,9 @@ from numba.core.caching import FunctionCache, IndexDataCacheFile
 from numba.core.runtime import rtsys
 from numba.core.serialize import dumps
 
+CACHED_KERNELS: list[Any] = []
+"""Those of the modules that have been imported."""
+
 
 class _ChecksummedFile:
     """Stores each entry with its key and a checksum, because Numba runs whatever code it reads.
@@ -79,9 +82,20 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
         kernel = njit(**options)(function)
         with suppress(RuntimeError):  # No cache directory is writable.
             kernel._cache = _KernelCache(function)
+        CACHED_KERNELS.append(kernel)
         return kernel
 
     return decorate
+
+
+def needs_compilation(kernel: Any) -> bool:
+    """Return whether `kernel` has a writable cache without any entry for its current source."""
+    if not isinstance(kernel._cache, _KernelCache):
+        return False
+    try:
+        return not kernel._cache._cache_file._file._load_index()
+    except Exception:  # As in `load_overload`.
+        return True
 
 
 @cache

@@ -1,0 +1,47 @@
+import os
+import subprocess
+import sys
+
+from spectrum_watch.cluster.kernel_signatures import (
+    decode_type,
+    encode_type,
+    generate_entries,
+    read_entries,
+)
+from spectrum_watch.cluster.precompilation import precompile_kernels
+
+SCRIPT = """
+from spectrum_watch.aggregator import credits
+from spectrum_watch.cluster import precompilation
+from spectrum_watch.cluster.kernel_signatures import Entry, read_entries
+
+entries = [entry for entry in read_entries() if "aggregator.credits" in entry.kernel]
+entries.append(Entry("spectrum_watch.aggregator.credits:removed", ["aggregator"], []))
+entries.append(Entry("spectrum_watch.receiver.kernels:find_row", ["aggregator"], ["int64"]))
+precompilation.read_entries = lambda: entries
+precompilation.count_cores = lambda: 2
+precompilation.precompile_kernels()
+credits.compile_credit_kernels()
+statistics = credits._take_credits.stats
+print(len(statistics.cache_hits), len(statistics.cache_misses))
+"""
+
+
+def test_signatures_are_current():
+    precompile_kernels()
+    generate_entries()  # Compiles what the file lacks.
+    assert read_entries() == generate_entries(), "run `make kernel-signatures`"
+
+
+def test_types_survive_decoding():
+    for entry in read_entries():
+        assert [encode_type(decode_type(item)) for item in entry.arguments] == entry.arguments
+
+
+def test_children_fill_the_cache_despite_outdated_entries(tmp_path):
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    result = subprocess.run(
+        [sys.executable, "-c", SCRIPT], env=environment, capture_output=True, text=True, timeout=240
+    )
+    assert result.stdout == "1 0\n", result.stderr
+    assert "Compiling kernels, only at the first start: 3 of 3" in result.stderr
