@@ -5,7 +5,7 @@
 1. **800 receivers, 72 cores.** On one 32-core machine, 800 receivers with their radios and emulated links use 25 cores, and answers queue for 6 to 12 ms at each hop.
    `co-sited` traffic overloads it. 400 receivers have a median of 89 ms, but need more iterations. So one machine cannot show whether the protocol meets 100 ms on `mixed`,
    and 200 ms on hard traffic, when the sites have their own processors. What is the latency then, and which stage limits it?
-2. **800 receivers, 116 cores.** The first cluster measured its own overload: 80 receivers and their tunnel on four cores, and every cellular link on one machine. On one machine, every slow episode that remains coincides with steal.
+2. **800 receivers, 130 cores.** The first cluster measured its own overload: 80 receivers and their tunnel on four cores, and every cellular link on one machine. On one machine, every slow episode that remains coincides with steal.
    With 40 receivers per machine, and the cellular ones on four, is p99 under 100 ms? Does the loss of the leader's server, or of its site, stay within 500 ms and 1 s when its processes share no core with the survivors?
 
 ## 800 receivers
