@@ -27,7 +27,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.history_writer import write_history
-from spectrum_watch.api import MAX_LIST_SIZE, Licence
+from spectrum_watch.api import MAX_LIST_SIZE, AlertPage, Licence
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -257,9 +257,14 @@ def report_requests(client: Subscriber, frames: range, first_frame: int) -> None
         requests[path] = path, {}
     for name, (path, parameters) in requests.items():
         report_times(name, partial(download, client, path, **parameters))
-    for name, stream in (("map", client.stream_maps), ("alert", client.stream_alerts)):
+    first_alerts = client.get_object("/v1/alerts", AlertPage, stored, timeout_s=60).alerts
+    alert_count = 100_000 if len(first_alerts) == 1000 else len(first_alerts)
+    for name, stream, limit in (
+        ("map", client.stream_maps, min(100_000, len(frames))),
+        ("alert", client.stream_alerts, alert_count),
+    ):
         started = time.monotonic()
-        count = sum(1 for _ in islice(stream(frames.start), min(100_000, len(frames))))
+        count = sum(1 for _ in islice(stream(frames.start), limit))
         print(f"{name} stream: {count / (time.monotonic() - started):,.0f} events/s")
 
 

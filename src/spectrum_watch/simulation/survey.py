@@ -70,7 +70,7 @@ class Survey:
             f"with {min(counts)} to {max(counts)} occupied."
         )
         if max(counts) >= (capacity := 3 * band.projection_count // 4):
-            text += f" A map is `saturated` from {capacity}; a higher threshold keeps fewer."
+            text += f" From {capacity}, maps are `saturated` and use the covariance method."
         return text
 
 

@@ -271,7 +271,7 @@ class SpectrumView {
     updateChildren(this.inspectorTitle, [new Text(title)]);
     updateChildren(
       this.inspector,
-      map ? renderMap(this.live, map, this.selection?.channel) : [fallback],
+      map ? renderMap(this.live, map, this.selection?.channel, this.view) : [fallback],
     );
   }
 

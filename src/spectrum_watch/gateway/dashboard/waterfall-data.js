@@ -1,6 +1,6 @@
 // The data behind the waterfall: single maps for a short span, the gateway's grid for a long one.
 // Both are read as rows, `{fromFrame, toFrame, forEachCell}`, with a fraction of the row for each
-// of `ROW_SHARES`, and the `limitDb` of its resolved maps if it has any.
+// of `ROW_SHARES`, the `limitDb` of its resolved maps if it has any, and its `map` if it is one.
 // A cell's level runs from 1 to 255.
 
 import { getJson } from "./api.js";
@@ -86,12 +86,12 @@ export class WaterfallData {
     for (let frame = fromFrame; frame < toFrame; frame++) {
       const map = this.maps.get(frame);
       if (!map) continue;
-      map.levels ??= map.scores?.map(convertScoreToLevel) ?? [];
       if (map.regions !== this.live.regions) {
         map.regions = this.live.regions;
         map.isPartial = isResolved(map) && map.regions.listUncovered(map).length > 0;
       }
       yield {
+        map,
         fromFrame: frame,
         toFrame: frame + 1,
         saturated: Number(map.status === "saturated" && !isResolved(map)),
@@ -100,7 +100,9 @@ export class WaterfallData {
         recovered: Number("log_frame" in map),
         limitDb: isResolved(map) ? map.detection_limit_db : undefined,
         forEachCell: (visit) =>
-          map.channels?.forEach((channel, index) => visit(channel, channel + 1, map.levels[index])),
+          map.channels?.forEach((channel, index) =>
+            visit(channel, channel + 1, convertScoreToLevel(map.scores[index])),
+          ),
       };
     }
   }

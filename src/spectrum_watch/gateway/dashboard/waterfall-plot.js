@@ -28,6 +28,9 @@ export class WaterfallPlot {
   width = 0;
   height = 0;
   #raster = document.createElement("canvas");
+  /** By map, its `#rasterizeRow` for `#columnKey`. A scrolling view draws each map 250 times. */
+  #rowPixels = new WeakMap();
+  #columnKey = "";
   #colors = Object.fromEntries(
     [
       "idle",
@@ -115,6 +118,8 @@ export class WaterfallPlot {
     const statuses = new Array(height).fill(null);
     const peaks = new Uint8Array(width);
     levels.fill(0);
+    const columnKey = String([this.view.lowChannel, this.view.highChannel, width]);
+    if (columnKey !== this.#columnKey) [this.#columnKey, this.#rowPixels] = [columnKey, new WeakMap()];
     for (const row of data.iterateRows(this.view)) {
       const [top, bottom] = [this.getY(row.toFrame), this.getY(row.fromFrame)];
       if (bottom < 0 || top > height) continue;
@@ -124,19 +129,36 @@ export class WaterfallPlot {
         for (const name of ROW_SHARES) status[name] = Math.max(status[name] ?? 0, row[name]);
       }
       const [cellTop, cellBottom] = widenSpan(top, bottom, MIN_CELL_PX, height);
-      row.forEachCell((lowChannel, highChannel, level) => {
-        const [low, high] = [this.getX(lowChannel), this.getX(highChannel)];
-        if (high <= 0 || low >= width) return;
-        const [left, right] = widenSpan(Math.round(low), Math.round(high), MIN_CELL_PX, width);
-        for (let x = left; x < right; x++) {
-          if (level > peaks[x]) peaks[x] = level;
-          for (let index = cellTop * width + x; index < cellBottom * width; index += width) {
-            if (level > levels[index]) levels[index] = level;
-          }
+      const pixels = this.#rowPixels.get(row.map) ?? this.#rasterizeRow(row);
+      if (row.map) this.#rowPixels.set(row.map, pixels);
+      for (let pixel = 0; pixel < pixels.length; pixel++) {
+        const x = pixels[pixel] >> 8;
+        const level = pixels[pixel] & 255;
+        if (level > peaks[x]) peaks[x] = level;
+        for (let index = cellTop * width + x; index < cellBottom * width; index += width) {
+          if (level > levels[index]) levels[index] = level;
         }
-      });
+      }
     }
     return { statuses, peaks };
+  }
+
+  /** Return `256 * x + level` for each pixel column that has a cell. Cells must ascend. */
+  #rasterizeRow(row) {
+    const { width, channelsPerPixel } = this;
+    const pixels = [];
+    row.forEachCell((lowChannel, highChannel, level) => {
+      const low = (lowChannel - this.view.lowChannel) / channelsPerPixel;
+      const high = (highChannel - this.view.lowChannel) / channelsPerPixel;
+      if (high <= 0 || low >= width) return;
+      const [left, right] = widenSpan(Math.round(low), Math.round(high), MIN_CELL_PX, width);
+      for (let x = left; x < right; x++) {
+        const distance = pixels.length ? (pixels[pixels.length - 1] >> 8) - x : -1;
+        const index = distance < 0 ? pixels.length : pixels.length - 1 - distance;
+        pixels[index] = Math.max(pixels[index] ?? 0, 256 * x + level);
+      }
+    });
+    return Uint32Array.from(pixels);
   }
 
   #composeImage(statuses, staleRowCount, loadedChannels) {
