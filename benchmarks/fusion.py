@@ -29,10 +29,12 @@ from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import (
     Policy,
     get_prediction,
+    get_preview_fraction,
     plan_first_query,
     plan_query,
     requires_all_replies,
 )
+from spectrum_watch.recovery.preview import is_query_refuted
 from spectrum_watch.recovery.pursuit import LOCAL_STEP_COUNT, LocalPursuit, is_valid_measurement
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.quiet_levels import QuietLevels
@@ -52,8 +54,8 @@ RUN_LENGTH = 100
 RUN_STRIDE = 10007
 """Runs of consecutive frames start this far apart, so that long-lived emitters differ."""
 TABLE_HEADER = (
-    "| Scenario | Match | Saturated (reference) | Mean iterations | Over 2 | Over 3 | p99 "
-    "| Max | Bytes | Scans | Receiver µs | Solver ms |\n" + "|---" * 12 + "|"
+    "| Scenario | Match | Saturated (reference) | Mean iterations | Over 2 | Early third "
+    "| Over 3 | p99 | Max | Bytes | Scans | Receiver µs | Solver ms |\n" + "|---" * 13 + "|"
 )
 
 
@@ -79,6 +81,8 @@ class Solution:
     prediction: Occupancy | None = None
     scan_count: float = 0.0
     """Per receiver."""
+    is_refuted_early: bool = False
+    """Whether its third query was planned from a preview of the second answers."""
 
 
 class Fleet:
@@ -99,6 +103,7 @@ class Fleet:
         self.is_round_trip_costly = is_round_trip_costly
         self.first_share = first_share
         self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
+        self._is_refuted_early = False
 
     def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
         """Return the total of the given receivers' answers."""
@@ -120,6 +125,7 @@ class Fleet:
         receivers = list(measurements)
         generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
         self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
+        self._is_refuted_early = False
         iterations: list[Iteration] = []
         policy = Policy(len(receivers), self.is_round_trip_costly)
         outcome: Query | Occupancy = self._time_call(plan_first_query, self.shape, recent, policy)
@@ -141,6 +147,7 @@ class Fleet:
             [receiver for receiver in measurements if not contributors >> receiver & 1],
             get_prediction(iterations[1].query) if len(iterations) > 1 else None,
             self._scan_count / len(measurements),
+            self._is_refuted_early,
         )
 
     def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
@@ -186,7 +193,15 @@ class Fleet:
                 total = iterations[-1].total.merge(self.collect(query, dict(part)))
                 iterations[-1] = Iteration(query, total)
 
-        iterations.append(Iteration(query, self.collect(query, dict(arrivals[:early_count]))))
+        fraction = get_preview_fraction(query) if is_early else None
+        first_count = round(fraction * len(arrivals)) if fraction else early_count
+        iterations.append(Iteration(query, self.collect(query, dict(arrivals[:first_count]))))
+        if fraction and self._time_call(is_query_refuted, shape, iterations[-1], len(arrivals)):
+            self._is_refuted_early = True
+            early_query: Query = self._time_call(plan_query, shape, iterations, policy)
+            merge_answers(arrivals[first_count:])
+            return early_query
+        merge_answers(arrivals[first_count:early_count])
         next_query = None
         if is_early and not self._time_call(requires_all_replies, shape, iterations, policy):
             next_query = self._time_call(plan_query, shape, iterations, policy)
@@ -263,6 +278,7 @@ def format_row(name: str, solutions: list[Solution], expected: list[ReferenceRes
         f"| {name} | {match_rate:.2%} | {np.mean([s.occupancy.saturated for s in solutions]):.1%} "
         f"({np.mean([e.saturated for e in expected]):.1%}) | "
         f"{np.mean(iteration_counts):.3f} | {np.mean(np.greater(iteration_counts, 2)):.1%} | "
+        f"{np.mean([s.is_refuted_early for s in solutions]):.1%} | "
         f"{np.mean(np.greater(iteration_counts, 3)):.1%} | "
         f"{np.percentile(iteration_counts, 99, method='higher')} | {max(iteration_counts)} | "
         f"{np.mean([s.byte_count for s in solutions]):,.0f} | "

@@ -25,6 +25,7 @@ from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.coordinator import delays
 from spectrum_watch.coordinator.machine import Coordinator
+from spectrum_watch.recovery import preview
 from spectrum_watch.simulation import usage
 from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
@@ -53,7 +54,7 @@ SETTINGS = {
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "release": (pacing, "RELEASE_TIME_S"),
-    "congested": (pacing.Pacing, "is_congested"),
+    "preview": (preview, "MAX_FRACTION"),
     "step": (server, "MAX_STEP_INTERVAL_S"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }

@@ -7,7 +7,7 @@ python -m experiments.virtual_latency RECEIVER_COUNT SEED [DURATION_S [VARIANT .
 import sys
 from collections import Counter
 from contextlib import ExitStack
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -19,15 +19,20 @@ from spectrum_watch.cluster.provisioning import choose_aggregator_count
 from spectrum_watch.configuration import Band, Endpoint, ReceiverSite, Timing
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.fusion import Request, Sums
-from spectrum_watch.simulation.scenarios import Scenario
+from spectrum_watch.recovery import preview
+from spectrum_watch.simulation.scenarios import SCENARIOS, Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 from spectrum_watch.simulation.stages import compute_means
+from spectrum_watch.solver import attempt
 from tests.simulator import clients, world
 from tests.simulator import cluster as simulator
 
 WARM_UP_S = 1.5
 
 VARIANTS = {
+    "no-preview": lambda: patch.object(preview, "MAX_FRACTION", 0),
+    "narrow": lambda: patch.object(attempt, "MAX_CHEAP_PATH_DELAY_S", 1),
+    **{name: partial(patch.dict, SCENARIOS, mixed=item) for name, item in SCENARIOS.items()},
     "no-skipping": lambda: patch.object(Pacing, "get_skipping", lambda *_: 0),
     "no-loss": lambda: patch.object(
         world.World,

@@ -114,6 +114,20 @@ def test_task_goes_to_its_receivers_and_is_reported_when_complete():
     assert driver.take_reports() == [(7, 0b0101), (8, 0b0101)]
 
 
+def test_later_task_is_reported_at_its_preview_and_then_when_complete():
+    driver = Driver()
+    order = Order(
+        7, 6, 7, 1, QUERY.encoded, b"\x0f", DEADLINE_S, is_hurried=True, preview_fraction=0.5
+    )
+    driver.deliver(SOLVERS[0], Orders(EPOCH, b"", [order], []))
+    driver.advance(TICK_S)
+    reports = []
+    for number in range(4):
+        driver.send_answer(number, frames=[7])
+        reports.append(driver.take_reports())
+    assert reports == [[], [(7, 0b0011)], [], [(7, 0b1100)]]
+
+
 def test_answers_are_reported_at_the_deadline_and_late_ones_follow_as_a_disjoint_sum():
     driver = Driver()
     driver.send_orders()

@@ -75,13 +75,3 @@ def test_ticks_lead_by_less_than_the_shortest_one_way_delay():
     pacing = Pacing(TICK_S, len(IDS))
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
     assert 0 < pacing.get_lead_s(0) < pacing.get_lead_s(1) < PATH_DELAYS_S.min() / 2
-
-
-@pytest.mark.parametrize(("receiver_count", "expected"), [(100, False), (800, True)])
-def test_large_fleet_narrows_its_queries_before_it_skips_more_ticks(receiver_count, expected):
-    pacing, states = Pacing(TICK_S, receiver_count), []
-    for now, queueing_s in [(1, 0.007), (1.02, 0.007), (1.04, 0.007), (5, 0), (30, 0)]:
-        pacing.add_queueing_sample(queueing_s, now)
-        states.append(pacing.is_congested)
-        assert pacing.level <= 1
-    assert states == [False, False, expected, expected, False]

@@ -1,9 +1,8 @@
 """An aggregator's open tasks, and when their answers go to the solvers. No I/O.
 
 Each answer enters exactly one sum. An attempt is reported when most receivers have answered its
-first task, so that the next query can be planned; when all have answered its latest; and from that
-task's deadline on.
-Sets of receivers are bitmaps.
+first task, so that the next query can be planned; at a later task's preview; when all have answered
+its latest; and from that task's deadline on. Sets of receivers are bitmaps.
 """
 
 import math
@@ -93,8 +92,9 @@ class TaskTable:
             attempt.report_time = attempt.deadline = now + order.report_delay_s
             attempt.report_period_s = order.report_delay_s / OVERDUE_REPORT_COUNT
         timely = asked & ~suspects
-        is_early = order.is_hurried and order.task_id == order.first_task_id
-        report_count = int(is_early * (1 - EARLY_REPORT_FRACTION) * timely.bit_count())
+        is_first = order.task_id == order.first_task_id
+        fraction = EARLY_REPORT_FRACTION if is_first else order.preview_fraction
+        report_count = int(order.is_hurried * (1 - fraction) * timely.bit_count())
         entry = OpenTask(self._next_id, order, attempt, receivers, asked, timely, report_count)
         self._next_id += 1
         self.tasks[entry.id] = entry

@@ -247,7 +247,6 @@ class Coordinator(StateMachine):
             pace,
             routing.delays.round_trip_s,
             routing.path_delay_s,
-            routing.is_congested,
             self._scheduler.is_behind(now),
         )
 

@@ -97,6 +97,8 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
     accepts_unproven: bool = False
     is_hurried: bool = False
     """Whether a first task is reported early, and a later one is sent before the next tick."""
+    preview_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    """A hurried later task is reported as soon as this fraction of its receivers have answered."""
 
 
 class Orders(Message, frozen=True, tag=20):
@@ -217,8 +219,6 @@ class Membership(Message, frozen=True, tag=26):
     """That of the `Poll` which this message answers, if any."""
     delays: bytes = b""
     """An array of `DELAY_FIELDS` for the assigned and probed links. Only the leader gets it."""
-    is_congested: bool = False
-    """Whether answers have recently queued although the links skip ticks."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
     """Why the aggregator currently refuses one of its peers, or which have other node lists."""
     path_delay_s: Duration = 0.0

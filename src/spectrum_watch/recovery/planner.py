@@ -26,6 +26,7 @@ from spectrum_watch.recovery.kernels.observations import build_model
 from spectrum_watch.recovery.kernels.path import REPORT_ORDERED
 from spectrum_watch.recovery.kernels.queries import assemble_query
 from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.preview import choose_preview_fraction
 from spectrum_watch.recovery.progress import Progress
 from spectrum_watch.recovery.query import (
     MAX_STATE_COUNT,
@@ -110,9 +111,11 @@ CHEAP_ROUND_TRIP_BUDGET = Budget(1000, 3, 1 / 45, 3.1, 0.005, _CHEAP_STAGE, _CHE
 COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, _SECOND_STAGE, _MIDDLE_STAGE)
 _LARGE_FLEET_BUDGET = replace(
     COSTLY_ROUND_TRIP_BUDGET,
-    second_stage=_SECOND_STAGE._replace(state_price_factor=0.5, scan_price_factor=10.0),
+    first_fraction=1 / 16,
+    second_stage=_SECOND_STAGE._replace(state_price_factor=0.15, scan_price_factor=15.0),
 )
-"""A large fleet's second query nearly always holds the result, and fails by an idle vote."""
+"""A large fleet's second query nearly always holds the result. A preview soon shows a missing
+channel, but only the last answers show an idle vote over the floor."""
 _MIN_LARGE_FLEET_COUNT = 500
 _SMALL_FLEET_BUDGET = replace(
     COSTLY_ROUND_TRIP_BUDGET,
@@ -150,12 +153,18 @@ class _AnnotatedQuery(Query):
     hints: Hints | None = field(default=None, compare=False)
     prediction: Occupancy | None = field(default=None, compare=False)
     timely_counts: tuple[int, ...] = field(default=(), compare=False)
+    preview_fraction: float | None = field(default=None, compare=False)
 
 
 def get_prediction(query: Query) -> Occupancy | None:
     """Return the result that a frame's second `query` expects. Until the frame is solved, that
     stands for it among the `recent` frames of `plan_first_query`."""
     return query.prediction if isinstance(query, _AnnotatedQuery) else None
+
+
+def get_preview_fraction(query: object) -> float | None:
+    """Return the fraction of `query`'s answers at which to call `preview.is_query_refuted`."""
+    return query.preview_fraction if isinstance(query, _AnnotatedQuery) else None
 
 
 def is_final_query(query: Query) -> bool:
@@ -233,11 +242,19 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     sketch_count = choose_sketch_count(len(query.ordered_candidates), count)
     query = replace(
         query, sketch_count=sketch_count, start=start, timely_counts=timely_counts,
+        preview_fraction=_choose_preview(iterations[-1].query, policy),
         is_narrow=widths[width_index] not in get_widths(shape, count)[0],
     )  # fmt: skip
     while len(query.states) > MAX_STATE_COUNT or query.layout.term_byte_count > MAX_TERM_BYTE_COUNT:
         query = replace(query, states=query.states[1:])
     return query
+
+
+def _choose_preview(previous: Query, policy: Policy) -> float | None:
+    """Only the query after the first has a preview, and only if that saves a costly round trip."""
+    if policy.is_round_trip_costly and isinstance(previous, _AnnotatedQuery) and previous.hints:
+        return choose_preview_fraction(previous.hints.min_score)
+    return None
 
 
 def _limit_depth(paths: Paths, max_size: int) -> None:

@@ -34,6 +34,7 @@ from spectrum_watch.recovery.planner import (
     plan_query,
     requires_all_replies,
 )
+from spectrum_watch.recovery.preview import is_query_refuted
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import verify_frame
@@ -50,6 +51,8 @@ PLANNING_FRACTION = 0.8
 """Of the awaited receivers. Fewer give more third iterations, and more take longer."""
 LATER_PLANNING_FRACTION = 0.95
 """For the third query, which must predict close contests."""
+PREVIEW_SHARE = 0.9
+"""Of a query's preview fraction, so that a preview does not wait for the last aggregator."""
 MAX_UNPINNED_ITERATION_COUNT = 4
 """The verifier starts again whenever the contributors change, so later ones only shrink."""
 MAX_CHEAP_PATH_DELAY_S = 0.005
@@ -126,6 +129,8 @@ class Attempt:
             return math.inf
         if len(self.exchanges) == 1:  # A receiver that joined later would need another scan.
             exchange.add_receivers(self._get_available_receivers())
+        if self._check_preview(exchange, now):
+            return now
         if exchange.replies.contributors.bit_count() < self.order.quorum:
             return self._await_quorum(exchange, now)
         if exchange.quorum_at is None:
@@ -134,6 +139,23 @@ class Attempt:
             self._report_plan(exchange, None)
         deadline = self._await_stragglers(exchange, now)
         return deadline if exchange is self.exchanges[-1] else now
+
+    def _check_preview(self, exchange: Exchange, now: float) -> bool:
+        """Ask the next query, and return True, if the earliest answers refute `exchange`'s."""
+        if exchange.is_previewed or exchange.preview_fraction == 1 or not self.is_hurried:
+            return False
+        shape, contributors = self._context.shape, exchange.replies.contributors
+        expected = contributors | self._get_awaited_receivers(exchange)
+        share = contributors.bit_count() / max(expected.bit_count(), 1)
+        if not (exchange.iteration and PREVIEW_SHARE * exchange.preview_fraction <= share < 1):
+            return False
+        exchange.is_previewed = True
+        if not is_query_refuted(shape, exchange.iteration, expected.bit_count()):
+            return False
+        self._enter_stage(Stage.VERIFICATION, now)
+        query = plan_query(shape, self._start_evaluation(exchange), self._choose_policy(expected))
+        self._ask_query(query, exchange.asked, now)
+        return True
 
     def _await_quorum(self, exchange: Exchange, now: float) -> float:
         """Only the coordinator gives up on a frame, so tell it what is missing."""
@@ -313,7 +335,7 @@ class Attempt:
 
     def _choose_policy(self, expected: int) -> Policy:
         view = self._context.view
-        is_short_of_cpu = self._is_old or view.is_congested or view.is_behind
+        is_short_of_cpu = self._is_old or view.is_behind
         return Policy(expected.bit_count(), self._context.is_distant and not is_short_of_cpu)
 
     def _summarize_replies(self) -> Replies:

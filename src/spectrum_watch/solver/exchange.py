@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Outcome
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.planner import get_preview_fraction
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
@@ -32,6 +33,12 @@ class Exchange:
     """`Pace.round_count` at `quorum_at`."""
     evaluated_count: int = 0
     """How many contributors it had when it was last evaluated."""
+    is_previewed: bool = False
+
+    @property
+    def preview_fraction(self) -> float:
+        """The fraction of the answers that may show that `query` is insufficient, or else 1."""
+        return get_preview_fraction(self.query) or 1.0
 
     def add_receivers(self, receivers: int) -> None:
         self.replies.pending |= receivers & ~self.asked

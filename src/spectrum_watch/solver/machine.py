@@ -210,6 +210,7 @@ class Solver(StateMachine):
             solve.is_recovery,
             solve.accepts_unproven,
             attempt.is_hurried,
+            exchange.preview_fraction,
         )
 
     def _send_orders(self, view: View, number: int, link: _AggregatorLink, now: float) -> None:
