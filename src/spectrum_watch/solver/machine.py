@@ -19,6 +19,9 @@ from spectrum_watch.solver.exchange import Exchange
 
 REPORT_LEAD_S = 0.002
 """Aggregators report this long before a deadline, so that their sums arrive by then."""
+MAX_BATCH_COUNT = 8
+"""The most attempts that one step starts or evaluates. So an overloaded solver starts a frame only
+when no older one has work, and keeps answering its polls."""
 
 
 @dataclass(slots=True)
@@ -51,6 +54,8 @@ class Solver(StateMachine):
         self._assignments: dict[int, int] = {}
         """Those of the view that this solver can reach."""
         self._has_new_view = False
+        self._fleet_state: object = None
+        """The parts of the last view on which old frames depend, unless a receiver was returned."""
         self._attempts: dict[int, Attempt] = {}
         self._tasks: dict[int, tuple[Attempt, Exchange]] = {}
         self._ready: dict[int, tuple[bool, int]] = {}
@@ -61,7 +66,7 @@ class Solver(StateMachine):
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
         if peer.role is Role.AGGREGATOR:
-            self._links[peer.number] = _AggregatorLink()
+            self._links[peer.number], self._fleet_state = _AggregatorLink(), None
 
     def handle_disconnect(self, peer: NodeId, now: float) -> None:
         self._pollers.pop(peer, None)
@@ -101,15 +106,22 @@ class Solver(StateMachine):
             if self._wake_times.get(key) == wake_time:
                 del self._wake_times[key]
                 self._mark_ready(self._attempts[key])
-        evaluation_count = context.evaluation_count
-        for key in sorted(self._ready, key=self._ready.__getitem__):
-            self._advance_attempt(key, now)
-            if context.evaluation_count > evaluation_count:
-                break  # Its query or result leaves before the next evaluation delays it.
+        self._advance_attempts(context, now)
         for number, link in self._links.items():
             if link.orders or link.withdrawn or (link.closed and not self._attempts):
                 self._send_orders(context.view, number, link, now)
         return now if self._ready else self._timers[0][0] if self._timers else math.inf
+
+    def _advance_attempts(self, context: Context, now: float) -> None:
+        batch_count = 0
+        for key in sorted(self._ready, key=self._ready.__getitem__):
+            attempt, evaluation_count = self._attempts[key], context.evaluation_count
+            is_new = not attempt.exchanges
+            self._advance_attempt(key, now)
+            is_evaluated = context.evaluation_count > evaluation_count
+            batch_count += is_new or is_evaluated
+            if batch_count == MAX_BATCH_COUNT or (is_evaluated and attempt.is_hurried):
+                break  # Its query or result leaves before the next evaluation delays it.
 
     def _accept_view(self, coordinator: NodeId, view: View) -> None:
         if self._context and view.epoch < self._context.view.epoch:
@@ -140,13 +152,17 @@ class Solver(StateMachine):
                 link.generation += 1
             link.is_in_view = number in view.assignments
             link.assigned = self._assignments[number] = assigned
+        pace = view.pace
+        state = view.assignments, pace.backlog, pace.recovery, pace.sending, int(pace.round_count)
+        has_changed, self._fleet_state = state != self._fleet_state, state
         for key, attempt in list(self._attempts.items()):
             if attempt.order.frame < view.saved_end_frame and not attempt.order.is_recovery:
                 self._remove_attempt(key)
-            else:
+            elif has_changed or attempt.order.end_delay_s is not None:
                 self._mark_ready(attempt)
 
     def _remove_routes(self, aggregator: int) -> None:
+        self._fleet_state = None
         for _, exchange in self._tasks.values():
             exchange.routes.pop(aggregator, None)
 
@@ -164,6 +180,7 @@ class Solver(StateMachine):
                 self._mark_ready(task[0])
                 task[1].add_outcome(aggregator, outcome, decode_bitmap(bitmap))
         for task_id, bitmap in message.returned:
+            self._fleet_state = None
             if task := self._tasks.get(task_id):
                 task[1].remove_routes(aggregator, receivers := decode_bitmap(bitmap))
                 if receivers & ~self._links[aggregator].assigned:  # Otherwise await a new view.
