@@ -1,10 +1,8 @@
+from statistics import mean
+
 import pytest
 
-from spectrum_watch.coordinator.window import (
-    MAX_WINDOW_SIZE,
-    create_main_window,
-    create_recovery_window,
-)
+from spectrum_watch.coordinator.window import MAIN_POLICY, MAX_WINDOW_SIZE, RECOVERY_POLICY, Window
 from tests.simulator.cluster import create_configuration
 
 CONFIGURATION = create_configuration(1, 1)
@@ -19,22 +17,25 @@ def run_ticks(window, get_queueing_s):
     return values_s[500:]
 
 
-@pytest.mark.parametrize("create_window", [create_main_window, create_recovery_window])
+@pytest.mark.parametrize("policy", [MAIN_POLICY, RECOVERY_POLICY])
 @pytest.mark.parametrize("delay_s", [0.01, 0.22, 0.7])
-def test_window_opens_fully_if_its_frames_do_not_cause_the_delay(create_window, delay_s):
-    window = create_window(CONFIGURATION)
+def test_window_opens_fully_if_its_frames_do_not_cause_the_delay(policy, delay_s):
+    window = Window(CONFIGURATION, policy)
     run_ticks(window, lambda _: 0.01)
     run_ticks(window, lambda _: delay_s)
     assert window.size == MAX_WINDOW_SIZE
 
 
 def test_recovery_uses_the_capacity_that_live_frames_can_spare():
-    values_s = run_ticks(create_recovery_window(CONFIGURATION), lambda size: 0.01 + size / 2000)
-    assert 0.02 < min(values_s) <= max(values_s) < 0.05
+    window, latencies_s = Window(CONFIGURATION, RECOVERY_POLICY), []
+    for _ in range(500):
+        latencies_s.append(0.1 + window.size / 300)
+        window.record_tick(window.size / 900, window.size, may_shrink=latencies_s[-1] > 0.17)
+    assert 0.15 < mean(latencies_s[100:]) < max(latencies_s[100:]) < 0.18
 
 
 def test_baseline_of_an_earlier_delay_does_not_keep_the_window_open():
-    window = create_recovery_window(CONFIGURATION)
+    window = Window(CONFIGURATION, RECOVERY_POLICY)
     run_ticks(window, lambda _: 0.7)
     assert max(run_ticks(window, lambda size: 0.01 + size / 20000)) < 0.07
     assert max(run_ticks(window, lambda size: 0.01 + size / 500)) < 0.1

@@ -91,6 +91,5 @@ def test_seed_replays_identically_in_another_process(mode):
     assert any("FAULT" in line for line in lines)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/scheduling/overloaded-solver-slows-down.md")
 def test_rate_of_maps_holds_while_the_solver_has_a_quarter_of_its_cpu_time():
     run_seed("overload", 25)

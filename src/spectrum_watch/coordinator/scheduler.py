@@ -27,7 +27,7 @@ from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.tracing import Tracer
-from spectrum_watch.coordinator.window import create_main_window, create_recovery_window
+from spectrum_watch.coordinator.window import MAIN_POLICY, RECOVERY_POLICY, Window
 from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.traces import Stage
@@ -39,6 +39,8 @@ MIN_RANGE_BACKLOG_COUNT = 96
 BACKLOG_SPEED = 6
 RECOVERY_SPEED = 2.75
 """How fast old frames open, in multiples of real time."""
+DELAYED_BUDGET_FRACTION = 0.85
+"""Recovery yields only while a live frame is later than this."""
 URGENT_RECOVERY_COUNT = 192
 """The least recovery window once the measurement logs are half full. Full ones acknowledge none."""
 
@@ -75,8 +77,8 @@ class Scheduler:
         """Those before it that have yet to be appended."""
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
-        self._window = create_main_window(configuration)
-        self._recovery_window = create_recovery_window(configuration)
+        self._window = Window(configuration, MAIN_POLICY)
+        self._recovery_window = Window(configuration, RECOVERY_POLICY)
         self._log_capacity = configuration.measurement_log_frames
         self._statuses = StatusDecider(self._band.frame_period_ms / 1000, last_record)
         self._follows_insufficient = False
@@ -111,9 +113,7 @@ class Scheduler:
             self._outage_timer.record_quorum(self._jobs[0])
         self._collect_recovered_maps(now)
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
-        queueing_s = self._routing.answer_queueing_s
-        self._window.record_tick(queueing_s, len(self._jobs) + len(self._recovery_jobs))
-        self._recovery_window.record_tick(queueing_s, len(self._recovery_jobs))
+        self._adapt_windows(now)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
 
@@ -158,6 +158,14 @@ class Scheduler:
             self.dispatcher.remove_job(job)
             if job.roster == self.backfill.get_roster(job.frame):
                 self.backfill.add_result(self.quiet_levels.classify_map(record, job.levels))
+
+    def _adapt_windows(self, now: float) -> None:
+        queueing_s, recovery_count = self._routing.answer_queueing_s, len(self._recovery_jobs)
+        self._window.record_tick(queueing_s, len(self._jobs) + recovery_count)
+        ended_at = self._jobs[0].ended_at if self._jobs else now
+        is_delayed = ended_at is None or now - ended_at > DELAYED_BUDGET_FRACTION * self._budget_s
+        may_shrink = is_delayed and not self._follows_insufficient
+        self._recovery_window.record_tick(queueing_s, recovery_count, may_shrink=may_shrink)
 
     def _join_next_job(self, end_frame: int) -> bool:
         """Extend the oldest job's record by the next one's, if they differ only in their frames."""

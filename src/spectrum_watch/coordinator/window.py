@@ -4,6 +4,7 @@ See journal/decisions/scheduling/old-frames.md.
 """
 
 import math
+from typing import NamedTuple
 
 from spectrum_watch.configuration import Configuration
 
@@ -11,9 +12,23 @@ MAX_WINDOW_SIZE = 512
 """More frames would overflow the receivers' caches of measurements."""
 GROWTH_SPEED = 3
 """In frames per frame period."""
-TIME_CONSTANT_BUDGETS = 2.5
-"""With which a window shrinks and its baseline moves, in latency budgets."""
 BASELINE_FACTOR = 1.25
+BASELINE_BUDGETS = 2.5
+"""The time constant with which the baseline falls."""
+
+
+class Policy(NamedTuple):
+    """Times are multiples of the latency budget."""
+
+    min_size: int
+    added_queueing_budgets: float
+    shrink_budgets: float
+    """The time constant with which it shrinks, and with which the baseline moves at `min_size`."""
+
+
+MAIN_POLICY = Policy(32, 1, 2.5)
+"""That much queueing fills every batch, so more frames would only have older hints."""
+RECOVERY_POLICY = Policy(8, 0.025, 0.25)
 
 
 class Window:
@@ -23,36 +38,28 @@ class Window:
     *baseline*: the queueing at the minimum size, or any lower one since.
     """
 
-    def __init__(self, configuration: Configuration, min_size: int, added_budgets: float) -> None:
-        """Its frames may add `added_budgets` times the latency budget to the queueing."""
+    def __init__(self, configuration: Configuration, policy: Policy) -> None:
         timing = configuration.timing
         frames_per_tick = timing.tick_period_ms / configuration.band.frame_period_ms
-        self._max_added_s = added_budgets * timing.latency_budget_ms / 1000
-        self._increment = GROWTH_SPEED * frames_per_tick
         tick_budgets = timing.tick_period_ms / timing.latency_budget_ms
-        self._factor = math.exp(-tick_budgets / TIME_CONSTANT_BUDGETS)
-        self._min_size = self._size = max(min_size, self._increment)
+        self._max_added_s = policy.added_queueing_budgets * timing.latency_budget_ms / 1000
+        self._increment = GROWTH_SPEED * frames_per_tick
+        self._factor = math.exp(-tick_budgets / policy.shrink_budgets)
+        self._baseline_weight = 1 - math.exp(-tick_budgets / BASELINE_BUDGETS)
+        self._min_size = self._size = max(policy.min_size, self._increment)
         self._baseline_s = 0.0
 
     @property
     def size(self) -> int:
         return int(self._size)
 
-    def record_tick(self, queueing_s: float, frame_count: int) -> None:
+    def record_tick(self, queueing_s: float, frame_count: int, *, may_shrink: bool = True) -> None:
         """`frame_count` of its frames are in flight."""
-        if frame_count <= self._min_size or queueing_s < self._baseline_s:
+        if frame_count <= self._min_size:
             self._baseline_s += (1 - self._factor) * (queueing_s - self._baseline_s)
-        if queueing_s > BASELINE_FACTOR * self._baseline_s + self._max_added_s:
+        elif queueing_s < self._baseline_s:
+            self._baseline_s += self._baseline_weight * (queueing_s - self._baseline_s)
+        if may_shrink and queueing_s > BASELINE_FACTOR * self._baseline_s + self._max_added_s:
             self._size = max(self._factor * min(self._size, frame_count), self._min_size)
         else:
             self._size = min(self._size + self._increment, MAX_WINDOW_SIZE)
-
-
-def create_main_window(configuration: Configuration) -> Window:
-    """A budget of queueing fills every batch, so more frames would only have older hints."""
-    return Window(configuration, 32, 1)
-
-
-def create_recovery_window(configuration: Configuration) -> Window:
-    """Live frames share the queues, once in each iteration."""
-    return Window(configuration, 8, 1 / 8)

@@ -120,8 +120,9 @@ class Solver(StateMachine):
             self._advance_attempt(key, now)
             is_evaluated = context.evaluation_count > evaluation_count
             batch_count += is_new or is_evaluated
-            if batch_count == MAX_BATCH_COUNT or (is_evaluated and attempt.is_hurried):
-                break  # Its query or result leaves before the next evaluation delays it.
+            is_urgent = attempt.is_hurried or attempt.order.is_recovery
+            if batch_count == MAX_BATCH_COUNT or (is_evaluated and is_urgent):
+                break  # No second evaluation delays a live frame.
 
     def _accept_view(self, coordinator: NodeId, view: View) -> None:
         if self._context and view.epoch < self._context.view.epoch:
