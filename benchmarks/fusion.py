@@ -11,7 +11,7 @@ import multiprocessing
 import os
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from pathlib import Path
@@ -22,25 +22,18 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from spectrum_watch.recovery.compilation import compile_fusion_kernels
+from spectrum_watch.recovery.covariance.profile import ProfileLearner
+from spectrum_watch.recovery.covariance.query import AnyQuery
 from spectrum_watch.recovery.hints import RECENT_FRAME_COUNT
-from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.lookahead import CrowdingLookahead
+from spectrum_watch.recovery.methods import AnyIteration, FrameSearch, create_iteration
 from spectrum_watch.recovery.occupancy import Occupancy
-from spectrum_watch.recovery.planner import (
-    Policy,
-    get_prediction,
-    get_preview_fraction,
-    plan_first_query,
-    plan_query,
-    requires_all_replies,
-)
+from spectrum_watch.recovery.planner import Policy, get_preview_fraction
 from spectrum_watch.recovery.preview import is_query_refuted
 from spectrum_watch.recovery.pursuit import LOCAL_STEP_COUNT, LocalPursuit, is_valid_measurement
-from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.quiet_levels import QuietLevels
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
-from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArray, Scenario
 from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 
@@ -102,10 +95,13 @@ class Fleet:
         self.schedule = schedule
         self.is_round_trip_costly = is_round_trip_costly
         self.first_share = first_share
+        self.profile: bytes | None = None
+        self.frame_index = 0
+        """These two describe the next frame to `solve`."""
         self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
         self._is_refuted_early = False
 
-    def collect(self, query: Query, measurements: dict[int, bytes]) -> ScoreSum:
+    def collect(self, query: AnyQuery, measurements: dict[int, bytes]) -> ScoreSum:
         """Return the total of the given receivers' answers."""
         encoded, started_at = query.encoded, time.thread_time()
         answers = {
@@ -126,17 +122,18 @@ class Fleet:
         generator = np.random.default_rng(zlib.crc32(frame[-1].tobytes()))
         self._byte_count = self._scan_count = self._receiver_s = self._solver_s = 0.0
         self._is_refuted_early = False
-        iterations: list[Iteration] = []
+        iterations: list[AnyIteration] = []
         policy = Policy(len(receivers), self.is_round_trip_costly)
-        outcome: Query | Occupancy = self._time_call(plan_first_query, self.shape, recent, policy)
-        while isinstance(outcome, Query):
+        search = FrameSearch(self.shape, recent, self.profile, self.frame_index)
+        outcome: AnyQuery | Occupancy = self._time_call(search.plan_first_query, policy)
+        while not isinstance(outcome, Occupancy):
             if self.schedule is not Schedule.COMPLETE:
                 receivers = generator.permutation(receivers).tolist()
             if iterations and self.schedule is Schedule.SHRINKING:
                 surplus = len(receivers) - -(-3 * len(measurements) // 5)
                 receivers = receivers[min(len(receivers) // 20, surplus) :]
             arrivals = [(receiver, measurements[receiver]) for receiver in receivers]
-            outcome = self._run_iteration(outcome, arrivals, iterations)
+            outcome = self._run_iteration(search, outcome, arrivals, iterations)
         contributors = iterations[-1].total.contributors
         return Solution(
             outcome,
@@ -145,15 +142,16 @@ class Fleet:
             self._receiver_s / len(measurements),
             self._solver_s,
             [receiver for receiver in measurements if not contributors >> receiver & 1],
-            get_prediction(iterations[1].query) if len(iterations) > 1 else None,
+            search.get_prediction(iterations[1].query) if len(iterations) > 1 else None,
             self._scan_count / len(measurements),
             self._is_refuted_early,
         )
 
-    def solve_stream(self, frames: NDArray[np.float32]) -> list[Solution]:
+    def solve_stream(self, frames: Iterable[NDArray[np.float32]]) -> list[Solution]:
         """Run consecutive frames, each with the earlier results that a solver would have."""
         solutions: list[Solution] = []
         lookahead, quiet_levels = CrowdingLookahead[Solution](), QuietLevels()
+        learner = ProfileLearner()
         for index, frame in enumerate(frames):
             result_end, prediction_end = (
                 max(index - lags[self.is_round_trip_costly] + 1, 0)
@@ -161,10 +159,15 @@ class Fleet:
             )
             recent = [item.occupancy for item in solutions[:result_end]]
             recent += [s.prediction or s.occupancy for s in solutions[result_end:prediction_end]]
-            solution = self.solve(frame, recent[-RECENT_FRAME_COUNT:])
+            if result_end:
+                learner.add_result(result_end - 1, solutions[result_end - 1].occupancy)
+            hints = [item for item in recent if not item.is_covariance][-RECENT_FRAME_COUNT:]
+            self.profile, self.frame_index = learner.get_profile(), self.frame_index + 1
+            solution = self.solve(frame, hints)
             solutions.append(solution)
             for item in lookahead.add_frame(solution, solution.occupancy):
                 item.occupancy = replace(item.occupancy, saturated=True)
+        self.profile = None
         for item in solutions:
             if not item.occupancy.saturated and (levels := item.occupancy.levels):
                 quiet_levels.learn_frame(levels)
@@ -178,8 +181,12 @@ class Fleet:
         return result
 
     def _run_iteration(
-        self, query: Query, arrivals: list[tuple[int, bytes]], iterations: list[Iteration]
-    ) -> Query | Occupancy:
+        self,
+        search: FrameSearch,
+        query: AnyQuery,
+        arrivals: list[tuple[int, bytes]],
+        iterations: list[AnyIteration],
+    ) -> AnyQuery | Occupancy:
         """Append `query`'s iteration to `iterations`. Return the result or the next query."""
         shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
         is_pinned = len(iterations) >= MAX_UNPINNED_ITERATION_COUNT
@@ -191,26 +198,28 @@ class Fleet:
         def merge_answers(part: list[tuple[int, bytes]]) -> None:
             if part:
                 total = iterations[-1].total.merge(self.collect(query, dict(part)))
-                iterations[-1] = Iteration(query, total)
+                iterations[-1] = create_iteration(shape, query, total)
 
         fraction = get_preview_fraction(query) if is_early else None
         first_count = round(fraction * len(arrivals)) if fraction else early_count
-        iterations.append(Iteration(query, self.collect(query, dict(arrivals[:first_count]))))
+        iterations.append(
+            create_iteration(shape, query, self.collect(query, dict(arrivals[:first_count])))
+        )
         if fraction and self._time_call(is_query_refuted, shape, iterations[-1], len(arrivals)):
             self._is_refuted_early = True
-            early_query: Query = self._time_call(plan_query, shape, iterations, policy)
+            early_query: AnyQuery = self._time_call(search.plan_query, iterations, policy)
             merge_answers(arrivals[first_count:])
             return early_query
         merge_answers(arrivals[first_count:early_count])
         next_query = None
-        if is_early and not self._time_call(requires_all_replies, shape, iterations, policy):
-            next_query = self._time_call(plan_query, shape, iterations, policy)
+        if is_early and not self._time_call(search.requires_all_replies, iterations, policy):
+            next_query = self._time_call(search.plan_query, iterations, policy)
         merge_answers(arrivals[early_count:timely_count])
-        if occupancy := self._time_call(verify_frame, shape, iterations):
+        if occupancy := self._time_call(search.verify_frame, iterations):
             if next_query:  # It has been sent, so its answers count.
                 self.collect(next_query, dict(arrivals))
             return occupancy
-        next_query = next_query or self._time_call(plan_query, shape, iterations, policy)
+        next_query = next_query or self._time_call(search.plan_query, iterations, policy)
         merge_answers(arrivals[timely_count:])
         return next_query
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.fusion import Fleet, Schedule
+from spectrum_watch.recovery import methods
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import Query
@@ -65,7 +66,7 @@ def load_frames(path: Path, receiver_count: int) -> list[RecordedFrame]:
 
 def substitute_queries(frames: list[RecordedFrame]) -> None:
     """Solvers still plan and verify. A frame that needs an unrecorded query gets its result."""
-    ask_query, verify_frame = attempt.Attempt._ask_query, attempt.verify_frame
+    ask_query, verify_frame = attempt.Attempt._ask_query, methods.verify_frame
     by_first_query = {id(next(iter(frame.answers))): frame for frame in frames}
 
     def ask_recorded_query(self, query, asked, now):
@@ -76,4 +77,4 @@ def substitute_queries(frames: list[RecordedFrame]) -> None:
         frame, result = by_first_query[id(iterations[0].query)], verify_frame(shape, iterations)
         return result or (frame.result if len(iterations) >= len(frame.answers) else None)
 
-    attempt.Attempt._ask_query, attempt.verify_frame = ask_recorded_query, verify_recorded_frame
+    attempt.Attempt._ask_query, methods.verify_frame = ask_recorded_query, verify_recorded_frame

@@ -20,7 +20,7 @@ from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
 from spectrum_watch.protocol.replication import Prepare
 from spectrum_watch.protocol.solving import SolverPoll
-from spectrum_watch.solver import attempt
+from spectrum_watch.recovery import methods
 from spectrum_watch.solver.exchange import Exchange
 from tests.coordinator.scripted_fleet import BAND, HOLDER, ScriptedCluster
 from tests.coordinator.test_scheduler import check_maps
@@ -75,7 +75,7 @@ def count_reachable_objects(roots, counted_types, excluded):
 
 def require_iterations(monkeypatch, count):
     """Make each frame need `count` consecutive iterations over the same contributors."""
-    verify_frame, evaluated = attempt.verify_frame, {}
+    verify_frame, evaluated = methods.verify_frame, {}
 
     def verify_hard_frame(shape, iterations):
         evaluated[id(iterations[-1].query)] = iterations[-1]  # Later answers carry no progress.
@@ -83,7 +83,7 @@ def require_iterations(monkeypatch, count):
         is_fixed = len({item.total.contributors for item in recent}) == 1
         return verify_frame(shape, iterations) if is_fixed and len(iterations) >= count else None
 
-    monkeypatch.setattr(attempt, "verify_frame", verify_hard_frame)
+    monkeypatch.setattr(methods, "verify_frame", verify_hard_frame)
 
 
 def run_throttled(cluster, duration_s):

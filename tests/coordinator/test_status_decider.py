@@ -6,7 +6,7 @@ import pytest
 
 from spectrum_watch.coordinator.status_decider import MAX_DELAY_S
 from spectrum_watch.protocol.records import Status
-from spectrum_watch.solver import attempt
+from spectrum_watch.recovery import methods
 from tests.coordinator.scripted_fleet import ScriptedCluster
 from tests.coordinator.test_lasting_defects import (
     RECEIVER_COUNT,
@@ -21,14 +21,14 @@ from tests.peers import COORDINATOR
 @pytest.fixture
 def set_evidence(monkeypatch):
     """Return a function that sets the evidence of the frames solved after it."""
-    verify_frame = attempt.verify_frame
+    verify_frame = methods.verify_frame
 
     def set_evidence(evidence):
         def verify_with_evidence(*arguments):
             result = verify_frame(*arguments)
             return result and dataclasses.replace(result, crowding_evidence=evidence)
 
-        monkeypatch.setattr(attempt, "verify_frame", verify_with_evidence)
+        monkeypatch.setattr(methods, "verify_frame", verify_with_evidence)
 
     return set_evidence
 
@@ -91,14 +91,14 @@ def test_undecided_frame_leaves_without_later_frames(cluster, set_evidence):
 def test_backlog_pools_its_frames_in_order(monkeypatch):
     """Key frames finish before the frames in front of them. Channel 1 marks a crowded frame."""
     require_iterations(monkeypatch, 2)
-    verify_frame = attempt.verify_frame
+    verify_frame = methods.verify_frame
 
     def verify_with_evidence(*arguments):
         result = verify_frame(*arguments)
         evidence = 11 if result and result.channels == (1,) else -1
         return result and dataclasses.replace(result, crowding_evidence=evidence)
 
-    monkeypatch.setattr(attempt, "verify_frame", verify_with_evidence)
+    monkeypatch.setattr(methods, "verify_frame", verify_with_evidence)
     cluster = create_cluster()
     cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.15)
     first_frame, onset_frame = cluster.current_frame, cluster.current_frame + 300
@@ -111,7 +111,7 @@ def test_backlog_pools_its_frames_in_order(monkeypatch):
 @pytest.fixture
 def crowd_channel_1(monkeypatch):
     """Make a frame of channel 1 crowded and slow to solve, and any other frame clear."""
-    verify_frame = attempt.verify_frame
+    verify_frame = methods.verify_frame
 
     def crowd_channel_1(crowded_evidence, clear_evidence):
         def verify_with_evidence(shape, iterations):
@@ -122,7 +122,7 @@ def crowd_channel_1(monkeypatch):
             evidence = crowded_evidence if is_crowded else clear_evidence
             return dataclasses.replace(result, crowding_evidence=evidence)
 
-        monkeypatch.setattr(attempt, "verify_frame", verify_with_evidence)
+        monkeypatch.setattr(methods, "verify_frame", verify_with_evidence)
 
     return crowd_channel_1
 

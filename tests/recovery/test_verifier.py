@@ -4,7 +4,8 @@ import numpy as np
 
 from benchmarks.fusion import encode_measurements
 from spectrum_watch.recovery.iteration import Iteration
-from spectrum_watch.recovery.planner import Policy, plan_query
+from spectrum_watch.recovery.methods import FrameSearch, create_iteration
+from spectrum_watch.recovery.planner import Policy
 from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
@@ -87,9 +88,12 @@ def test_frame_continues_if_late_answers_refute_that_the_band_is_overfull(large_
         [collect_iteration(large_band, frame, create_query(support, reports=ALL_TERMS))] * 2
         for support in (truth, truth[1:])
     )
-    last = collect_iteration(large_band, frame, plan_query(shape, overfull, policy))
-    assert verify_frame(shape, [*overfull, last]).saturated
-    assert verify_frame(shape, [*refuted, last]) is None
+    search, (sparse_frame, _) = FrameSearch(shape), large_band.create_frame(0, 0)
+    query = search.plan_query(overfull, policy)
+    total = large_band.fleet.collect(query, encode_measurements(sparse_frame))
+    last = create_iteration(shape, query, total)
+    assert search.verify_frame([*overfull, last]).is_covariance
+    assert search.verify_frame([*refuted, last]) is None
 
 
 def test_measured_term_overrules_a_low_vote(large_band):

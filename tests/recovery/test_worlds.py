@@ -16,6 +16,7 @@ from benchmarks.worlds import (
 )
 from spectrum_watch.recovery import planner
 from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.methods import is_overfull
 from spectrum_watch.recovery.query import (
     MAX_SKETCH_COUNT,
     REPORT_MEMBERS,
@@ -23,7 +24,7 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from spectrum_watch.recovery.verifier import is_coherent, is_overfull
+from spectrum_watch.recovery.verifier import is_coherent
 
 HOPPING = World(0, wide_area_count=20, wide_area_db=(20, 30), hop_period=1)
 COHERENT_FAMILIES = {

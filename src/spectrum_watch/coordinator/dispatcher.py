@@ -11,11 +11,13 @@ from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solve, Solved
 from spectrum_watch.protocol.traces import Span, Stage
+from spectrum_watch.recovery.covariance.profile import ProfileLearner
 from spectrum_watch.recovery.encoding import decode_occupancy, encode_hint
+from spectrum_watch.recovery.occupancy import Occupancy
 
 
 class Dispatcher:
@@ -35,9 +37,12 @@ class Dispatcher:
         self._counters = counters
         self._histories = HintHistory(), HintHistory()
         """The live one, and that of recovery."""
-        if last_record and last_record.channels:
-            hint = encode_hint(convert_to_occupancy(last_record))
-            self._histories[0].add_hint(last_record.frame, hint)
+        self._profiles = ProfileLearner(), ProfileLearner()
+        if last_record and last_record.status is not Status.INSUFFICIENT:
+            result = convert_to_occupancy(last_record)
+            self._profiles[0].add_result(last_record.frame, result)
+            if result.channels and not result.is_covariance:
+                self._histories[0].add_hint(last_record.frame, encode_hint(result))
         self._key_job: Job | None = None
         self._queued: dict[Job, None] = {}
         self.without_quorum: dict[Job, None] = {}
@@ -107,6 +112,8 @@ class Dispatcher:
             self._release_deferred_jobs(job)
 
     def _create_order(self, job: Job, now: float, attempt: int) -> Solve:
+        live, recovery = self._profiles  # The live band is the best guess at an outage's.
+        learner = recovery if job.is_recovery and recovery.is_near(job.frame) else live
         return Solve(
             attempt,
             job.frame,
@@ -117,6 +124,7 @@ class Dispatcher:
             job.is_recovery,
             job.proven is not None,
             self._histories[job.is_recovery].list_hints(job.frame),
+            profile=learner.get_profile(),
         )
 
     def _accept_result(self, solver: int, job: Job, report: Solved, now: float) -> None:
@@ -130,6 +138,7 @@ class Dispatcher:
             return
         job.result = decode_occupancy(report.occupancy)
         if job.record is None:
+            self._learn_profile(job, job.result)
             self._pool.end_attempts(job, winner=report.attempt)
             offset_s = self._pool.get_clock_offset_s(solver)
             job.timeline.spans = [
@@ -140,6 +149,12 @@ class Dispatcher:
             job.timeline.enter_stage(Stage.EARLIER_FRAME, now)
         self._record_quorum(job, replies, report.hint)
         job.record = job.create_map(job.result, report.iteration_count, self._routing.linked)
+
+    def _learn_profile(self, job: Job, result: Occupancy) -> None:
+        live, recovery = self._profiles
+        if job.is_recovery and not recovery.is_near(job.frame):
+            recovery.copy_profile(live, job.frame)
+        self._profiles[job.is_recovery].add_result(job.frame, result)
 
     def _record_quorum(self, job: Job, replies: Replies, hint: bytes) -> None:
         job.replies, job.waiting_tick, job.overdue_since = replies, None, None

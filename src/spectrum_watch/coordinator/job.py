@@ -6,7 +6,7 @@ from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.bitmaps import Ranges, convert_to_ranges
 from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.fusion import Outcome
-from spectrum_watch.protocol.records import Exclusion, MapRecord, Status
+from spectrum_watch.protocol.records import Exclusion, MapRecord, Method, Status
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.protocol.traces import Timeline
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -117,6 +117,7 @@ class Job:
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
             detection_limit_tenths_db=None if limit_db is None else round(10 * limit_db),
             iterations=iteration_count,
+            method=Method.COVARIANCE if occupancy.is_covariance else Method.SOMP,
             unproven_contributors=convert_to_ranges(unproven) if unproven else (),
             discarded=self.roster.discarded_ranges,
             retired_quarantined=self.roster.retired_quarantined_ranges,
@@ -151,4 +152,6 @@ def convert_to_occupancy(record: MapRecord) -> Occupancy:
         tuple([score / 10 for score in record.score_tenths]),
         record.supporter_counts,
         record.residual_level_tenths_db / 10,
+        is_covariance=record.method is Method.COVARIANCE,
+        allows_covariance=record.method is Method.COVARIANCE,
     )

@@ -66,6 +66,8 @@ class Solve(Message, frozen=True, tag=81):
     accepts_unproven: bool
     hints: list[bytes]
     """Those of `Planned` and `Solved` for the nearest frames, in frame order."""
+    profile: Annotated[bytes, Meta(max_length=2048)] | None = None
+    """The encoded channels of the first query, if that is to be a covariance query."""
 
 
 class Cancel(Message, frozen=True, tag=82):

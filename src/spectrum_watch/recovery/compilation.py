@@ -26,6 +26,7 @@ def compile_fusion_kernels() -> None:
     from spectrum_watch.recovery.calibration import calibrate_evidence
     from spectrum_watch.recovery.elimination import create_elimination_query
     from spectrum_watch.recovery.iteration import Iteration
+    from spectrum_watch.recovery.kernels.terms import list_decisive_terms
     from spectrum_watch.recovery.planner import Policy, plan_query
     from spectrum_watch.recovery.verifier import verify_frame
 
@@ -33,6 +34,7 @@ def compile_fusion_kernels() -> None:
     plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
     verify_frame(_SHAPE, iterations)
     calibrate_evidence(_SHAPE, iterations[0])
+    list_decisive_terms(iterations[0].decode_evidence(_SHAPE).table, 1.0)
     # This query measures every channel, so it ends the frame.
     query = create_elimination_query(_SHAPE, Progress(1), list(range(_SHAPE.channel_count)))
     verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))])

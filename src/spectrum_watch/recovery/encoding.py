@@ -24,7 +24,7 @@ _decoder = msgspec.msgpack.Decoder(Occupancy, dec_hook=_decode_array)
 
 
 def encode_hint(occupancy: Occupancy) -> bytes:
-    return encode_occupancy(replace(occupancy, margins=(), levels=None))
+    return encode_occupancy(replace(occupancy, margins=(), levels=None, channel_evidence=b""))
 
 
 def decode_occupancy(data: bytes) -> Occupancy:

@@ -46,6 +46,12 @@ class Occupancy:
     detection_limit_db: float | None = None
     """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result."""
     levels: ReceiverLevels | None = field(default=None, compare=False)
+    is_covariance: bool = False
+    """The covariance method listed the channels. Any other is idle down to the detection limit."""
+    allows_covariance: bool = False
+    """Whether the matrices suit that method. It is set only in a frame that looks crowded."""
+    channel_evidence: bytes = field(default=b"", compare=False, repr=False)
+    """The input of `ProfileLearner`, if the frame had a covariance query."""
 
     def estimate_change_probability(self, missing_count: int) -> float:
         """Return the probability that `missing_count` more contributors change `channels`."""

@@ -42,9 +42,7 @@ from spectrum_watch.recovery.verifier import (
     derive_criterion,
     find_required_audit,
     follow_path,
-    is_overfull,
     join_usable_scans,
-    list_confirmed_channels,
 )
 from spectrum_watch.recovery.votes import ProposalWidth
 
@@ -199,10 +197,6 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     timely_counts = _list_timely_counts(iterations[-1])
     count = _predict_contributor_count(timely_counts, policy)
     start = _choose_start(shape, iterations, count)
-    if is_overfull(shape, iterations):
-        support = list_confirmed_channels(shape, iterations)[: shape.max_support_size]
-        state = State((1 << len(support)) - 1, REPORT_ORDERED)
-        return Query(tuple(support), (), (state,), is_last=True)
     if start and start.stalled_count >= _MAX_STALLED_COUNT and len(iterations) > HISTORY_LENGTH:
         table = iterations[-1].decode_evidence(shape).table
         guesses = table.channels[np.argsort(-table.peak_terms, kind="stable")]

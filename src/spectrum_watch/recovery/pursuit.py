@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.coherence import compute_sketch_codes
+from spectrum_watch.recovery.covariance.answers import compute_storage_size
 from spectrum_watch.recovery.dependence import compute_dependence_code
 from spectrum_watch.recovery.kernels.answers import KernelArguments as KernelArguments
 from spectrum_watch.recovery.kernels.answers import (
@@ -46,7 +47,7 @@ def is_valid_measurement(measurement: bytes) -> bool:
 
 
 class LocalPursuit:
-    """Holds one receiver's prepared matrix. It keeps no state between calls."""
+    """Holds one receiver's prepared matrix. Only its covariance models change between calls."""
 
     def __init__(
         self,
@@ -65,11 +66,11 @@ class LocalPursuit:
             (channel_count + 1) * MAX_SKETCH_COUNT,
             8 * compute_workspace_size(projection_count),
             2 * compute_scan_size(channel_count, projection_count),
+            8 * compute_storage_size(channel_count, projection_count),
         ]
         output_size = compute_max_answer_size(channel_count) + OUTPUT_HEADROOM_BYTES
-        columns, packed, code_bytes, workspace, scan_workspace, output = _allocate_huge_pages(
-            sizes, output_size
-        )
+        buffers = _allocate_huge_pages(sizes, output_size)
+        columns, packed, code_bytes, workspace, scan_workspace, storage, output = buffers
         exact = columns.view(np.float32).reshape(prepared.columns.shape)
         exact[:] = prepared.columns
         self.matrix = replace(prepared, columns=exact)
@@ -87,7 +88,7 @@ class LocalPursuit:
         self.set_calibration(0.0)
         self.kernel_arguments: KernelArguments = (
             exact, nibbles, whitening, self.codes, step_count,
-            workspace.view(np.float64), scan_workspace.view(np.int16),
+            workspace.view(np.float64), scan_workspace.view(np.int16), storage.view(np.float64),
         )  # fmt: skip
         self.output = output
         """Scratch space with room for any answer after `OUTPUT_HEADROOM_BYTES`."""

@@ -108,10 +108,9 @@ class Query:
     is floor(MIN_WEIGHT * term / threshold), at most MAX_WEIGHT."""
     rice_bits: int = 0
     sketch_count: int = 1
-    is_last: bool = field(default=False, compare=False)
-    """This query fits the channels to list for an over-full band. Not encoded, like those below."""
     start: Progress | None = field(default=None, compare=False)
-    """The verifier's result for the earlier iterations. Its channels are the first candidates."""
+    """The verifier's result for the earlier iterations. Its channels are the first candidates.
+    Not encoded, like those below."""
     is_elimination: bool = field(default=False, compare=False)
     """See `elimination.py`."""
     is_audit: bool = field(default=False, compare=False)

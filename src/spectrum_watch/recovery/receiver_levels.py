@@ -15,6 +15,7 @@ from spectrum_watch.recovery.query import (
     LEVEL_CODES_PER_DB,
     LEVEL_OFFSET_DB,
     REPORT_MEMBERS,
+    Layout,
     Query,
 )
 
@@ -50,8 +51,13 @@ def encode_front_end(
 
 def decode_levels(query: Query, data: bytes, state_index: int) -> ReceiverLevels:
     """Decode `ScoreSum.levels` for a state of `query` that reports its members."""
-    rows = np.frombuffer(data, "<u2").reshape(-1, 1 + query.layout.level_count)
     column = sum(bool(state.reports & REPORT_MEMBERS) for state in query.states[: state_index + 1])
+    return decode_level_column(data, query.layout, column)
+
+
+def decode_level_column(data: bytes, layout: Layout, column: int) -> ReceiverLevels:
+    """Decode one column of `ScoreSum.levels`. An answer's first level is column 1."""
+    rows = np.frombuffer(data, "<u2").reshape(-1, 1 + layout.level_count)
     codes = rows[:, -1].astype(np.int32)
     codes &= ~_HASH_MASK
     codes += rows[:, column]

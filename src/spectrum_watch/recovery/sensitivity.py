@@ -39,6 +39,17 @@ def estimate_detection_limit(shape: Shape, levels: ReceiverLevels, scores: Float
     return power_db + 10 * math.log10(shape.projection_count / dimension)
 
 
+def estimate_whitened_detection_limit(shape: Shape, levels: ReceiverLevels) -> float:
+    """Return the limit of a covariance map. Its `levels` allow for the suppressed dimensions."""
+    dimension, required_score = (
+        shape.projection_count // 2,
+        compute_threshold(shape, len(levels.codes)),
+    )
+    return float(
+        _find_power(np.sort(levels.codes), _tabulate_moments(dimension), dimension, required_score)
+    )
+
+
 @lru_cache(maxsize=256)
 def _tabulate_moments(dimension: int) -> Floats:
     """Return a term's mean and variance by SNR, integrating over the angle with b = sin²."""

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.covariance.query import AnyQuery, decode_any_query
 from spectrum_watch.recovery.kernels.sum_coding import MALFORMED, add_encoded_sum, encode_votes
 from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers
 from spectrum_watch.recovery.query import (
@@ -24,8 +25,6 @@ from spectrum_watch.recovery.query import (
     MAX_PRECISE_CODE,
     MAX_WEIGHT,
     Layout,
-    Query,
-    decode_query,
 )
 from spectrum_watch.recovery.statistics import MAX_CHANNEL_COUNT, Shape
 
@@ -58,7 +57,7 @@ class ScoreSum:
 
 
 def decode_sum(
-    shape: Shape, query: Query, contributors: int, data: bytes, base: ScoreSum | None = None
+    shape: Shape, query: AnyQuery, contributors: int, data: bytes, base: ScoreSum | None = None
 ) -> ScoreSum:
     """Invert `ScoreSum.encode`, refusing values that `contributors` could not have produced.
 
@@ -115,7 +114,7 @@ def _join_contributors(first: int, second: int) -> int:
 @lru_cache(maxsize=256)
 def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
     """Return the format of the answers to `query`, their moment count and their scan count."""
-    decoded = decode_query(query)
+    decoded = decode_any_query(query)
     coarse_count, level_count, precise_count, scan_count = decoded.layout
     answer_format = coarse_count, level_count, precise_count, decoded.rice_bits
     return answer_format, coarse_count + sum(decoded.layout), scan_count

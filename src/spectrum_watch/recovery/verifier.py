@@ -14,13 +14,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from spectrum_watch.recovery.assessment import assess_state, exclude_audits
-from spectrum_watch.recovery.crowding import OVERFULL
 from spectrum_watch.recovery.elimination import eliminate_rivals
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.path import verify_path
-from spectrum_watch.recovery.kernels.terms import list_decisive_terms
 from spectrum_watch.recovery.occupancy import Occupancy, build_occupancy
 from spectrum_watch.recovery.progress import Progress
 from spectrum_watch.recovery.query import Query
@@ -28,29 +26,22 @@ from spectrum_watch.recovery.statistics import Shape
 
 USED_ITERATION_COUNT = 8
 """The latest iterations whose terms and votes count. It bounds the cost of each evaluation."""
-_OCCUPIED_FRACTION = 0.55  # About 4 standard deviations, which an idle channel rarely reaches.
 _MAX_MEAN_LOSS = 3.0
 """The bounds prove little with a larger loss from exact fits, so the plans for coherent matrices,
 which measure every state, take fewer iterations."""
 
 
 def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | None:
-    """Return SOMP's result over the last iteration's contributors, or None if it is not known.
-
-    For a band that `is_overfull`, the result is `saturated` and lists confirmed channels instead.
-    """
+    """Return SOMP's result over the last iteration's contributors, or None if it is not known."""
     searches = exclude_audits(iterations)
     if searches[-1].total.contributors != iterations[-1].total.contributors:
         return None
     evidence = searches[-1].decode_evidence(shape)
     progress, rows = follow_path(shape, searches, evidence.contributor_count)
-    if len(rows):
-        crowding = assess_state(shape, iterations, int(rows[-1]))
-        if isinstance(crowding, Query):
-            return None
-    elif _ends_overfull(shape, searches):
-        rows, crowding = np.zeros(1, np.int64), OVERFULL
-    else:
+    if not len(rows):
+        return None
+    crowding = assess_state(shape, iterations, int(rows[-1]))
+    if isinstance(crowding, Query):
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
@@ -113,52 +104,3 @@ def join_usable_scans(shape: Shape, iterations: Sequence[Iteration]) -> bytes:
     contributors, recent = iterations[-1].total.contributors, iterations[-USED_ITERATION_COUNT:]
     usable = [item for item in recent if not contributors & ~item.total.contributors]
     return b"".join([item.decode_evidence(shape).scans for item in usable])
-
-
-def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
-    """Return whether exact terms show more occupied channels than SOMP can list.
-
-    Noise decides SOMP's order in such a band, and following it would build a backlog. With coherent
-    matrices, an idle channel also stands out while a correlated one is unfitted.
-    """
-    if len(iterations) < 2 or is_coherent(shape, iterations):
-        return False
-    return len(_find_occupied_channels(shape, iterations)) > shape.max_support_size
-
-
-def list_confirmed_channels(shape: Shape, iterations: Sequence[Iteration]) -> list[int]:
-    """Return the occupied channels that passed the threshold in any state, the best first."""
-    peaks = _find_occupied_channels(shape, iterations)
-    confirmed = [channel for channel, peak in peaks.items() if peak >= 1]
-    return sorted(confirmed, key=lambda channel: (-peaks[channel], channel))
-
-
-def _find_occupied_channels(shape: Shape, iterations: Sequence[Iteration]) -> dict[int, float]:
-    """Return the channels that stand out in the largest state of their latest planned query, and
-    their best excess over an idle term in any state, as a fraction of the threshold's.
-
-    In a smaller state, the leakage of an unfitted channel can make an idle one stand out.
-    """
-    peaks: dict[int, float] = {}
-    is_occupied: dict[int, bool] = {}
-    for iteration in iterations[-USED_ITERATION_COUNT:]:
-        if iteration.query.is_last or iteration.query.is_elimination:
-            continue
-        count, table, *_ = iteration.decode_evidence(shape)
-        unit = create_criterion(shape, count).threshold - 1
-        columns = table.channels, table.peak_terms, list_decisive_terms(table, 1.0)
-        for channel, peak, term in zip(*[column.tolist() for column in columns], strict=True):
-            is_occupied[channel] = term - 1 >= unit * _OCCUPIED_FRACTION
-            peaks[channel] = max((peak - 1) / unit, peaks.get(channel, 0.0))
-    return {channel: peak for channel, peak in peaks.items() if is_occupied[channel]}
-
-
-def _ends_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
-    """Repeat the planner's tests, since it may have used partial sums that late answers changed."""
-    query = iterations[-1].query
-    return (
-        query.is_last
-        and is_overfull(shape, iterations[:-1])
-        and not is_coherent(shape, iterations)
-        and set(query.ordered_candidates) <= set(list_confirmed_channels(shape, iterations[:-1]))
-    )

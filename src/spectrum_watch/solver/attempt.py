@@ -23,21 +23,14 @@ from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solve, Solved, View
 from spectrum_watch.protocol.traces import Stage, Timeline
+from spectrum_watch.recovery.covariance.query import AnyQuery
 from spectrum_watch.recovery.encoding import decode_hint, encode_hint, encode_occupancy
 from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.methods import AnyIteration, FrameSearch
 from spectrum_watch.recovery.occupancy import Occupancy
-from spectrum_watch.recovery.planner import (
-    Policy,
-    get_prediction,
-    is_final_query,
-    plan_first_query,
-    plan_query,
-    requires_all_replies,
-)
+from spectrum_watch.recovery.planner import Policy
 from spectrum_watch.recovery.preview import is_query_refuted
-from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.recovery.verifier import verify_frame
 from spectrum_watch.solver.exchange import Exchange
 from spectrum_watch.solver.exclusion_budget import (
     MAX_CUTOFF_MISSING_FRACTION,
@@ -97,7 +90,10 @@ class Attempt:
     def __init__(self, order: Solve, context: Context, now: float) -> None:
         self.order = order
         self._context = context
-        self._hints = list(map(decode_hint, order.hints))
+        hints = list(map(decode_hint, order.hints))
+        self._search = FrameSearch(
+            context.shape, hints, order.profile, order.frame, order.is_recovery
+        )
         self._enabled = decode_bitmap(order.enabled)
         self._ended_at = now + (order.end_delay_s or 0)
         self._is_old = order.end_delay_s is None
@@ -147,13 +143,16 @@ class Attempt:
         shape, contributors = self._context.shape, exchange.replies.contributors
         expected = contributors | self._get_awaited_receivers(exchange)
         share = contributors.bit_count() / max(expected.bit_count(), 1)
-        if not (exchange.iteration and PREVIEW_SHARE * exchange.preview_fraction <= share < 1):
+        is_due = PREVIEW_SHARE * exchange.preview_fraction <= share < 1
+        if not (is_due and isinstance(exchange.iteration, Iteration)):
             return False
         exchange.is_previewed = True
         if not is_query_refuted(shape, exchange.iteration, expected.bit_count()):
             return False
         self._enter_stage(Stage.VERIFICATION, now)
-        query = plan_query(shape, self._start_evaluation(exchange), self._choose_policy(expected))
+        query = self._search.plan_query(
+            self._start_evaluation(exchange), self._choose_policy(expected)
+        )
         self._ask_query(query, exchange.asked, now)
         return True
 
@@ -258,21 +257,23 @@ class Attempt:
         self, exchange: Exchange, awaited: int, now: float, *, is_early: bool
     ) -> None:
         """Set the result or ask the next query, or neither if the awaited answers will do."""
-        shape, contributors = self._context.shape, exchange.replies.contributors
+        search, contributors = self._search, exchange.replies.contributors
         if (self._result or is_early) and exchange.evaluated_count == contributors.bit_count():
             return
         self._enter_stage(Stage.VERIFICATION, now)
         iterations = self._start_evaluation(exchange)
-        is_hint = is_early and len(iterations) == 1 and not is_final_query(iterations[0].query)
-        self._result = None if is_hint else verify_frame(shape, iterations)
+        is_hint = (
+            is_early and len(iterations) == 1 and not search.is_final_query(iterations[0].query)
+        )
+        self._result = None if is_hint else search.verify_frame(iterations)
         policy = self._choose_policy(contributors | awaited)
         if self._result or (
-            is_early and not is_hint and requires_all_replies(shape, iterations, policy)
+            is_early and not is_hint and search.requires_all_replies(iterations, policy)
         ):
             return
-        query, asked = plan_query(shape, iterations, policy), exchange.asked
+        query, asked = search.plan_query(iterations, policy), exchange.asked
         if len(iterations) == 1:
-            self._report_plan(exchange, get_prediction(query))
+            self._report_plan(exchange, search.get_prediction(query))
         if self._wait is not NORMAL:  # Whoever has outlasted a long wait causes no other.
             asked = contributors
         elif len(iterations) == MAX_UNPINNED_ITERATION_COUNT:
@@ -280,7 +281,7 @@ class Attempt:
             asked = contributors | self._get_awaited_receivers(exchange)
         self._ask_query(query, asked, now)
 
-    def _start_evaluation(self, exchange: Exchange) -> list[Iteration]:
+    def _start_evaluation(self, exchange: Exchange) -> list[AnyIteration]:
         exchange.evaluated_count = exchange.replies.contributors.bit_count()
         self._context.evaluation_count += 1
         return [item.iteration for item in self.exchanges if item.iteration]
@@ -316,17 +317,17 @@ class Attempt:
         if not self._get_awaited_receivers(exchange):
             self.is_done = True
             if exchange.replies.contributors.bit_count() > exchange.evaluated_count and (
-                result := verify_frame(self._context.shape, self._start_evaluation(exchange))
+                result := self._search.verify_frame(self._start_evaluation(exchange))
             ):
                 self._report_result(result)
 
     def _ask_first_query(self, now: float) -> None:
         asked, query = self._get_available_receivers(), None
         if self.order.frame_count == 1:
-            query = plan_first_query(self._context.shape, self._hints, self._choose_policy(asked))
+            query = self._search.plan_first_query(self._choose_policy(asked))
         self._ask_query(query, asked, now)
 
-    def _ask_query(self, query: Query | None, asked: int, now: float) -> None:
+    def _ask_query(self, query: AnyQuery | None, asked: int, now: float) -> None:
         is_live = query is not None and not self.order.is_recovery
         exchange = Exchange(next(self._context.task_ids), query, is_live, max(now, self._ended_at))
         exchange.add_receivers(asked)
@@ -356,7 +357,7 @@ class Attempt:
 
     def _report_result(self, result: Occupancy) -> None:
         replies, spans = self._summarize_replies().encode(), self._timeline.spans
-        data = encode_occupancy(result), encode_hint(result)
+        data = encode_occupancy(result), b"" if result.is_covariance else encode_hint(result)
         self.outbox.append(Solved(self.order.attempt, replies, *data, len(self.exchanges), spans))
 
     def _enter_stage(self, stage: Stage, now: float) -> None:

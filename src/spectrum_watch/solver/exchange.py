@@ -4,9 +4,9 @@ from dataclasses import dataclass, field
 
 from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Outcome
 from spectrum_watch.protocol.replies import Replies
-from spectrum_watch.recovery.iteration import Iteration
+from spectrum_watch.recovery.covariance.query import AnyQuery
+from spectrum_watch.recovery.methods import AnyIteration, create_iteration
 from spectrum_watch.recovery.planner import get_preview_fraction
-from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
 
@@ -16,7 +16,7 @@ class Exchange:
     """Late replies join it for as long as its attempt lasts. Sets of receivers are bitmaps."""
 
     task_id: int
-    query: Query | None
+    query: AnyQuery | None
     """None for a range."""
     is_live: bool
     """Whether receivers answer again after a provisional outcome."""
@@ -27,7 +27,7 @@ class Exchange:
     routes: dict[int, int] = field(default_factory=dict)
     """Disjoint sets of pending receivers, by the aggregator that is asking them. Only that one's
     sum can add a receiver, and only once."""
-    iteration: Iteration | None = None
+    iteration: AnyIteration | None = None
     quorum_at: float | None = None
     quorum_round: float = 0.0
     """`Pace.round_count` at `quorum_at`."""
@@ -73,7 +73,8 @@ class Exchange:
             return False
         base = self.iteration.total if self.iteration else None
         total = decode_sum(shape, self.query, contributors, data, base)
-        self.iteration, self.replies.contributors = Iteration(self.query, total), total.contributors
+        self.iteration = create_iteration(shape, self.query, total)
+        self.replies.contributors = total.contributors
         self.replies.pending &= ~contributors
         return True
 

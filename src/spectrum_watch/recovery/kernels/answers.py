@@ -8,6 +8,8 @@ import math
 
 import numpy as np
 
+from spectrum_watch.recovery.covariance.answers import write_covariance_answer
+from spectrum_watch.recovery.covariance.query import MARKER
 from spectrum_watch.recovery.kernels.algebra import (
     Bytes,
     Columns,
@@ -20,6 +22,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     invert_norm,
 )
 from spectrum_watch.recovery.kernels.audit import replace_with_noise, write_studentized_scan
+from spectrum_watch.recovery.kernels.codes import encode_term, write_level
 from spectrum_watch.recovery.kernels.fit import (
     Fit,
     add_scaled_row,
@@ -44,8 +47,6 @@ from spectrum_watch.recovery.kernels.simd import keep_loops_compact, prefetch_el
 from spectrum_watch.recovery.query import (
     CANDIDATE_SKETCH_LIMIT,
     HEADER_FIELD_COUNT,
-    LEVEL_CODES_PER_DB,
-    LEVEL_OFFSET_DB,
     MAX_COARSE_CODE,
     MAX_PRECISE_CODE,
     MAX_RICE_BITS,
@@ -68,7 +69,7 @@ from spectrum_watch.recovery.query import (
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
-KernelArguments = tuple[Columns, Nibbles, Floats, Bytes, int, Floats, Shorts]
+KernelArguments = tuple[Columns, Nibbles, Floats, Bytes, int, Floats, Shorts, Floats]
 """The arguments of `write_answer` that belong to the receiver."""
 
 _LINE_FLOAT_COUNT = 16
@@ -109,10 +110,17 @@ def write_answer(
     step_count: int,
     workspace: Floats,
     scan_workspace: Shorts,
+    covariance_storage: Floats,
     output: Bytes,
 ) -> int:
     """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
     keep_loops_compact()
+    if len(words) and words[0] == MARKER:
+        size = write_covariance_answer(
+            words, values, columns, packed, whitening, sketches, step_count, covariance_storage,
+            scan_workspace, output,
+        )  # fmt: skip
+        return int(size)
     channel_count, projection_count = columns.shape
     level_offset, precise_offset, size = _measure_answer(words, projection_count, channel_count)
     if size < 0 or len(values) != projection_count:
@@ -131,7 +139,7 @@ def write_answer(
         return -1
     for index in range(last):
         product, removed_energy = push_member(fit, index, index)
-        output[index] = _encode_term(product * invert_norm(energy, floor), MAX_COARSE_CODE)
+        output[index] = encode_term(product * invert_norm(energy, floor), MAX_COARSE_CODE)
         energy -= removed_energy
 
     threshold = words[3] / THRESHOLD_CODES_PER_TERM * UNIT_MAGNITUDE**2
@@ -144,7 +152,8 @@ def write_answer(
             loss = _compute_exact_fit_loss(fit, depth, projection_count, floor)
             exact_fit_loss = max(exact_fit_loss, loss)
         if reports & REPORT_MEMBERS:
-            _write_level(energy, projection_count - depth, floor, output[level_offset:])
+            power = max(energy, floor) / (projection_count - depth)
+            write_level(power, energy <= floor, output[level_offset:])
             _write_member_terms(fit, depth, floor, output[coarse_offset:])
             level_offset, coarse_offset = level_offset + 2, coarse_offset + depth
         if reports & REPORT_NON_MEMBERS:
@@ -283,12 +292,6 @@ def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
     return depth
 
 
-@compile_inline
-def _encode_term(cosine: float, max_code: int) -> int:
-    """Return the code of the term M * cosine^2."""
-    return int(np.int32((abs(cosine) if abs(cosine) < 1 else 1.0) * max_code + 0.5))
-
-
 @compile_leaf
 def _compute_exact_fit_loss(fit: Fit, depth: int, projection_count: int, floor: float) -> float:
     """Return how far an exact fit, in this state or a subset, can lower a term.
@@ -307,14 +310,6 @@ def _compute_exact_fit_loss(fit: Fit, depth: int, projection_count: int, floor: 
 
 
 @compile_inline
-def _write_level(energy: float, dimension: int, floor: float, output: Bytes) -> None:
-    power, is_exact = max(energy, floor) / dimension, int(energy <= floor)
-    code = (10 * math.log10(power) + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB
-    level = int((code - is_exact) / 2 + 0.5) * 2 + is_exact
-    output[0], output[1] = level & 255, level >> 8
-
-
-@compile_inline
 def _write_member_terms(fit: Fit, depth: int, floor: float, output: Bytes) -> None:
     energy = fit.products[len(fit.vectors) - 1]
     for index in range(depth):
@@ -322,7 +317,7 @@ def _write_member_terms(fit: Fit, depth: int, floor: float, output: Bytes) -> No
         coefficient, variance = fit.coefficients[index], fit.variances[index]
         correlation = coefficient / variance if variance else 0.0
         scale = invert_norm(energy + coefficient * correlation, floor)
-        output[index] = _encode_term(correlation * scale, MAX_COARSE_CODE)
+        output[index] = encode_term(correlation * scale, MAX_COARSE_CODE)
 
 
 @compile_inline
@@ -333,7 +328,7 @@ def _write_non_member_terms(fit: Fit, state: Words, floor: float, output: Bytes)
     size = 0
     for index in range(last):
         if not is_member(state, index):
-            code = _encode_term(fit.products[index] * scale, MAX_PRECISE_CODE)
+            code = encode_term(fit.products[index] * scale, MAX_PRECISE_CODE)
             output[size], output[size + 1] = code & 255, code >> 8 & 255
             output[size + 2], size = code >> 16, size + 3
 
@@ -346,7 +341,7 @@ def _write_unordered_terms(
     scale = invert_norm(multiply_rows(residual, residual), floor)
     for index in range(len(unordered)):
         cosine = multiply_rows(residual, columns[unordered[index]]) * scale
-        output[index] = _encode_term(cosine, MAX_COARSE_CODE)
+        output[index] = encode_term(cosine, MAX_COARSE_CODE)
 
 
 @compile_leaf
@@ -368,7 +363,7 @@ def _write_candidate_sketches(words: Words, columns: Columns, total: Floats, out
         for index in range(ordered_count):
             value = multiply_rows(total, columns[channels[index]]) - _get_sign(index, sketch)
             fraction = max(value / CANDIDATE_SKETCH_LIMIT + 1, 0.0) / 2
-            code = _encode_term(math.sqrt(fraction), MAX_COARSE_CODE)
+            code = encode_term(math.sqrt(fraction), MAX_COARSE_CODE)
             output[index * sketch_count + sketch] = code
 
 

@@ -92,6 +92,12 @@ def pack_columns(columns: Columns, packed: Nibbles) -> None:
         gains[block, -1, lane] = 1 / math.sqrt(energy)
 
 
+@compile_inline
+def compute_min_step_share(channel_count: int, projection_count: int) -> float:
+    """Return the share of a residual's energy that an idle channel exceeds in about 1% of scans."""
+    return float(1 - (0.1 / channel_count) ** (2 / (projection_count - 1)))
+
+
 @compile_leaf
 def pursue_residual(
     fit: Fit,
@@ -113,8 +119,7 @@ def pursue_residual(
     """
     keep_loops_compact()
     channel_count, projection_count = columns.shape
-    # The share of the residual's energy that an idle channel exceeds in about 1% of scans.
-    min_share = 1 - (0.1 / channel_count) ** (2 / (projection_count - 1))
+    min_share = compute_min_step_share(channel_count, projection_count)
     min_kept = _MAX_MAGNITUDE
     for step in range(step_count):
         energy = multiply_rows(residual, residual)
@@ -123,7 +128,7 @@ def pursue_residual(
                 workspace[channel] = 0
             break
         unit = UNIT_MAGNITUDE * math.sqrt(projection_count / energy)
-        best, peak = _correlate(residual, unit, packed, min_kept if step else -1, workspace)
+        best, peak = correlate_residual(residual, unit, packed, min_kept if step else -1, workspace)
         if step == step_count - 1:
             break
         share = multiply_rows(residual, columns[best]) ** 2 / energy
@@ -137,7 +142,7 @@ def pursue_residual(
 
 
 @compile_leaf
-def _correlate(
+def correlate_residual(
     residual: Floats, unit: float, packed: Nibbles, min_kept: int, workspace: Shorts
 ) -> tuple[int, int]:
     """Correlate the residual, rounded to 8 bits, with every 4-bit column. Multiply by `unit`.

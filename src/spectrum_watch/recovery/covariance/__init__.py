@@ -1,0 +1,1 @@
+"""The covariance method, for more channels than SOMP can list. See docs/dense-bands.md."""
