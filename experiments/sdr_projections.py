@@ -98,7 +98,7 @@ class PolyphaseChannelizer(Channelizer):
         count = len(rows) - self._tap_count + 1
         folded = sum(rows[index : index + count] * row for index, row in enumerate(taps))
         powers = scipy.fft.fftshift(np.mean(np.abs(scipy.fft.fft(folded)) ** 2, axis=0))
-        return Spectrum(powers, powers[::-1], powers.max(), 0)
+        return Spectrum(np.array([powers, powers]) / 2, powers[::-1], powers.max(), 0)
 
 
 VARIANTS = {

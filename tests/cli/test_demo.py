@@ -23,6 +23,13 @@ def test_loads_start_within_the_machine_and_descend(core_count, memory_gib, expe
     assert rates == sorted(set(rates), reverse=True)
 
 
+@pytest.mark.parametrize(
+    ("core_count", "expected"), [(32, [10, 20, 40, 100]), (4, [40, 100]), (1, [100])]
+)
+def test_iq_loads_have_the_smallest_roster(core_count, expected):
+    assert demo.list_iq_loads(core_count) == [Load(32, period_ms) for period_ms in expected]
+
+
 @pytest.mark.parametrize("latencies_ms", [[900] * 290 + [50] * 700, [50] * 1000 + [9000] * 1000])
 def test_short_or_later_backlog_is_tolerated(latencies_ms):
     maps = list(enumerate(latencies_ms))

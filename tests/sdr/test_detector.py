@@ -83,6 +83,12 @@ def test_strong_carrier_has_no_image_or_adjacent_channel():
     assert np.flatnonzero(rates > 0.15).tolist() == [200, 699, 700, 900]
 
 
+def test_main_lobe_stays_out_of_the_adjacent_channel_but_a_carrier_there_counts():
+    carriers = create_carriers((100.8, 40, 0), (300.2, 40, 0), (400.8, 40, 0), (401.5, 22, 0))
+    rates = measure_exceedance_rates(carriers, Defects(noise_deviation=2))
+    assert np.flatnonzero(rates > 0.15).tolist() == [100, 300, 400, 401]
+
+
 @pytest.mark.parametrize(("width", "snr_db"), [(100, 12), (600, 20)])
 def test_wide_signal_is_not_taken_for_the_floor(width, snr_db):
     carriers = create_carriers((20 + width / 2, snr_db + 10 * np.log10(width), width))

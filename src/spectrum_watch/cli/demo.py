@@ -44,6 +44,8 @@ TRIAL_MAP_COUNT = 1000
 
 UNATTENDED_DURATION_S = 20
 SAMPLE_COUNT = 200
+IQ_SAMPLE_COUNT = 30
+"""Each map that is compared with the reference needs its samples synthesized again."""
 
 TimedMap = tuple[OccupancyMap, float]
 """A map and its latency in milliseconds."""
@@ -100,7 +102,7 @@ def run_demo(
             "A smaller roster misses more weak channels."
         )
     for load in loads:
-        tally = Tally(source, SAMPLE_COUNT)
+        tally = Tally(source, IQ_SAMPLE_COUNT if source.scenario.has_iq_samples else SAMPLE_COUNT)
         try:
             _run_cluster(load, tally, duration, base_port, may_shrink=load != loads[-1])
             break

@@ -33,13 +33,18 @@ Powers = NDArray[np.float64]
 class Spectrum(NamedTuple):
     """Powers relative to a full-scale carrier, on the band's grid over the whole sample rate."""
 
-    powers: Powers
+    half_powers: Powers
+    """Those of each channel's lower and upper half, shape [2, channels]."""
     mirrored_powers: Powers
     """The power at the opposite side of the centre frequency."""
     peak_power: float
     """That of the strongest bin, including the DC spike."""
     clipped_share: float
     """The share of the components at either limit of an integer type."""
+
+    @property
+    def powers(self) -> Powers:
+        return np.asarray(self.half_powers[0] + self.half_powers[1])
 
 
 class Channelizer:
@@ -64,7 +69,10 @@ class Channelizer:
         edges_hz = band.start_hz + width_hz * np.arange(self.first_channel, end_channel + 1)
         edges = (edges_hz - tuning.centre_hz) / bin_hz
         dc_bins = max(MAIN_LOBE_BINS, dc_width_hz / 2 / bin_hz)
-        self._weights = _create_weights(edges[:-1], edges[1:], size, dc_bins)
+        centres = (edges[:-1] + edges[1:]) / 2
+        self._weights = _create_weights(
+            np.append(edges[:-1], centres), np.append(centres, edges[1:]), size, dc_bins
+        )
         self._mirrored_weights = _create_weights(-edges[1:], -edges[:-1], size, dc_bins)
         self.gamma_shape = _compute_gamma_shape(window, self._starts, width_hz / bin_hz)
         """The number of independent values that a channel's noise power averages."""
@@ -95,7 +103,7 @@ class Channelizer:
             _add_powers(bins.view(np.float32), bin_powers)
         bin_powers /= len(self._starts) * full_scale**2
         return Spectrum(
-            self._weights @ bin_powers,
+            (self._weights @ bin_powers).reshape(2, -1),
             self._mirrored_weights @ bin_powers,
             float(bin_powers.max()),
             clipped_count / (len(self._starts) * len(self._window)),

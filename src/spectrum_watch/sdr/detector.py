@@ -28,6 +28,7 @@ MAX_TILT = 10 ** (10 / 10)
 DYNAMIC_RANGE = 10 ** (80 / 10)
 MIN_THRESHOLD = 10 ** (0.5 / 10)
 """However long the average, a passband is not flatter than this within one block."""
+MIN_SPILL_RATIO = 10 ** (6 / 10)
 DEFAULT_REJECTION_DB = 30.0
 MAX_EXCEEDANCE_RATE = 0.02
 SHARED_EXCEEDANCE_RATE = 1e-9
@@ -80,9 +81,10 @@ class Detector:
         powers, band_slice = spectrum.powers, self._band_slice
         floor = self._estimate_floor(powers) / self._median
         floor = np.maximum(floor, spectrum.peak_power / DYNAMIC_RANGE)[band_slice]
-        # The I/Q image, and the main lobe and phase noise of the adjacent channels.
+        # The I/Q image, and the phase noise of the adjacent channels.
         sources = spectrum.mirrored_powers + np.convolve(powers, [1, 0, 1], "same")
-        excess = (powers - self._leakage * sources)[band_slice] - floor
+        own_powers = _remove_main_lobes(spectrum.half_powers) - self._leakage * sources
+        excess = own_powers[band_slice] - floor
         indices = np.flatnonzero(excess > (self.threshold - 1) * floor)
         return Detection(
             indices + max(self._first_channel, 0),
@@ -103,6 +105,19 @@ class Detector:
         floor = np.minimum(medians, np.minimum(MAX_RIPPLE * baseline, limit))
         # The block with a filter's edge has the stopband's median, but also passband channels.
         return np.repeat(maximum_filter1d(floor, 3), np.diff(edges))
+
+
+def _remove_main_lobes(half_powers: Powers) -> Powers:
+    """Return each channel's power without what the window spreads from an adjacent carrier.
+
+    A half beside a much stronger one counts no more than the other half of its channel. A centred
+    or flat signal has equal halves, so it loses nothing.
+    """
+    lower, upper = half_powers
+    own_lower, own_upper, smaller = lower.copy(), upper.copy(), np.minimum(lower, upper)
+    np.copyto(own_lower[1:], smaller[1:], where=upper[:-1] > MIN_SPILL_RATIO * lower[1:])
+    np.copyto(own_upper[:-1], smaller[:-1], where=lower[1:] > MIN_SPILL_RATIO * upper[:-1])
+    return np.asarray(own_lower + own_upper)
 
 
 class Projector:

@@ -32,8 +32,8 @@ _ADVICE = {
     "clipped": "the converter clips; lower the SDR's gain",
     "overloaded": "the CPU does not keep up; lower --duty-cycle, or give the radio more cores",
     "future_frame": "this machine's clock is ahead of the cluster's",
-    "frame_closed": "they arrived after their maps; check this machine's clock and the SDR's "
-    "block size",
+    "frame_closed": "they arrived after their maps. Unless the receiver was down, check this "
+    "machine's clock and the SDR's block size",
     "conflict": "the receiver has other measurements of those frames",
     "log_full": "the receiver's measurement log is full",
     "disk_error": "the receiver cannot write its measurement log",
