@@ -124,14 +124,14 @@ def test_fleet_lists_its_carriers_and_nothing_else_at_the_stated_limit():
         channel_count=1024,
         sample_rate_hz=1.28e6,
         duty_cycle=1,
-        carrier_count=8,
+        carrier_count=1,
         seed=0,
         shared=False,
     )
     fleet = Fleet(options)
-    snr_db = fleet.compute_stated_limit() + 2.5
+    snr_db = fleet.compute_stated_limit() + 2
     recall, false_count, saturated_share = fleet.run_frames(
-        20, lambda: fleet.draw_carriers(snr_db, 0, 0.5), FLAT, is_fading=True
+        60, lambda: fleet.draw_carriers(snr_db, 0, 0.5), FLAT, is_fading=True
     )
     assert (false_count, saturated_share) == (0, 0)
     assert recall > 0.9
