@@ -15,4 +15,7 @@ first change alone left 5 to 7 s. With both, the latest map took 0.8 and 1.2 s; 
 waiting. Pauses of 0.5 s gave a latest map of 2.4 s. Another tester's (a model) two runs with 1.8 s pauses gave 4.6 and 1.2 s. A second tester (a model) still saw 4.6 s in one of two runs with pauses of 1.8 s on four
 cores, and 11 s in one run on two cores.
 
+**No waiting rule passes the test (calculated).** Its frames need 12 iterations of 50 ms over fixed contributors, and another receiver pauses every 0.5 s. Dropping that one allows at most 9 or 10
+iterations, and each later one then waits a whole pause. Sending late queries without a tick's wait would fit, at the cost of a wake-up for each.
+
 **Test.** `test_hard_frames_keep_pace_although_receivers_pause_in_turns` in `tests/coordinator/test_lasting_defects.py`. Its short pauses are an expected failure.

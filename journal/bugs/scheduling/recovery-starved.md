@@ -35,6 +35,9 @@ On four cores the receivers got 0.4 of a core in total, and need 0.9 for the liv
 **Given up.** In every run above, recovery got about the rate by which the backlog drain exceeded real time, so it no longer starves beside spare
 capacity. The rest needs cheaper or fewer iterations.
 
+**Later.** With [a baseline of the queueing](../../decisions/scheduling/old-frames.md#one-rule-for-both-windows), a throttled fleet with ample CPU recovers at twice real time in virtual time.
+On three cores the original case still fails: the receivers get 0.25 core in total, because the servers have priority during the 40 ms in which they run.
+
 **Tests.** In `tests/coordinator/test_lasting_defects.py`:
-`test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, the test after it, and the
-expected failure `test_throttled_fleet_recovers_at_twice_real_time`.
+`test_backlog_and_recovery_outpace_real_time_while_every_receiver_is_throttled`, the test after it, and
+`test_throttled_fleet_recovers_at_twice_real_time`.
