@@ -33,7 +33,7 @@ from benchmarks.real_nodes import StepMeter, read_cpu_time_s
 from benchmarks.recorded_answers import load_frames
 from benchmarks.server_cost import UPTIME_S
 from benchmarks.tables import format_table
-from spectrum_watch.cluster.nodes import load_role, run_node
+from spectrum_watch.cluster.nodes import NICENESS, load_role, raise_priority, run_node
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.protocol import fusion, levels, solving
@@ -175,6 +175,7 @@ def run_fleet(cluster: Cluster, occupancies: list[Occupancy]) -> None:
         epoll.register(descriptor, select.EPOLLIN)
         step_server(server)
     change_health()
+    raise_priority(NICENESS[Role.SOLVER])
     gc.freeze()
     while True:
         while (delay_s := pending[0][0] - time.monotonic()) <= 0:
@@ -237,6 +238,7 @@ def measure_cluster(cluster: Cluster, processes, meters, options: argparse.Names
         before_s = {node: read_cpu_time_s(process.pid) for node, process in processes.items()}
         count = band.get_frame(options.duration)
         gc.freeze()
+        raise_priority(NICENESS[Role.GATEWAY])
         for item in itertools.islice(subscriber.stream_maps(), count):
             latencies_ms.append(1e3 * (time.time() - band.get_start_time(item.frame + 1)))
             if options.kill and len(latencies_ms) == count // 2:

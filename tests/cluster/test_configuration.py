@@ -167,9 +167,9 @@ def test_every_new_file_and_directory_entry_is_synced(tmp_path, monkeypatch):
         assert path.is_dir() or path.stat().st_ino in synced_inodes
 
 
-def test_default_aggregator_count_grows_more_slowly_beyond_1000_receivers():
+def test_default_aggregator_count_gives_each_100_to_200_receivers():
     counts = map(provisioning.choose_aggregator_count, (32, 800, 1000, 4000, 10_000))
-    assert list(counts) == [2, 8, 10, 20, 32]
+    assert list(counts) == [2, 8, 10, 20, 50]
 
 
 def test_added_receiver_cannot_respell_a_region(tmp_path):

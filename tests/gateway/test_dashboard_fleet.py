@@ -143,3 +143,19 @@ def test_origin_shows_a_moved_receiver_where_it_heard_the_emission(page):
     page.goto("/#locate?low=130MHz")
     expect(page.locator("svg.locations")).to_contain_text("Receiver 5, former: strongest")
     expect(page.locator("svg.locations")).to_contain_text("-40°")
+
+
+def test_large_fleet_has_markers_only_for_receivers_that_do_not_contribute(page):
+    page.goto("/")
+    marker_count, dot_count = page.evaluate(
+        """async () => {
+          const { createLocationChart } = await import(document.querySelector("script[src]").src
+            .replace("main.js", "charts.js"));
+          const chart = createLocationChart(Array.from({ length: 5000 }, (_, id) => (
+            { id, latitude: id % 70, longitude: id / 70, state: id % 100 ? "contributing" : "late" }
+          )));
+          const path = chart.querySelector("path.contributing").getAttribute("d");
+          return [chart.querySelectorAll("circle.late").length, path.split("M").length - 1];
+        }"""
+    )
+    assert (marker_count, dot_count) == (50, 4950)

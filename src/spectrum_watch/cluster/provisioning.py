@@ -38,6 +38,8 @@ from spectrum_watch.recovery.statistics import Shape, compute_minimum_initial_ro
 
 LOOPBACK = ("127.0.0.1",)
 RECEIVERS_PER_AGGREGATOR = 100
+MAX_RECEIVERS_PER_AGGREGATOR = 200
+"""This many take 0.6 core, and 313 take 0.8 with steps of 7 ms."""
 AGGREGATOR_COST = 10
 """A coordinator spends as much on one aggregator as an aggregator does on this many receivers."""
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
@@ -147,8 +149,10 @@ def read_document(cluster: Cluster) -> Any:
 
 
 def choose_aggregator_count(receiver_count: int) -> int:
-    """Beyond 1,000 receivers, load the coordinator and each aggregator equally."""
-    balanced_count = math.sqrt(receiver_count / AGGREGATOR_COST)
+    """From 1,000 to 4,000 receivers, load the coordinator and each aggregator equally."""
+    balanced_count = max(
+        math.sqrt(receiver_count / AGGREGATOR_COST), receiver_count / MAX_RECEIVERS_PER_AGGREGATOR
+    )
     return max(2, math.ceil(min(receiver_count / RECEIVERS_PER_AGGREGATOR, balanced_count)))
 
 

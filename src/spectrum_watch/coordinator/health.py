@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from spectrum_watch.configuration import Configuration, NodeId
+from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.coordinator.duplicates import MatrixHistory
 from spectrum_watch.coordinator.fleet_summary import FleetSummary
 from spectrum_watch.coordinator.pending_changes import Changes
@@ -40,6 +40,8 @@ class FleetHealth:
         self.aggregator_counters: dict[NodeId, dict[str, int]] = {}
         self._with_counters = 0
         """The receivers that have ever reported an event."""
+        self._receiver_counters: dict[int, tuple[str, ProcessCounters]] = {}
+        """Their items of `CoordinatorStatus.fleet_counters`."""
         self._late_counts: Counter[int] = Counter()
         self._map_count = 0
         self._late_sample = self._late_counts.copy(), 1
@@ -105,8 +107,10 @@ class FleetHealth:
         previous = previous or Health(None, None, {})
         self._receivers[receiver_id] = health
         self._updated |= 1 << receiver_id
-        if health.counters:
+        if health.counters or receiver_id in self._receiver_counters:
             self._with_counters |= 1 << receiver_id
+            counters = ProcessCounters(health.instance, health.counters)
+            self._receiver_counters[receiver_id] = f"{Role.RECEIVER}-{receiver_id}", counters
         self.sending &= ~(1 << receiver_id)
         self.sending |= health.is_radio_sending << receiver_id
         if previous.idle_radio_end_frame != health.idle_radio_end_frame:
@@ -166,9 +170,8 @@ class FleetHealth:
             str(node): ProcessCounters(peer_instances.get(node, 0), counts)
             for node, counts in (self.aggregator_counters | solver_counters).items()
         }
-        for receiver_id in unpack_ids(connected & self._with_counters).tolist():
-            health, name = self._receivers[receiver_id], f"receiver-{receiver_id}"
-            counters[name] = ProcessCounters(health.instance, health.counters)
+        ids = unpack_ids(connected & self._with_counters).tolist()
+        counters.update(map(self._receiver_counters.__getitem__, ids))
         return counters
 
     def add_reports(

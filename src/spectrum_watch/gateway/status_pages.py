@@ -17,6 +17,8 @@ class StatusPages:
     def merge_status(self, status: CoordinatorStatus) -> CoordinatorStatus:
         """Return `status` with the latest copy of every page. The next call modifies its tables."""
         previous, self._pages[status.page_index] = self._pages.get(status.page_index), status
+        if self._pages.keys() == {0}:  # The fleet may have no other page.
+            return status
         for name in self._server_names:  # Every page has the servers' counters.
             del self._tables["fleet_counters"][name]
         self._server_names = [x for x in status.fleet_counters if not x.startswith(Role.RECEIVER)]

@@ -4,6 +4,8 @@ import { createSvgElement } from "./dom.js";
 import { listTicks } from "./format.js";
 import { getLabel } from "./labels.js";
 
+/** Beyond this, contributors are one path without links: 10,000 markers block the page for 0.5 s. */
+const MAX_MARKER_COUNT = 2000;
 const KM_PER_DEGREE = 111.2;
 const PLOT = { left: 62, right: 28, top: 10, bottom: 24, height: 170 };
 
@@ -68,6 +70,10 @@ export function createLocationChart(receivers, position = null) {
   const getY = (latitude) => height / 2 - 10 - (latitude - (south + north) / 2) * scale;
   const formatDegrees = (degrees) => `${Number(degrees.toFixed(4))}°`;
   const radius = Math.max(2, Math.min(7, 130 / Math.sqrt(receivers.length)));
+  const { dots = [], marked = [] } = Object.groupBy(receivers, ({ state }) =>
+    state === "contributing" && receivers.length > MAX_MARKER_COUNT ? "dots" : "marked",
+  );
+  const formatPoint = (item) => `${getX(item.longitude).toFixed(1)} ${getY(item.latitude).toFixed(1)}`;
   return createSvgElement(
     "svg",
     { viewBox: `0 0 ${width} ${height}`, class: "locations" },
@@ -83,7 +89,8 @@ export function createLocationChart(receivers, position = null) {
         formatDegrees(longitude),
       ),
     ]),
-    receivers.map((item) =>
+    dots.length ? createDotPath(dots.map(formatPoint), radius) : [],
+    marked.map((item) =>
       createMarker(item, { cx: getX(item.longitude), cy: getY(item.latitude), r: radius }),
     ),
     position
@@ -95,6 +102,17 @@ export function createLocationChart(receivers, position = null) {
         )
       : [],
   );
+}
+
+function createDotPath(points, radius) {
+  return createSvgElement("path", {
+    class: "contributing",
+    d: points.map((point) => `M${point}h0`).join(""),
+    opacity: 0.6,
+    stroke: "var(--state)",
+    "stroke-linecap": "round",
+    "stroke-width": 2 * radius,
+  });
 }
 
 function createMarker({ id, region, state }, geometry) {
