@@ -4,11 +4,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.errors import MalformedRecordError
+from spectrum_watch.gateway.history.alerts import read_alert_events
+from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.maps import read_page
 from spectrum_watch.gateway.tail import TAIL_RECORD_COUNT
+from spectrum_watch.gateway.worker import run_index_job
 from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
+from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.records import Status, extend_hash
+from spectrum_watch.protocol.replication import Position
 from tests.gateway.mock_cluster import (
     FIRST_FRAME,
     MemoryLog,
@@ -68,22 +74,27 @@ def test_only_the_malformed_frame_is_unreadable(tmp_path, name):
             assert f'"frame":{frame}'.encode() in read_page(reader, frame, frame + 1)
     with pytest.raises(MalformedRecordError, match=MESSAGE):
         read_page(reader, FIRST_FRAME, log.end_frame)
-    with pytest.raises(MalformedRecordError, match=MESSAGE):
-        build_index(log, tmp_path)
 
 
-def test_recovered_map_of_a_live_frame_is_named(tmp_path):
-    with pytest.raises(MalformedRecordError, match=MESSAGE):
-        build_index(create_log({"recovered": (create_record(FIRST_FRAME),)}), tmp_path)
+@pytest.mark.parametrize("name", [name for name in DEFECTS if isinstance(DEFECTS[name], bytes)])
+def test_holders_save_no_undecodable_record(name):
+    with pytest.raises(ProtocolError):
+        LogWindow(Position(FRAME, bytes(32)), [DEFECTS[name]])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=MalformedRecordError,
-    reason="journal/bugs/gateway/malformed-record-crashed-workers.md",
-)
-def test_index_continues_after_a_malformed_record(tmp_path):
-    build_index(create_log(DEFECTS["channel_outside_band"]), tmp_path)
+SECOND_MAP = {"recovered": (create_record(FIRST_FRAME, [7]),)}
+CONTENT_DEFECTS = [item for item in DEFECTS.values() if isinstance(item, dict)]
+
+
+@pytest.mark.parametrize("defect", [*CONTENT_DEFECTS, SECOND_MAP])
+def test_index_continues_after_a_malformed_record_and_keeps_its_licences(tmp_path, defect):
+    log = create_log(defect | {"attachments": (encode_attachment(licences=[]),)})
+    last_frame = log.append([9]).frame
+    build_index(log, tmp_path)
+    reader = create_reader(log, tmp_path)
+    events, _ = run_index_job(reader, read_alert_events, (FIRST_FRAME, 0), log.end_frame)
+    assert f"id: {last_frame}-9\n".encode() in events
+    assert b'"first_channel":7' not in events
 
 
 def read_stream(client, from_frame, max_count):
@@ -107,10 +118,13 @@ def test_gateway_names_the_record_and_serves_its_neighbours(tmp_path, capfd, nam
         append_maps(mock.log, later_count)
         mock.start_gateways(0)
         get_when_available(client, "/v1/maps", from_frame=FRAME + 1)
-        wait_until(lambda: MESSAGE in str(client.get("/v1/status").json()["problems"]))
-        for path in "/v1/maps", "/v1/occupancy":
-            response = client.get(path, params={"from_frame": FRAME - 1})
-            assert (response.status_code, MESSAGE in response.json()["detail"]) == (503, True)
+        response = client.get("/v1/maps", params={"from_frame": FRAME - 1})
+        assert (response.status_code, MESSAGE in response.json()["detail"]) == (503, True)
+        if name == "garbage":  # Only a mock holder has it, and its attachments are unknown.
+            wait_until(lambda: MESSAGE in str(client.get("/v1/status").json()["problems"]))
+        else:
+            report = get_when_available(client, "/v1/occupancy", from_frame=FRAME - 1)
+            assert report["observation"]["frame_counts"]["insufficient"] == 1
         get_when_available(client, "/v1/occupancy", to_frame=FRAME)
         offsets, last_line = read_stream(client, FRAME - 2, 3)
         assert (offsets, MESSAGE in last_line) == ([-2, -1], True)

@@ -7,7 +7,9 @@ on those with an arbitrary exception. An undecodable record also failed its neig
 
 **Fix.** `gateway/record_checks.py` checks each record that a job or the live stream reads, and the error names its frames. Searches decode only a record's first two fields.
 
-**Open.** The index stops before the record, so later alerts wait. Treating it as `insufficient` would go on, but could silently drop a licence table. Refusing it at the holders would stop the log.
+**The index** first stopped before the record, because skipping it could drop a licence table. But holders decode every record, so its attachments are
+always readable. The index and its queries now drop only the malformed part: a map counts as `insufficient`, and a level report or recovered map as absent.
+Map pages, streams and exports still name the error, since they would state the record's content. `status` no longer does. Refusing it at the holders would stop the log.
 
 **Wrong guess.** Making the error an `UnavailableError` seemed free. Two searches retried that error forever; they now share `LogReader.search_records`.
 

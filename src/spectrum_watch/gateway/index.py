@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
@@ -15,7 +16,7 @@ from spectrum_watch.gateway.history.indexer import NewAlerts, follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.tasks import start_detached
-from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.gateway.worker import LogReader, run_index_job
 from spectrum_watch.protocol.records import FrameRanges
 
 RESTART_DELAY_S = 1.0
@@ -81,17 +82,18 @@ class Index:
         end_frame: int,
         job: Callable[Concatenate[LogReader, P], T],
         *arguments: P.args,
-        **keywords: P.kwargs,
+        **_: P.kwargs,
     ) -> T:
         """Run a job that needs the frames before `end_frame`. Damage starts a rebuild."""
         await self.wait_for_end(end_frame)
         task = self._task
+        call: Callable[[], Awaitable[T]] = partial(pool.call, run_index_job, job, *arguments)
         try:
             try:
-                return await pool.call(job, *arguments, **keywords)
+                return await call()
             except LaggingIndexError:
                 await self.wait_for_end(self._log.follower.saved_end_frame)
-                return await pool.call(job, *arguments, **keywords)
+                return await call()
         except CorruptIndexError as error:
             if task is self._task:  # Otherwise another query has started the rebuild.
                 self._start_rebuild(error)

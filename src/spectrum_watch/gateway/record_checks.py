@@ -1,6 +1,7 @@
 """Checks what the holders cannot: that a saved record's content fits the band and its own fields.
 
-Such a record is the same on every holder, so it fails only the requests that need its frames.
+Such a record is the same on every holder, so it fails only the requests for its maps. The index,
+and what is derived from it, takes the malformed parts as unknown.
 """
 
 from bisect import bisect_right
@@ -8,11 +9,22 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.gateway.errors import MalformedRecordError
 from spectrum_watch.protocol.levels import decode_report
 from spectrum_watch.protocol.records import MapRecord, Method, Status, decode_frames, decode_record
+
+_MAP_FIELDS = (
+    "status",
+    "method",
+    "channels",
+    "score_tenths",
+    "supporter_counts",
+    "detection_limit_tenths_db",
+)
 
 
 def find_record(encoded: list[bytes], frame: int) -> int:
@@ -21,7 +33,12 @@ def find_record(encoded: list[bytes], frame: int) -> int:
 
 
 def decode_records(
-    configuration: Configuration, encoded: list[bytes], first_index: int, to_frame: int
+    configuration: Configuration,
+    encoded: list[bytes],
+    first_index: int,
+    to_frame: int,
+    *,
+    masks_errors: bool = False,
 ) -> Iterator[MapRecord]:
     """Yield the checked records from `first_index` on that start before `to_frame`."""
     for index in range(first_index, len(encoded)):
@@ -30,7 +47,12 @@ def decode_records(
         except ProtocolError as error:
             start = _get_end(encoded, index - 1) if index else decode_frames(encoded[0]).start
             raise MalformedRecordError(range(start, _get_end(encoded, index)), str(error)) from None
-        check_record(configuration, record)
+        try:
+            check_record(configuration, record)
+        except MalformedRecordError:
+            if not masks_errors:
+                raise
+            record = _mask_errors(configuration, record)
         yield record
         if record.end_frame >= to_frame:
             return
@@ -50,15 +72,42 @@ def check_record(configuration: Configuration, record: MapRecord) -> None:
     try:
         _check_map(record, channel_count)
         for item in record.recovered:
-            _check_map(item, channel_count)
-            is_earlier = configuration.first_frame <= item.frame < record.frame
-            if item.status is Status.INSUFFICIENT or not is_earlier:
-                raise ProtocolError(f"`recovered` has frame {item.frame}, which is no earlier map")
-        for segment in decode_report(record.levels).segments if record.levels else ():
-            if segment.channel >= channel_count:
-                raise ProtocolError(f"`levels` has channel {segment.channel} of {channel_count}")
+            _check_recovered_map(configuration, item, record.frame)
+        _check_levels(record.levels, channel_count)
     except ProtocolError as error:
         raise MalformedRecordError(range(record.frame, record.end_frame), str(error)) from None
+
+
+def _mask_errors(configuration: Configuration, record: MapRecord) -> MapRecord:
+    """Return `record` without its malformed parts. Its attachments always remain."""
+    channel_count = configuration.band.channel_count
+    try:
+        _check_map(record, channel_count)
+    except ProtocolError:
+        unknown = MapRecord(record.frame, record.frame_count, Status.INSUFFICIENT, (), ())
+        record = replace(record, **{name: getattr(unknown, name) for name in _MAP_FIELDS})
+    levels, recovered = b"", []
+    with suppress(ProtocolError):
+        _check_levels(record.levels, channel_count)
+        levels = record.levels
+    for item in record.recovered:
+        with suppress(ProtocolError):
+            _check_recovered_map(configuration, item, record.frame)
+            recovered.append(item)
+    return replace(record, levels=levels, recovered=tuple(recovered))
+
+
+def _check_recovered_map(configuration: Configuration, item: MapRecord, log_frame: int) -> None:
+    _check_map(item, configuration.band.channel_count)
+    is_earlier = configuration.first_frame <= item.frame < log_frame
+    if item.status is Status.INSUFFICIENT or not is_earlier:
+        raise ProtocolError(f"`recovered` has frame {item.frame}, which is no earlier map")
+
+
+def _check_levels(levels: bytes, channel_count: int) -> None:
+    for segment in decode_report(levels).segments if levels else ():
+        if segment.channel >= channel_count:
+            raise ProtocolError(f"`levels` has channel {segment.channel} of {channel_count}")
 
 
 def _check_map(record: MapRecord, channel_count: int) -> None:

@@ -68,7 +68,7 @@ def create_snapshot(
             raise UnavailableError("this gateway's index is being rebuilt")
         required_frame = min(required_frame, find_regrouped_frame(live_index, band, frame))
     directory.mkdir(exist_ok=True)
-    reader = replace(reader, data_directory=directory)
+    reader = replace(reader, data_directory=directory, masks_errors=True)
     try:
         with open_writer(directory) as database:
             position = load_position(reader, database)

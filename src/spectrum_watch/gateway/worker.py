@@ -8,7 +8,7 @@ socket pair, which makes pickle safe here.
 import gc
 import importlib
 from collections.abc import Callable, Generator, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum, auto
 from functools import partial, reduce
 from multiprocessing.connection import Connection
@@ -54,6 +54,8 @@ class LogReader:
     """Returns the receivers that `cluster.toml` has gained since `configuration` was loaded."""
     get_cut: Callable[[], SavedCut] = lambda: NO_CUT
     archive: Archive | None = None
+    masks_errors: bool = False
+    """Whether a malformed map is read as `insufficient`, as the index has it."""
 
     def list_receivers(self) -> tuple[ReceiverSite, ...]:
         return self.configuration.receivers + self.get_added_receivers()
@@ -66,7 +68,9 @@ class LogReader:
         while from_frame < to_frame:
             encoded = self.read_segment(from_frame, to_frame).records
             index = find_record(encoded, from_frame)
-            for record in decode_records(self.configuration, encoded, index, to_frame):
+            for record in decode_records(
+                self.configuration, encoded, index, to_frame, masks_errors=self.masks_errors
+            ):
                 from_frame = record.end_frame
                 yield record
 
@@ -92,7 +96,9 @@ class LogReader:
             segment, records = self.read_segment(from_frame, to_frame), []
             encoded, index = segment.records, find_record(segment.records, from_frame)
             try:
-                for record in decode_records(self.configuration, encoded, index, to_frame):
+                for record in decode_records(
+                    self.configuration, encoded, index, to_frame, masks_errors=self.masks_errors
+                ):
                     records.append(record)
             except MalformedRecordError:
                 if not records:  # Otherwise the next iteration starts at the malformed record.
@@ -107,6 +113,10 @@ def _read_archive(archive: Archive, frame: int) -> Segment | None:
         return archive.read_segment(frame)
     except ArchiveError as error:  # Another gateway's archive can be intact.
         raise UnavailableError(str(error)) from None
+
+
+def run_index_job(reader: LogReader, job: Callable[..., Any], *arguments: Any) -> Any:
+    return job(replace(reader, masks_errors=True), *arguments)
 
 
 def import_job_module(reader: LogReader, name: str) -> None:

@@ -4,6 +4,7 @@ One detector follows the live maps. Its alerts are replayed from a checkpoint pe
 are stored: those of level reports, those that replays of outages add, and imported ones.
 """
 
+import logging
 import sqlite3
 
 import msgspec
@@ -27,6 +28,8 @@ from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status
 
+logger = logging.getLogger(__name__)
+
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     live: bytes
@@ -47,6 +50,8 @@ class AlertIndexer:
         self._state = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
         self._reader, self._database, band = reader, database, reader.configuration.band
         self._live = Detector(database, band, regions, self._state.live)
+        self.recovered_maps: list[MapRecord] = []
+        """Those that it has stored. The caller clears it."""
         self._keys = KeyAllocator()
         self._incidents = IncidentTracker(reader, database, regions)
         self._replays = ReplayScheduler(reader, ReplayContext(database, band, regions, self._keys))
@@ -83,6 +88,8 @@ class AlertIndexer:
         self, record: MapRecord, record_hash: bytes, facts: RecordFacts | None
     ) -> list[Violation]:
         database, live, incidents = self._database, self._live, self._incidents
+        if record.recovered:
+            record = self._select_recovered_maps(record)
         self._keys.start_record(record.frame)
         incidents.start_record(record, is_imported=facts is not None)
         for attachment in index_attachments(database, record) if record.attachments else ():
@@ -113,6 +120,17 @@ class AlertIndexer:
         elif facts.ids:
             incidents.import_ids(facts.ids)
         return violations
+
+    def _select_recovered_maps(self, record: MapRecord) -> MapRecord:
+        """Return `record` without the recovered maps of frames that have a map already."""
+        maps: dict[int, MapRecord] = {}
+        for item in record.recovered:
+            if self._replays.lacks_map(item.frame):
+                maps.setdefault(item.frame, item)
+        if len(maps) < len(record.recovered):
+            logger.warning("ignored a second map of a frame, saved at frame %d", record.frame)
+        self.recovered_maps += maps.values()
+        return msgspec.structs.replace(record, recovered=tuple(maps.values()))
 
     def _index_outage(self, record: MapRecord) -> None:
         was_outage = self._state.is_outage

@@ -1,5 +1,6 @@
 """One transaction of the index. Its records can arrive in several steps."""
 
+import dataclasses
 import sqlite3
 from itertools import groupby
 
@@ -41,9 +42,11 @@ class Batch:
         migration: Migration | None,
     ) -> None:
         self.end_frame, self.is_importing = position.end_frame, position.is_importing
-        self._reader, self._database, self._migration = reader, database, migration
+        self._reader = dataclasses.replace(reader, masks_errors=True)
+        self._database, self._migration = database, migration
         self._position, self._hash = position, position.hash
         self._records: list[MapRecord] = []
+        self._recovered: list[MapRecord] = []
         self._alerts: AlertIndexer | None = None
 
     def add_records(self, end_frame: int) -> list[Violation]:
@@ -63,6 +66,8 @@ class Batch:
         for block_frame, block in groupby(records, get_record_block):
             violations += self._alerts.add_block(block_frame, list(block), hashes, imported)
         self._records += records
+        self._recovered += self._alerts.recovered_maps
+        self._alerts.recovered_maps.clear()
         self.end_frame, self.is_importing = records[-1].end_frame, len(facts) == len(records)
         return violations
 
@@ -71,8 +76,7 @@ class Batch:
         reader, database, records = self._reader, self._database, self._records
         band, regions = reader.configuration.band, read_regions(database)
         live = [record for record in records if record.status is not Status.INSUFFICIENT]
-        recovered = [item for record in records for item in record.recovered]
-        recovered.sort(key=lambda record: record.frame)
+        recovered = sorted(self._recovered, key=lambda record: record.frame)
         timeline.append_maps(database, regions, live)
         timeline.insert_maps(reader, database, regions, recovered, self.end_frame)
         _index_channels(database, band, regions, live, are_recovered=False)

@@ -1,5 +1,6 @@
 """The job that keeps the index in step with the log, from its start or from its snapshot."""
 
+import dataclasses
 import sqlite3
 import time
 from collections.abc import Generator, Iterator
@@ -105,6 +106,7 @@ def _describe_progress(
 
 def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     """Return the stored position, having checked that it belongs to the holders' log."""
+    reader = dataclasses.replace(reader, masks_errors=True)
     first_frame = reader.configuration.first_frame
     genesis = compute_genesis_hash(reader.configuration)
     position = read_position(database)

@@ -14,7 +14,6 @@ from operator import itemgetter
 import msgspec
 from msgspec.structs import replace
 
-from spectrum_watch.gateway.errors import MalformedRecordError
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.outage_replay import OutageReplay, ReplayContext, ReplayState
 from spectrum_watch.gateway.history.recovered import read_maps
@@ -97,15 +96,20 @@ class ReplayScheduler:
             if task := self._remove_task(frame):
                 self._run_task(task, record)
 
+    def lacks_map(self, frame: int) -> bool:
+        """Return whether `frame` is in an outage, and has no recovered map."""
+        query = (
+            "SELECT end_frame > :frame AND NOT EXISTS (SELECT 1 FROM recovered_maps WHERE frame = "
+            ":frame) FROM outages WHERE frame <= :frame ORDER BY frame DESC LIMIT 1"
+        )
+        return bool(self._database.execute(query, {"frame": frame}).fetchone() == (1,))
+
     def queue_map(self, frame: int, log_frame: int) -> None:
         """Schedule a replay through the recovered map of `frame`, which the index must have."""
         database = self._database
         database.execute("INSERT INTO queued_maps VALUES (?, ?)", (frame, log_frame))
         query = "SELECT * FROM outages WHERE frame <= ? ORDER BY frame DESC LIMIT 1"
-        outage_frame, end_frame, data = database.execute(query, (frame,)).fetchone() or (0, 0, b"")
-        if frame >= end_frame:
-            cause = f"`recovered` has frame {frame}, which is not `insufficient`"
-            raise MalformedRecordError(range(log_frame, log_frame + 1), cause)
+        outage_frame, _, data = database.execute(query, (frame,)).fetchone()
         query = "SELECT max(frame) FROM replays WHERE frame BETWEEN ? AND ?"
         task_frame = database.execute(query, (outage_frame, frame)).fetchone()[0] or outage_frame
         task = self._remove_task(task_frame) or decode_blob(data, _Task)
