@@ -7,6 +7,7 @@ from random import Random
 from unittest.mock import patch
 
 from spectrum_watch.coordinator import backfill
+from spectrum_watch.holder import block_copier
 from spectrum_watch.holder import machine as holder
 from spectrum_watch.replication import proposer
 from tests.simulator.checkers import liveness
@@ -68,6 +69,8 @@ def draw_constants(random, settings):
         )
     round_trip_count = int(round_trip_s / interval_s)
     return [
+        (block_copier, "MIN_LAG_BLOCK_COUNT", 2),
+        (holder, "MAX_COPY_BYTES", 2000),
         (holder, "BLOCK_RECORD_COUNT", random.choice((3, 8, 512)) + 3 * round_trip_count),
         (proposer, "RETAINED_COUNT", random.choice((24, 512))),
         (proposer, "HEARTBEATS_PER_TIMEOUT", random.choice((2, 3, 3, 6))),

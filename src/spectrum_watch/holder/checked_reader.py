@@ -11,7 +11,12 @@ from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
 from spectrum_watch.holder.store import CorruptStoreError, StoreError
 from spectrum_watch.protocol.replication import Position
-from spectrum_watch.replication.blocks import BLOCK_RECORD_COUNT, DamagedBlockError, compute_bounds
+from spectrum_watch.replication.blocks import (
+    BLOCK_RECORD_COUNT,
+    Block,
+    DamagedBlockError,
+    compute_bounds,
+)
 
 SCRUB_BLOCK_INTERVAL_S = 0.02
 SCRUB_PASS_INTERVAL_S = 86_400
@@ -65,6 +70,12 @@ class CheckedReader:
             with self._handle_errors():
                 return self._log.read_saved(frame)
         return b"", []
+
+    def read_stored_blocks(self, frame: int, max_bytes: int) -> list[Block]:
+        if frame >= self._first_frame:
+            with self._handle_errors():
+                return self._log.read_stored_blocks(frame, max_bytes)
+        return []
 
     def match_position(self, position: Position) -> bool | None:
         if position.frame >= self._first_frame:

@@ -1,6 +1,7 @@
 """A holder's copy of the map log: recent records in memory, older ones in blocks."""
 
 from collections.abc import Iterable
+from itertools import pairwise
 
 from spectrum_watch.holder.store import Store, StoredState
 from spectrum_watch.protocol.cuts import find_cut
@@ -9,6 +10,7 @@ from spectrum_watch.protocol.replication import Epoch, Position
 from spectrum_watch.replication.blocks import (
     BLOCK_RECORD_COUNT,
     Block,
+    DamagedBlockError,
     count_block_records,
     decode_block,
     encode_block,
@@ -106,6 +108,43 @@ class HolderLog:
         return self.window.commit(source.end) or (
             self.replace_unsaved(source, self.log_epoch) and self.window.commit(source.end)
         )
+
+    def add_stored_blocks(self, blocks: list[Block]) -> bool:
+        """Continue after `blocks`, if they pass through the commit index and replace the window.
+
+        The last one becomes the window. Only it and the first can have the sender's cut.
+        """
+        window, (*copied, last) = self.window, blocks
+        is_chain = all(first.end == second.start for first, second in pairwise(blocks))
+        if not (copied and is_chain and copied[0].start == window.start):
+            return False
+        if last.start.frame < window.end.frame:
+            return False
+        block = next(item for item in blocks if window.saved.frame < item.end.frame)
+        is_covered = block.start == window.saved and block is not copied[0]
+        try:
+            current = LogWindow(block.start, () if is_covered else decode_block(block))
+            source = LogWindow(last.start, decode_block(last))
+        except DamagedBlockError:
+            return False
+        if current.find_position(window.saved) is None:
+            return False
+        self._scan_cuts()
+        self.cut = max(self.cut, find_cut(current.records))
+        source.commit(source.end)
+        self.window, self._unwritten_frame, self.is_dirty = source, source.start.frame, True
+        self._unwritten_blocks += copied
+        return True
+
+    def read_stored_blocks(self, frame: int, max_bytes: int) -> list[Block]:
+        """Return the blocks from `frame` for `add_stored_blocks`. One with the cut is the last."""
+        blocks: list[Block] = []
+        while max_bytes > 0 and self.is_in_block(frame):
+            blocks.append(block := self._store.read_block(frame))
+            frame, max_bytes = block.end.frame, max_bytes - len(block.data)
+            if len(blocks) > 1 and block.start.frame <= self.cut.log_frame < frame:
+                break
+        return blocks
 
     def compact(self, retained_count: int = 1) -> bool:
         """Turn the oldest records into a block if `retained_count` saved ones remain after it."""

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.block_checks import REPLY_TIMEOUT_S, BlockChecks, HeldSegment
+from spectrum_watch.holder.block_copier import MAX_COPY_BYTES, BlockCopier, create_reply
 from spectrum_watch.holder.checked_reader import CheckedReader
 from spectrum_watch.holder.fetcher import Fetcher
 from spectrum_watch.holder.log import HolderLog
@@ -35,6 +36,7 @@ from spectrum_watch.protocol.reads import (
     EndReport,
     HolderStatus,
     Read,
+    ReadForm,
     Segment,
     Subscribe,
 )
@@ -50,6 +52,7 @@ from spectrum_watch.protocol.replication import (
     PreVote,
     Probe,
     Refused,
+    StoredBlocks,
     Synchronize,
     Truncated,
 )
@@ -138,6 +141,7 @@ class Holder(StateMachine):
         self._published_frame = self.log.window.saved.frame
         self._checks = BlockChecks(len(self._holders), self.send)
         self._fetcher = Fetcher(self.log, self._peers)
+        self._copier = BlockCopier(self.log, self._peers, BLOCK_RECORD_COUNT)
         self._reader = CheckedReader(self.log, self._fetcher, self._first_frame, self.counters)
 
     @property
@@ -214,6 +218,8 @@ class Holder(StateMachine):
             self._handle_synchronize(peer, message)
         elif type(message) is Segment and peer in self._peers:
             self._handle_segment(peer, message, now)
+        elif type(message) is StoredBlocks and self._copier.handle_reply(peer, message):
+            self.acceptor.computed_from_frame = None
 
     def _handle_segment(self, peer: NodeId, segment: Segment, now: float) -> None:
         source, end, first = None, self.log.window.end, self.log.first
@@ -256,6 +262,10 @@ class Holder(StateMachine):
             return min(deadline, max(now, self._retry_time))
         self.outbox += self._replies
         self._replies.clear()
+        target_frame = self._fetcher.target_frame if self.recovering else 0
+        self.outbox += self._copier.create_requests(target_frame, self._connected, now)
+        if self._copier.is_copying:
+            return min(deadline, self._copier.deadline)
         if request := self._fetcher.create_request(self._connected, now):
             self.send(*request)
         return min(deadline, self._fetcher.get_deadline())
@@ -406,6 +416,11 @@ class Holder(StateMachine):
         if isinstance(request, ChainQuery):
             is_match = reader.match_position(request.position) if is_allowed else None
             self.send(peer, ChainReply(request.position, is_match))
+            return
+        if is_holder and request.form is not ReadForm.RECORDS:
+            max_bytes = 0 if self.recovering else MAX_COPY_BYTES  # It may have passed over a cut.
+            blocks = reader.read_stored_blocks(request.frame, max_bytes)
+            self.send(peer, create_reply(request, blocks))
             return
         if is_holder and is_allowed and request.frame < self.log.first_frame:
             self.send(peer, Truncated(self.log.first_frame))

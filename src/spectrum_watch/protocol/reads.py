@@ -3,6 +3,8 @@
 A holder serves only records below its commit index, and none while it is recovering.
 """
 
+from enum import IntEnum
+
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.records import Frame
@@ -15,11 +17,19 @@ class Subscribe(Message, frozen=True, tag=40):
     """
 
 
+class ReadForm(IntEnum):
+    RECORDS = 0
+    BLOCKS = 1
+    DIGEST = 2
+
+
 class Read(Message, frozen=True, tag=41):
     """Ask for one `Segment` (at most one storage block) that holds `frame`."""
 
     request_id: int
     frame: Frame
+    form: ReadForm = ReadForm.RECORDS
+    """With another, a holder asks for `StoredBlocks` instead. Release 0.8.0 ignores it."""
 
 
 class Segment(Message, frozen=True, tag=42):

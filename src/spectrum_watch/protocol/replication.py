@@ -177,6 +177,14 @@ class Truncated(Message, frozen=True, tag=48):
     """Where the sender's records start."""
 
 
+class StoredBlocks(Message, frozen=True, tag=49):
+    """The sender's blocks from `frame` as its disk has them, or only their digest, or neither."""
+
+    frame: Frame
+    blocks: list[tuple[Position, Position, bytes]]
+    digest: bytes
+
+
 CoordinatorToHolder = Probe | Prepare | Synchronize | Append | Commit | Read
 HolderToCoordinator = PreVote | Promise | Refused | Accepted | SignedPosition | Segment
-HolderToHolder = Read | Segment | ChainQuery | ChainReply | Truncated
+HolderToHolder = Read | Segment | ChainQuery | ChainReply | Truncated | StoredBlocks
