@@ -176,8 +176,18 @@ def test_publish_adds_the_servers_that_an_outdated_directory_lacks(directory, ga
     assert Cluster.load(outdated).configuration == Cluster.load(directory).configuration
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/operations/outdated-directory.md")
 def test_outdated_directory_reuses_no_receiver_id(directory, gateway, tmp_path):
+    outdated = shutil.copytree(directory, tmp_path / "outdated")
+    provision_receivers(directory)
+    with pytest.raises(InputError, match="knows 41 receivers"):
+        provision_receivers(outdated)
+    shutil.copy(directory / "cluster.toml", outdated)
+    provision_receivers(outdated)
+    assert len(Cluster.load(outdated).configuration.receivers) == 42
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/operations/outdated-directory.md")
+def test_outdated_directory_reuses_no_receiver_id_without_a_gateway(directory, tmp_path):
     outdated = shutil.copytree(directory, tmp_path / "outdated")
     provision_receivers(directory)
     with pytest.raises(InputError):

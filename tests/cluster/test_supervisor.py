@@ -242,3 +242,23 @@ def test_signal_during_a_fork_stops_the_child():
         [sys.executable, "-c", STOP_DURING_FORK], capture_output=True, text=True
     )
     assert (result.stdout, result.stderr) == ("0\n", "")
+
+
+STOP_IN_KERNEL = """
+import os, signal
+from spectrum_watch.cluster.processes import fork_child
+
+def call_kernel():
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    except KeyboardInterrupt as error:  # As Numba's dispatcher does.
+        raise SystemError from error
+    os._exit(3)
+
+print(os.waitpid(fork_child(call_kernel), 0)[1])
+"""
+
+
+def test_child_that_is_stopped_in_a_kernel_reports_no_crash():
+    result = subprocess.run([sys.executable, "-c", STOP_IN_KERNEL], capture_output=True, text=True)
+    assert (result.stdout, result.stderr) == ("0\n", "")

@@ -56,7 +56,8 @@ def copy_log(directory, records=RECORDS, edit_peer=None, deliver=lambda message:
             holder.handle_message(LEADER, Synchronize(EPOCH, promise.nonce, log.end, []), now)
         holder.handle_message(LEADER, Commit(log.end), now)
     while holders[NEW].log.window.saved != log.end or holders[NEW].log.is_dirty:
-        assert (now := now + 0.01) < 30
+        now += 0.01
+        assert now < 30
         for node, holder in holders.items():
             holder.advance(now)
             for peer, message in holder.outbox:

@@ -1,8 +1,9 @@
 # An outdated original directory reuses a receiver's id
 
-`provision` takes the next id from `cluster.toml`, and asks no gateway. A directory that was restored from before an
-earlier `provision` therefore gives a second site the same id, and both certificates are valid.
+`provision` took the next id from `cluster.toml`, and asked no gateway. A directory that was restored from before an
+earlier `provision` therefore gave a second site the same id, and both certificates were valid.
 
-The signed settings repair an outdated list of servers, but they do not list the receivers. A fix can compare the count
-with `/v1/fleet`, but `provision` must keep working while no gateway answers, so that covers only a running cluster.
-Until then, copy `cluster.toml` back from a gateway's machine after a restore.
+**Fix.** It asks every gateway for its receivers, which are those of the log's sites and of its own `cluster.toml`, and refuses a shorter list.
+
+**Open.** `provision` must work before a cluster's first start, so without a gateway it only says that nothing confirmed the id.
+Nor can a gateway know an earlier `provision` whose `cluster.toml` was never copied to it.

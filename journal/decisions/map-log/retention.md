@@ -44,7 +44,7 @@ disk could hide maps behind status 410 until it is replaced and the gateway rest
 ## Not built
 
 - **Voting before the history is copied.** A new holder could take the newest block and fetch the others backwards, and vote within a second for any length.
-  But an operator who replaces holders one by one, each once it shows `serving`, could then lose every copy. So the goal of 60 s holds only up to about 1.2 million retained maps.
+  But an operator who replaces holders one by one, each once it shows `serving`, could then lose every copy. [New nodes](new-nodes.md) has the faster copy that was built instead.
 - **A second, recent snapshot for new gateways.** It would need two indexes per gateway, or a copy out of an 8 GB file. Maps and status are served at
   once; history queries meet 60 s only up to about 250,000 retained maps.
 - **Segment files for the holders' blocks.** SQLite reuses the freed pages, which levels the size without a second storage path. The file does not shrink.

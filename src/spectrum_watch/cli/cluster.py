@@ -15,6 +15,7 @@ from spectrum_watch.cli.options import (
     ClusterArgument,
     ProjectionCountOption,
     console,
+    create_subscriber,
     error_console,
 )
 from spectrum_watch.cli.tables import format_ids
@@ -143,6 +144,7 @@ def provision_receivers(
     from spectrum_watch.cluster.provisioning import LOOPBACK, Location, add_receivers
 
     def list_locations(existing: Sequence[ReceiverSite]) -> list[Location]:
+        _check_receiver_count(directory, len(existing))
         if locations_path is None:
             return [(latitude or 0.0, longitude or 0.0, "default" if region is None else region)]
         return read_new_locations(locations_path, existing)
@@ -159,6 +161,27 @@ def provision_receivers(
         else f"receivers {text}. They contribute"
     )
     console.print(f"Provisioned {subject} after `roster add {text}`.", soft_wrap=True)
+
+
+def _check_receiver_count(directory: Path, receiver_count: int) -> None:
+    """Refuse a directory that lacks receivers which any gateway knows, as after its restore."""
+    from spectrum_watch.client.subscriber import GatewayUnavailableError
+    from spectrum_watch.cluster.access import list_api_urls
+
+    known_ids = []
+    for url in list_api_urls(Cluster.load(directory)):
+        with (
+            suppress(GatewayUnavailableError, InputError),
+            create_subscriber(directory, [url], None, None, retry_timeout_s=0) as subscriber,
+        ):
+            known_ids += [item.id for item in subscriber.get_fleet().receivers]
+    if not known_ids:
+        error_console.print("No gateway confirmed that the next receiver id is unused.")
+    elif (known_count := max(known_ids) + 1) > receiver_count:
+        raise InputError(
+            f"the cluster knows {known_count} receivers, but {directory / 'cluster.toml'} lists "
+            f"{receiver_count}, so an id would be reused; copy that file back from a server"
+        )
 
 
 def package_machine(

@@ -18,8 +18,12 @@ _STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 logger = logging.getLogger(__name__)
 
 
-def fork_child(target: Callable[[], object]) -> int:
-    """Run `target` in a child, which the kernel kills when the calling thread ends."""
+def fork_child(target: Callable[[], object], *, unwinds: bool = False) -> int:
+    """Run `target` in a child, which the kernel kills when the calling thread ends.
+
+    SIGTERM ends it at once. With `unwinds` it raises `KeyboardInterrupt` instead, which a call of a
+    Numba kernel turns into a `SystemError` or a crash.
+    """
     parent = os.getpid()
     for stream in (sys.stdout, sys.stderr):
         with suppress(OSError):  # A log on a full disk must not prevent a restart.
@@ -27,17 +31,21 @@ def fork_child(target: Callable[[], object]) -> int:
     # A handler that raised before the child's `try` would unwind into the parent's code.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
     try:
-        return os.fork() or _run_child(target, parent, mask)
+        return os.fork() or _run_child(target, parent, mask, unwinds)
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
-def _run_child(target: Callable[[], object], parent: int, mask: Iterable[int]) -> NoReturn:
+def _run_child(
+    target: Callable[[], object], parent: int, mask: Iterable[int], unwinds: bool
+) -> NoReturn:
     status = 1
     try:
         exit_with_parent(parent)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C stops.
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        signal.signal(
+            signal.SIGTERM, signal.default_int_handler if unwinds else lambda *_: os._exit(0)
+        )
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         with open(os.devnull, "w") as null:  # noqa: PTH123
             os.dup2(null.fileno(), 1)

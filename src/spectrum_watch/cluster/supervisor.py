@@ -159,7 +159,7 @@ class Supervisor:
 
     def start_monitor(self, nodes: Sequence[NodeId]) -> int:
         """Fork the process that starts and restarts `nodes`, of one role. Return its pid."""
-        pid = fork_child(partial(self._monitor, nodes))
+        pid = fork_child(partial(self._monitor, nodes), unwinds=True)
         self._monitors[pid] = nodes
         return pid
 
@@ -222,7 +222,7 @@ class Supervisor:
 
     def _start_node(self, node: NodeId, run: Callable[[Cluster, NodeId], None]) -> int | None:
         try:
-            pid = fork_child(partial(self._run_node, node, run))
+            pid = fork_child(partial(self._run_node, node, run), unwinds=True)
         except OSError as error:  # The machine is out of memory or processes.
             logger.error("cannot start %s: %s", node, error)
             return None

@@ -21,7 +21,6 @@ from spectrum_watch.protocol.records import decode_frames
 
 CANCELLED_JOB_TIMEOUT_S = 5.0
 """A cancelled call's job ends at its next read. Without one, its worker is killed after this."""
-NICENESS = 10
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -39,8 +38,8 @@ class WorkerContext:
 class _Worker(ChildProcess):
     def __init__(self, context: WorkerContext) -> None:
         super().__init__(serve_jobs)
-        # At once, since its imports would otherwise run at the gateway's own priority.
-        os.setpriority(os.PRIO_PROCESS, self._process.pid, max(NICENESS, os.nice(0)))
+        # Its imports precede its own `os.nice`, and must not have the gateway's raised priority.
+        os.setpriority(os.PRIO_PROCESS, self._process.pid, max(os.nice(0), 0))
         self._context, self._log = context, context.log
         self._read_ahead: dict[int, asyncio.Future[Segment]] = {}
 

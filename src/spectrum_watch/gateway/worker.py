@@ -7,6 +7,7 @@ socket pair, which makes pickle safe here.
 
 import gc
 import importlib
+import os
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, replace
 from enum import Enum, auto
@@ -29,6 +30,8 @@ from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, extend_hash
 from spectrum_watch.replication.archive import Archive, ArchiveError
+
+NICENESS = 10
 
 
 class Reply(Enum):
@@ -139,6 +142,7 @@ def serve_jobs(connection: Connection) -> None:
                 return segment
             raise
 
+    os.nice(max(NICENESS - os.nice(0), 0))
     gc.set_threshold(100_000)  # Jobs allocate millions of objects, and almost no cycles.
     configuration, data_directory, archive = connection.recv()
     configure_logging(f"{data_directory.name}-worker")
