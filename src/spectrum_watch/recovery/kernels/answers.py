@@ -297,16 +297,22 @@ def _compute_exact_fit_loss(fit: Fit, depth: int, projection_count: int, floor: 
     """Return how far an exact fit, in this state or a subset, can lower a term.
 
     A channel that is still in an exact fit's residual has at most that residual's energy. So its
-    share of any residual over `floor` is at most energy / `floor`.
+    share of any residual over `floor` is at most energy / `floor`. If the fit stays exact without
+    all of its dispensable members, such a residual lacks another member, and so is larger still.
     """
-    energy = fit.products[len(fit.vectors) - 1]
-    max_energy = max(energy, 0.0)
+    energy = max(fit.products[len(fit.vectors) - 1], 0.0)
+    max_energy, min_inexact_energy, dispensable_norm = energy, math.inf, 0.0
     for index in range(depth):
         coefficient, variance = fit.coefficients[index], fit.variances[index]
         leave_one_out_energy = energy + (coefficient * coefficient / variance if variance else 0.0)
         if leave_one_out_energy <= floor:
             max_energy = max(max_energy, leave_one_out_energy)
-    return float(1 + (projection_count - 1) * max_energy / floor)
+            dispensable_norm += abs(coefficient)
+        else:
+            min_inexact_energy = min(min_inexact_energy, leave_one_out_energy)
+    reduced_energy = energy + dispensable_norm**2  # At least that without those members.
+    share = reduced_energy / min_inexact_energy if reduced_energy <= floor else max_energy / floor
+    return float(1 + (projection_count - 1) * share)
 
 
 @compile_inline
