@@ -78,14 +78,10 @@ def test_carriers_at_the_residual_floor_match_the_reference(weak_count, weak_db)
     assert count_mismatches(matrices, frames.astype(np.float32)) == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/fusion/carriers-at-the-residual-floor.md",
-)
-def test_noise_at_the_residual_floor_takes_at_most_one_more_iteration():
+@pytest.mark.parametrize("hop_period", [1, 50])
+def test_noise_at_the_residual_floor_takes_at_most_one_more_iteration(hop_period):
     """The noise is 102 dB under the total of the 20 carriers, and 60 dB in the control."""
-    world = World(0, 100, wide_area_count=20, hop_period=1, channel_count=1024)
+    world = World(0, 100, wide_area_count=20, hop_period=hop_period, channel_count=1024)
     control, at_floor = (
         compare_world(replace(world, wide_area_db=(db, db)), 8).mean_iteration_count
         for db in (65, 107)

@@ -14,8 +14,18 @@ took 5 iterations where the ordinary plans took 22. None of the 200 maps differs
 A residual near the floor is only about 100 times the float32 rounding of the matrix. So two implementations of SOMP can disagree there
 with each other, as in 2 of the lead's 300 frames.
 
-**Cost.** None unless residuals are about 95 to 115 dB under the measurement. A receiver cannot tell such noise from a carrier, so with 300
-receivers those frames take about 5 iterations instead of 1 or 2, with 6 kB per receiver and 6 ms of the coordinator's time.
+**Its first cost.** None unless residuals are about 95 to 115 dB under the measurement. A receiver cannot tell such noise from a carrier, so with 300
+receivers those frames took about 5 iterations instead of 1 or 2, with 6 kB per receiver and 6 ms of the coordinator's time.
 
-**Test.** `test_carriers_at_the_residual_floor_match_the_reference` in `tests/recovery/test_bound_premises.py`. The cost has the expected failure
-`test_noise_at_the_residual_floor_takes_at_most_one_more_iteration` there: 8.1 iterations instead of 2.1, with 100 receivers and 20 hopping carriers.
+**Noise at the floor is now cheap.** Two changes, measured with 100 receivers, 20 carriers 102 to 112 dB above the noise, and 24 frames per world. The control at 65 dB takes 2.4 to 3.0, 1.8 to 2.0 and 1.1 to 1.3 iterations.
+
+| Mean iterations, cumulative | Hopping in every frame | Every 8 frames | Steady |
+|---|---|---|---|
+| Before | 6.3 to 6.8 | 5.5 to 6.1 | 5.4 to 6.2 |
+| The bound divides by the smallest residual that a subset can have, not by the floor | 3.1 to 6.3 | 3.5 to 3.8 | 1.1 to 1.8 |
+| One iteration with a large loss is omitted from the verifier's evidence, instead of forbidding all skips | 3.0 to 3.7 | 1.8 to 2.5 | 1.1 to 1.8 |
+
+The first does nothing for a state that fits an idle channel, since the residual without it can be just over the floor. A second query often has such states, and a third does not.
+No map differed from SOMP in those worlds, or in 2,400 frames of 60 random worlds with one to six carriers 96 to 108 dB down, half of them with noise. Such carriers still need every state.
+
+**Tests.** `test_carriers_at_the_residual_floor_match_the_reference` and `test_noise_at_the_residual_floor_takes_at_most_one_more_iteration` in `tests/recovery/test_bound_premises.py`.

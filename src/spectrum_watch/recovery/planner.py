@@ -43,6 +43,7 @@ from spectrum_watch.recovery.verifier import (
     find_required_audit,
     follow_path,
     join_usable_scans,
+    omit_lossy_iteration,
 )
 from spectrum_watch.recovery.votes import ProposalWidth
 
@@ -203,7 +204,8 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         return create_elimination_query(shape, start, guesses[: shape.projection_count].tolist())
     number, budget = len(iterations) + 1, policy.budget
     count = start.contributors.bit_count() if start else count
-    criterion = derive_criterion(shape, iterations, count)
+    retained = omit_lossy_iteration(shape, iterations)
+    criterion = derive_criterion(shape, retained, count)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
     effort, max_byte_count, min_presence, state_factor, scan_factor = budget.get_stage(number)
@@ -227,7 +229,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     widths, width_table = get_widths(shape, count, allows_narrow)
     deferred_width = get_widths(shape, count, True)[1][_DEFERRED_WIDTH_INDEX]
     channels, states, reports, width_index = assemble_query(
-        criterion, candidates, paths, join_usable_scans(shape, iterations), width_table,
+        criterion, candidates, paths, join_usable_scans(shape, retained), width_table,
         shape.channel_count, state_price, scan_price, max_byte_count, number > 2, min_presence,
         deferred_width,
     )  # fmt: skip

@@ -69,9 +69,11 @@ def follow_path(
     elif last.query.is_elimination:
         progress = eliminate_rivals(shape, start, last)
         return progress or start, np.zeros(0 if progress else 1, np.int64)
-    criterion = derive_criterion(shape, iterations, contributor_count)
+    if last not in (retained := omit_lossy_iteration(shape, iterations)):
+        retained = list(iterations)
+    criterion = derive_criterion(shape, retained, contributor_count)
     rows, state, has_stopped = verify_path(
-        criterion, table, join_usable_scans(shape, iterations), shape.channel_count,
+        criterion, table, join_usable_scans(shape, retained), shape.channel_count,
         len(start.channels),
     )  # fmt: skip
     channels, base_channels = tuple(table.channels[state].tolist()), start.base_channels
@@ -80,6 +82,21 @@ def follow_path(
     stalled_count = start.stalled_count + 1 if channels == start.channels else 0
     progress = Progress(start.contributors, channels, base_channels, stalled_count)
     return progress, rows if has_stopped else rows[:0]
+
+
+def omit_lossy_iteration(shape: Shape, iterations: Sequence[Iteration]) -> list[Iteration]:
+    """Return `iterations` without the only one whose exact fits forbid the bounds, if there is one.
+
+    Fitting idle channels is enough to cause that loss, and the next query no longer fits them.
+    """
+    lossy = [
+        item
+        for item in iterations
+        if (evidence := item.decode_evidence(shape)).exact_fit_loss
+        > _MAX_MEAN_LOSS * evidence.contributor_count
+    ]
+    is_omitted = len(lossy) == 1 < len(iterations) and not is_coherent(shape, iterations)
+    return [item for item in iterations if not (is_omitted and item is lossy[0])]
 
 
 def derive_criterion(
