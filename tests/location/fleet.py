@@ -4,12 +4,13 @@ from collections import deque
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from spectrum_watch.aggregator.levels import LevelMerger
 from spectrum_watch.configuration import Band, NodeId, Role
 from spectrum_watch.coordinator.levels import LevelCollector
 from spectrum_watch.protocol.levels import decode_report
-from spectrum_watch.protocol.records import MapRecord, Status
+from spectrum_watch.protocol.records import MapRecord, Method, Status
 from spectrum_watch.receiver.levels import LevelMeter
 from spectrum_watch.receiver.measurement_ring import MeasurementRing
 from spectrum_watch.recovery.matrix import prepare_matrix
@@ -31,6 +32,7 @@ class LevelFleet:
         self.mergers = [LevelMerger(self.create_sender(number)) for number in range(2)]
         assignments = {NodeId(Role.AGGREGATOR, number): 0x555555 << number for number in range(2)}
         self.collector = LevelCollector(BAND, self.create_sender(0), lambda: assignments)
+        self.precisions = np.array([np.eye(32)] * RECEIVER_COUNT)
         self.queue, self.offline, self.records = deque(), set(), []
 
     def create_sender(self, number):
@@ -49,6 +51,8 @@ class LevelFleet:
             record = MapRecord(
                 frame, 1, Status.OK, ((0, RECEIVER_COUNT - 1),), (), tuple(sorted(levels_db))
             )
+            if len(levels_db) > 32:
+                record = replace(record, status=Status.SATURATED, method=Method.COVARIANCE)
             self.records.append(self.collector.process_record(record, now))
             for merger in self.mergers:
                 merger.advance(now)
@@ -69,7 +73,8 @@ class LevelFleet:
             )
 
     def answer_request(self, receiver_id, request):
-        return self.meters[receiver_id].answer_request(request, self.prepared[receiver_id])
+        model = self.prepared[receiver_id], self.precisions[receiver_id]
+        return self.meters[receiver_id].answer_request(request, *model)
 
     def finish_reports(self):
         self.run_frames(280, {})

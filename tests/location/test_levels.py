@@ -110,3 +110,33 @@ def test_each_turn_is_a_segment_and_slots_share_one():
     (report,) = fleet.finish_reports()
     extents = sorted((item.start_offset, item.end_offset) for item in report.segments)
     assert extents == [(0, 20), (23, 43), (46, 58), (61, 81)]
+
+
+def test_dense_band_has_levels_for_a_channel_outside_the_model():
+    """Eight strong carriers are in the receivers' models, and 60 weak ones act as noise."""
+    fleet, strong = LevelFleet(), list(range(10, 18))
+    columns = np.array([item.columns[strong] for item in fleet.prepared], float)
+    fleet.precisions = np.linalg.inv(np.eye(32) + 1e6 * columns.mT @ columns)
+    carriers = dict.fromkeys(strong, 60) | dict.fromkeys(range(100, 160), 0)
+    audible_db = np.where(np.arange(RECEIVER_COUNT) < 12, RISING_DB + 10, -100)
+    fleet.run_frames(100, carriers | {7: audible_db})
+    segments = {item.channel: item for item in fleet.finish_reports()[0].segments}
+    assert get_levels_db(segments[7]) == pytest.approx(dict(enumerate(audible_db[:12])), abs=1)
+    assert list(get_levels_db(segments[10]).values()) == pytest.approx([60] * 16, abs=0.5)
+
+
+def test_channels_of_a_dense_band_take_turns_and_a_new_one_goes_first():
+    fleet, carriers = LevelFleet(), dict.fromkeys(range(200), 10)
+    fleet.run_frames(900, carriers)
+    fleet.run_frames(100, carriers | {250: 30})
+    reports = [{item.channel for item in report.segments} for report in fleet.finish_reports()]
+    assert set().union(*reports[:8]) == set(carriers)
+    assert 250 in reports[9]
+
+
+def test_strong_burst_outside_the_model_gives_no_other_channel_a_level():
+    fleet = LevelFleet()
+    fleet.run_frames(100, dict.fromkeys(range(40), -100) | {0: 60})
+    first, *others = fleet.finish_reports()[0].segments
+    assert len(first.strongest) == 16
+    assert sum(len(item.strongest) for item in others) <= 1

@@ -29,13 +29,15 @@ from spectrum_watch.protocol.levels import (
     encode_report,
     get_window_size,
 )
-from spectrum_watch.protocol.records import MapRecord
+from spectrum_watch.protocol.records import MapRecord, Method
 
 TARGET_SAMPLE_COUNT = 50
 """Averages frame-to-frame fading to a standard deviation of 0.9 dB."""
 MIN_SAMPLE_COUNT = 4
 MAX_SINGLE_FRAME_COUNT = 8
 """Per window. A frequency hopper would otherwise fill every report."""
+MAX_AGE_WINDOW_COUNT = 60
+"""In a dense band, a channel's priority grows for this many windows after its last report."""
 SUMMARY_TIMEOUT_S = 1.6
 MAX_OPEN_REPORT_COUNT = 3
 
@@ -87,6 +89,10 @@ class LevelCollector:
         self._supports: dict[int, Sequence[int]] = {}
         self._latest_tracks: dict[int, _Track] = {}
         self._window_tracks: list[_Track] = []
+        self._is_dense = False
+        """Whether the window has a covariance map."""
+        self._measured_frames: dict[int, int] = {}
+        """By channel, the first frame of the latest window that measured it."""
         self._reports: dict[int, _OpenReport] = {}
 
     def process_record(self, record: MapRecord, now: float) -> MapRecord:
@@ -95,6 +101,7 @@ class LevelCollector:
         if frame >= self._first_frame + self._window_size:
             self._close_window(record, now)
         self._supports[frame] = record.channels
+        self._is_dense |= record.method is Method.COVARIANCE
         self._contributors |= convert_to_bitmap(record.contributors)
         for channel in record.channels:
             self._add_listing(channel, frame)
@@ -160,7 +167,7 @@ class LevelCollector:
             track.frames.clear()
         self._latest_tracks = {track.channel: track for track in self._window_tracks}
         self._first_frame, self._supports, self._window_tracks = following.frame, {}, []
-        self._contributors = 0
+        self._contributors, self._is_dense = 0, False
 
     def _choose_tracks(self, following: MapRecord) -> list[_Track]:
         """Return the longest tracks that are new or due for a refresh, then the ended ones."""
@@ -170,12 +177,19 @@ class LevelCollector:
                 due.append(track)
             elif self._has_ended(track, following):
                 ended.append(track)
-        due.sort(key=lambda track: -len(track.frames))
+        due.sort(key=lambda track: -len(track.frames) * self._get_weight(track.channel))
         # A weak carrier has many tracks, which must not displace another channel's only one.
         longest = {track.channel: track for track in reversed(due)}
         due.sort(key=lambda track: (len(track.frames) == 1, longest[track.channel] is not track))
         count = sum(len(track.frames) > 1 for track in due) + MAX_SINGLE_FRAME_COUNT
         return (due[:count] + ended)[:MAX_SEGMENT_COUNT]
+
+    def _get_weight(self, channel: int) -> int:
+        """A dense band always has more due tracks than a report, so its channels take turns."""
+        if not self._is_dense:
+            return 1
+        age = self._first_frame - self._measured_frames.get(channel, 0)
+        return min(age, MAX_AGE_WINDOW_COUNT * self._window_size)
 
     def _has_ended(self, track: _Track, following: MapRecord) -> bool:
         if self._latest_tracks[track.channel] is not track:
@@ -198,6 +212,7 @@ class LevelCollector:
             start, end = track.frames[0], track.frames[-1] + 1
             count = len(sampled.intersection(track.frames))
             track.sample_count += count
+            self._measured_frames[track.channel] = first_frame
             track.refresh_frame = first_frame + REFRESH_WINDOW_COUNT * self._window_size
             runs.append(
                 _pack_run(track.channel, bisect_left(frames, start), bisect_left(frames, end))
@@ -205,7 +220,8 @@ class LevelCollector:
             start_offset, end_offset = track.start_frame - first_frame, end - first_frame
             segments.append(Segment(track.channel, start_offset, end_offset, count, []))
         offsets = [frame - first_frame for frame in frames]
-        supports = _encode_supports([self._supports[frame] for frame in frames])
+        fitted_frames = () if self._is_dense else frames
+        supports = _encode_supports([self._supports[frame] for frame in fitted_frames])
         request = LevelRequest(first_frame, offsets, supports, b"".join(runs))
         return request, LevelReport(first_frame, b"", segments)
 

@@ -57,7 +57,7 @@ class LevelRequest(Message, frozen=True, tag=70):
     """Also names the request."""
     frame_offsets: Annotated[list[Frame], Meta(max_length=MAX_SAMPLE_COUNT)]
     supports: bytes
-    """The runs of every listed channel."""
+    """The runs of every listed channel. Empty in a dense band, where no fit can have them all."""
     segments: Annotated[bytes, Meta(max_length=4 * MAX_SEGMENT_COUNT)]
     """The runs to measure."""
 

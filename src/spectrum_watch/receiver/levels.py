@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.location.powers import estimate_powers
+from spectrum_watch.location.powers import estimate_powers, estimate_whitened_powers
 from spectrum_watch.protocol.levels import CODES_PER_DB, LevelAnswer, LevelRequest
 from spectrum_watch.receiver.measurement_ring import MeasurementRing
 from spectrum_watch.recovery.matrix import PreparedMatrix
@@ -16,7 +16,10 @@ class LevelMeter:
     def __init__(self, ring: MeasurementRing, calibration_db: float) -> None:
         self._ring, self._calibration_db = ring, calibration_db
 
-    def answer_request(self, request: LevelRequest, matrix: PreparedMatrix) -> LevelAnswer:
+    def answer_request(
+        self, request: LevelRequest, matrix: PreparedMatrix, precision: NDArray[np.float64]
+    ) -> LevelAnswer:
+        """`precision` is that of the receiver's covariance model."""
         columns, whitening = matrix.columns, matrix.whitening
         supports = _decode_runs(request.supports, len(columns))
         segments = _decode_runs(request.segments, len(columns))
@@ -26,7 +29,10 @@ class LevelMeter:
             return LevelAnswer(request.first_frame, [])
         if whitening is not None:
             measurements = measurements @ whitening
-        powers = estimate_powers(columns, measurements, supports, segments)
+        if len(supports):
+            powers = estimate_powers(columns, measurements, supports, segments)
+        else:
+            powers = estimate_whitened_powers(columns, measurements, precision, segments)
         powers /= matrix.column_norms[segments[:, 0]] ** 2
         codes = [
             round(CODES_PER_DB * (10 * math.log10(power) + self._calibration_db)) if power else None
@@ -36,9 +42,10 @@ class LevelMeter:
 
 
 def compile_level_kernel() -> None:
-    """Load the kernel before forking, so that no request waits for the compiler."""
+    """Load the kernels before forking, so that no request waits for the compiler."""
     runs = _decode_runs(b"", 0)
     estimate_powers(np.zeros((2, 2), np.float32), np.zeros((2, 2)), runs, runs)
+    estimate_whitened_powers(np.zeros((2, 2), np.float32), np.zeros((2, 2)), np.eye(2), runs)
 
 
 def _decode_runs(data: bytes, channel_count: int) -> NDArray[np.int64]:

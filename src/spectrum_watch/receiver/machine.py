@@ -159,8 +159,9 @@ class Receiver(StateMachine):
             return
         if type(message) is LevelRequest:
             self._evict_stale_frames()
-            if self.ingest.pursuit:
-                self.send(peer, self._levels.answer_request(message, self.ingest.pursuit.matrix))
+            if pursuit := self.ingest.pursuit:
+                answer = self._levels.answer_request(message, pursuit.matrix, pursuit.precision)
+                self.send(peer, answer)
             if self.commit_time < now + self._level_period_s:
                 self._align_commits(now)
             return

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.coherence import compute_sketch_codes
 from spectrum_watch.recovery.covariance.answers import compute_storage_size
+from spectrum_watch.recovery.covariance.model import view_model
 from spectrum_watch.recovery.dependence import compute_dependence_code
 from spectrum_watch.recovery.kernels.answers import KernelArguments as KernelArguments
 from spectrum_watch.recovery.kernels.answers import (
@@ -90,6 +91,9 @@ class LocalPursuit:
             exact, nibbles, whitening, self.codes, step_count,
             workspace.view(np.float64), scan_workspace.view(np.int16), storage.view(np.float64),
         )  # fmt: skip
+        live_model = view_model.py_func(storage.view(np.float64), channel_count, projection_count)
+        self.precision: NDArray[np.float64] = live_model.precision
+        """A view of the live covariance model's C⁻¹. It is zero until a covariance query."""
         self.output = output
         """Scratch space with room for any answer after `OUTPUT_HEADROOM_BYTES`."""
 
