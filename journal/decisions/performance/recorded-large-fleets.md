@@ -52,6 +52,8 @@ a median of 120 ms before the fix. That came from runs that began too soon after
 
 ## What remains
 
+See [real servers](real-servers-large-fleets.md) for what became of these.
+
 - **A coordinator learns a new fleet's matrices in one step of 0.9 to 1.7 s** (0.23 s at 4,000), because the comparison is quadratic. A leader
   loses its lease then. It happens when a coordinator starts, and when the fleet first connects; a known matrix costs nothing. The remedy is to compare
   a bounded number per step, and to withhold `Poll.membership_count` until then.
