@@ -8,7 +8,7 @@ import secrets
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from typing import NamedTuple, Self
@@ -26,6 +26,7 @@ MAX_CLIPPED_SHARE = 0.01
 """Beyond this, intermodulation products would be listed as channels."""
 MAX_QUEUED_FRAME_COUNT = 256
 POLL_PERIOD_S = 0.1
+PROGRESS_TIMEOUT_S = 3.0
 WARNING_PERIOD_S = 10.0
 
 _ADVICE = {
@@ -105,14 +106,10 @@ class Sender:
         """Those of the radios, and the measurements omitted as `clipped` or `overloaded`."""
         return sum((radio.counters for radio in self._radios), self._omitted)
 
-    def wait_until_ready(self, timeout_s: float = 30) -> None:
-        deadline = time.monotonic() + timeout_s
-        while time.monotonic() < deadline and not all(radio.is_ready for radio in self._radios):
-            for radio in self._radios:
-                radio.poll()
-            time.sleep(0.005)
+    def wait_until_ready(self) -> None:
+        self._poll_while_decreasing(lambda radio: not radio.is_ready)
         for radio in self._radios:
-            radio.wait_until_ready(0 if radio.is_ready else 1)
+            radio.wait_until_ready()
 
     def send_frames(self, frames: Iterable[SampleFrame], *, is_live: bool) -> None:
         """Send each frame at its end, or at once if `is_live`. Then wait for the answers."""
@@ -132,7 +129,9 @@ class Sender:
             else:
                 for radio, projector in zip(self._radios, self._projectors, strict=True):
                     radio.send(job.frame, projector.project_detection(result))
-        self._wait_until_acknowledged()
+        self._poll_while_decreasing(lambda radio: radio.unacknowledged_count)
+        for radio in self._radios:
+            radio.wait_until_acknowledged()
         if job:
             raise job
 
@@ -174,13 +173,15 @@ class Sender:
             if delay_s > POLL_PERIOD_S:
                 self._poll_radios()
 
-    def _wait_until_acknowledged(self, timeout_s: float = 30) -> None:
-        deadline = time.monotonic() + timeout_s
-        while time.monotonic() < deadline and any(r.unacknowledged_count for r in self._radios):
+    def _poll_while_decreasing(self, count_pending: Callable[[Radio], int]) -> None:
+        """Keep every link alive, which a radio's own `wait_` method does only for its own."""
+        lowest_count, deadline = math.inf, math.inf
+        while (count := sum(map(count_pending, self._radios))) and time.monotonic() < deadline:
+            if count < lowest_count:
+                lowest_count, deadline = count, time.monotonic() + PROGRESS_TIMEOUT_S
+            self._poll_time = 0
             self._poll_radios()
-            time.sleep(POLL_PERIOD_S)
-        for radio in self._radios:
-            radio.wait_until_acknowledged(0)
+            time.sleep(0.005)
 
     def _poll_radios(self) -> None:
         if (now := time.monotonic()) < self._poll_time:
