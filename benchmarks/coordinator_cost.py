@@ -217,7 +217,9 @@ def main() -> None:
         try:
             for process in *processes.values(), fleet:
                 process.start()
-            time.sleep(WARM_UP_S)
+            fleet.join(WARM_UP_S)
+            if not fleet.is_alive():
+                raise SystemExit(f"the fleet's process failed; is {options.recording} outdated?")
             measure_cluster(cluster, processes, meters, options)
         finally:
             for process in *processes.values(), fleet:
