@@ -50,3 +50,16 @@ The floor is estimated across frequency in each frame. An average over time woul
 
 SciPy transforms a sample in 3.6 to 4.5 ns if it gets four segments at once, and in 10 to 13 ns singly. With 50% overlap that is 8 of the 11 ns per sample.
 2 GS/s on four cores allows 2 ns, about the arithmetic peak, so no other library would do it. `--duty-cycle 0.1` does: 100 of 100 frames from a file, against 18 without it.
+
+## On a real cluster
+
+32 `radio` processes and their cluster shared four cores, at 640 kS/s, 1,024 channels and 20 ms. One receiver was killed in each run.
+
+| Input | Maps | False; missed | Latency p50; p99, ms |
+|---|---|---|---|
+| SigMF recordings, 8 channels | 1,090 | 0; 0 | 29; 96 |
+| Pipes with 26 ms blocks, four of which lost 77 ms | 1,090 | 0; 0 | 126; 189 |
+| Recordings, 151 carriers at 8 to 28 dB, covariance method | 690 | 0; 89% | 18; 93 |
+
+The pipes' latency was not explained; their writer shared the cores. The dense maps listed 16.6 channels. Plain Gaussian measurements of the same carriers gave 15.2,
+so the samples' path is not what limits them.
