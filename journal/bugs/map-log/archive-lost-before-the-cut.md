@@ -1,6 +1,6 @@
 # An archive that was lost after the order did not stop the cut
 
-**Found by** reading the code. Real gateways then reproduced it: the maps were in neither place.
+**Found by** reading the code. The simulator reproduces it without the second verification: the maps are in neither place.
 
 **Cause.** The archive was verified before the order, and the cut followed the snapshot, up to 16 hours later or after any outage.
 

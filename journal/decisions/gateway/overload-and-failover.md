@@ -9,7 +9,9 @@ gave up after 5 s and asked again, so every answer went to a closed socket. All 
 |---|---|---|---|---|
 | Unchanged | 7.7 | 0 | 0 | 0 |
 | Cancel on disconnection, kill the job's worker after 1 s, refuse arrivals while the oldest has waited 2 s, back off | 6.6; 4.0 | 0.1; 0 | 1.2; 2.1 | 2.4; 2.7 |
-| **Cancel at the job's next read, newest first once the oldest has waited 1 s, back off** | 6.5 | 7.0 | 9.6 | 3.7, with the backlog gone |
+| **Cancel at the job's next read, newest first once the oldest has waited 1 s, back off** | 6.5; 6.6 | 7.0; 5.1 | 9.6; 8.0 | 3.7; 7.6 |
+
+With the last design, the median query took under a second again after 20 and 30 s.
 
 **Wrong guess.** Dropping abandoned work seemed enough. But a burst is admitted whole, so in arrival order each job starts just before its client leaves.
 Each then cost a worker, whose imports take 0.6 s of CPU and ran at the gateway's raised priority: maps were still 8 s old 10 s after the stall, against 0.2 s now.
@@ -37,3 +39,15 @@ The client left a gateway after 0.5 s of silence, so a silent loss always missed
 | A gateway | 593, 598 | 399, 422 |
 | A holder | 84, 111 | 217, 140 |
 | A gateway, a holder and the leader | 568, 571 | 383, 403 |
+
+## Subscribers and queries beside live maps
+
+`benchmarks.subscribers` on the same four cores, at a host load average of about 70. The p99 of each round, in ms:
+
+| Placement | None | 200 subscribers | Queries | Both |
+|---|---|---|---|---|
+| Everything on four cores | 253, 44 | 224, 102 | 329, 476 | 308, 320 |
+| Gateways and clients on a core of their own | 227, 139, 55 | | 435, 140, 133 | |
+
+So queries do delay maps there. With queries alone, the two gateways' deliveries were at most 14 ms apart at p99, so the delay arises before them. Whether it is
+shared CPUs or the holder that decodes blocks is [still open](gateway-stream.md#heavy-queries-slow-the-whole-cluster), and needs a quiet host.
