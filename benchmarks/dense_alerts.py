@@ -1,6 +1,6 @@
 """Occupancy, alerts and positions in a dense band, from a running cluster and its ground truth.
 
-python -m benchmarks.dense_band [--receivers 800] [--links field] [--survey FILE --pirate-db 20]
+python -m benchmarks.dense_alerts [--receivers 800] [--links field] [--survey FILE --pirate-db 20]
 
 The licensed band is 150 permanent carriers, or a survey. Every 3 s a pirate starts a 2 s
 transmission on a new channel, from a new position.
@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.fusion import Fleet
 from benchmarks.locator import score_trials
 from spectrum_watch import api
 from spectrum_watch.client.licences import load_licences
@@ -155,6 +156,22 @@ def run_cluster(cluster: Cluster, simulation: SimulatedCluster, source: PirateSo
         report_positions(subscriber, source, frames)
 
 
+def run_offline(source: PirateSource, receiver_count: int) -> None:
+    """Solve the frames in this process, which needs no core per 27 receivers, and no gateway."""
+    signals = source.open_signals(range(receiver_count))
+    frames = range(WARM_UP_FRAMES + len(source.pirates.channels) * PERIOD_FRAMES)
+    solutions = Fleet(signals.matrices).solve_stream(map(signals.get_measurements, frames))
+    listed = [set(item.occupancy.channels) for item in solutions[WARM_UP_FRAMES:]]
+    truth = [set(source.get_active_channels(frame)) for frame in frames[WARM_UP_FRAMES:]]
+    sample_count = len(listed) * source.scenario.channel_count
+    shares = [sum(map(len, rows)) / sample_count for rows in (listed, truth)]
+    false_count = sum(map(len, map(set.difference, listed, truth)))
+    print("occupancy {:.2%} of true {:.2%}".format(*shares), f"{false_count} false", sep="; ")
+    for number, channel in enumerate(source.pirates.channels.tolist()):
+        flags = [channel in row for row in listed[number * PERIOD_FRAMES :][:DURATION_FRAMES]]
+        print(f"pirate {number}: in {np.mean(flags):.0%} of its maps, from {np.argmax(flags)}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--receivers", type=int, default=800)
@@ -164,10 +181,14 @@ def main() -> None:
     parser.add_argument("--pirates", type=int, default=10)
     parser.add_argument("--pirate-db", type=float, help="Default: the median carrier's power.")
     parser.add_argument("--frame-period-ms", type=int, default=10)
+    parser.add_argument("--offline", action="store_true", help="Only the maps, without a cluster.")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     source, band, channels = create_source(options)
+    if options.offline:
+        run_offline(source, options.receivers)
+        return
     network = Network(assign_links(options.links, options.receivers, options.seed))
     timing = Timing.from_tick_period(band.frame_period_ms)
     locations = create_locations(range(options.receivers))
