@@ -11,6 +11,8 @@ Old frames waited 4 B + 2 R for the receivers that had a route and were not susp
 | Its radio is not sending for a moment, and has yet to resend the frame | None |
 | After a partition that closed no link, it resumes just after the first 60% | None: its delay made it suspect |
 
+With 40 real receivers, two aggregators and then one receiver were paused for 1.2 s during a recovery. 128 of 248 recovered maps had 1,124 `late` exclusions, and now none has any (one run each).
+
 ## Rounds
 
 | Option | Result |
