@@ -107,6 +107,17 @@ def test_iteration_count_fits_a_frame_period():
     assert compare_world(world, 8).mean_iteration_count <= 10
 
 
+@pytest.mark.parametrize("family", ["filtered", "sparse"])
+def test_unchanged_band_needs_under_three_iterations(family):
+    world = World(
+        0, 100, family, wide_area_count=20, wide_area_db=(10, 30), hop_period=1000,
+        channel_count=1024,
+    )  # fmt: skip
+    result = compare_world(world, 40)
+    assert result.mismatch_count == 0
+    assert result.mean_iteration_count < 3
+
+
 def test_one_sketch_per_candidate_detects_two_sub_bands():
     """At 1,672 channels, the first sketch's signs cancel within each half of the band."""
     fleet = Fleet(create_matrices(World(2, 100, "sub-band", channel_count=1672)))

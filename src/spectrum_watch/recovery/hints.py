@@ -33,6 +33,9 @@ class Hints(NamedTuple):
     """How many of them SOMP selects before a long series of close contests, or 0."""
     is_static: bool
     """Every recent frame has the same channels."""
+    steady_share: float
+    """Of the recent frames' listings, those of channels that all of them have."""
+    is_coherent: bool
     odds: list[float]
     scores: list[float]
     min_score: float
@@ -74,6 +77,8 @@ def derive_hints(shape: Shape, recent: Sequence[Occupancy]) -> Hints:
         channels=channels,
         base_size=len(base),
         is_static=len(recent) > 1 and counts.total() == len(counts) * len(recent),
+        steady_share=sum(n for n in counts.values() if n == len(recent)) / max(counts.total(), 1),
+        is_coherent=bool(solved) and solved[-1].is_coherent,
         odds=[counts[channel] / 2 if channel in newest else _RETURN_ODDS for channel in channels],
         scores=[scores[channel] for channel in channels],
         min_score=max(min([min(item.scores) for item in solved if item.scores], default=0.0), 0.0),

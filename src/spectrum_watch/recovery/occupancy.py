@@ -52,6 +52,8 @@ class Occupancy:
     """Whether the matrices suit that method. It is set only in a frame that looks crowded."""
     channel_evidence: bytes = field(default=b"", compare=False, repr=False)
     """The input of `ProfileLearner`, if the frame had a covariance query."""
+    is_coherent: bool = False
+    """Whether the matrices are. A hint for later frames."""
 
     def estimate_change_probability(self, missing_count: int) -> float:
         """Return the probability that `missing_count` more contributors change `channels`."""
@@ -69,6 +71,7 @@ def build_occupancy(
     rows: Integers,
     crowding: Crowding,
     base_channels: tuple[int, ...],
+    is_coherent: bool,
 ) -> Occupancy:
     """Return the frame whose path visits `rows` of `iteration`'s table."""
     table = iteration.decode_evidence(shape).table
@@ -87,4 +90,5 @@ def build_occupancy(
         margins=tuple(map(Margin._make, list_margins(criterion, table, rows).tolist())),
         detection_limit_db=estimate_detection_limit(shape, levels, scores),
         levels=levels,
+        is_coherent=is_coherent,
     )

@@ -33,6 +33,7 @@ from spectrum_watch.recovery.query import (
     MAX_TERM_BYTE_COUNT,
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
+    SCAN_WITHOUT_STEPS,
     Query,
     State,
 )
@@ -54,6 +55,10 @@ _MAX_EARLY_PLAN_COUNT = 2
 """Later plans must predict close contests, which a partial sum cannot."""
 _MIN_DEPTH = 3
 """With coherent matrices, a query covers this many steps more than twice the last one verified."""
+_MIN_STEADY_SHARE = 0.75
+"""Coherent matrices add other idle channels to each map of an unchanged band."""
+_MAX_PREFIX_COUNT = 64
+"""Their terms take 6 kB."""
 _MAX_STALLED_COUNT = 2
 """After this many iterations without progress, the next step is found by elimination."""
 _DEFERRED_WIDTH_INDEX = 4
@@ -182,12 +187,31 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
         fraction = max(budget.first_fraction, min_fraction, 0 if hints.channels else 1 / 45)
         width = find_width(shape.projection_count, fraction)
     states = [State((1 << len(hints.channels)) - 1, REPORT_ORDERED | REPORT_SCAN)]
-    if hints.base_size:
+    if _measures_prefixes(hints):
+        states[0] = states[0]._replace(reports=states[0].reports | SCAN_WITHOUT_STEPS)
+        sizes = reversed(range(len(hints.channels)))
+        states += [State((1 << size) - 1, REPORT_NON_MEMBERS) for size in sizes]
+    elif hints.base_size:
         states.append(State((1 << hints.base_size) - 1, REPORT_NON_MEMBERS))
     return _AnnotatedQuery(
         tuple(hints.channels), (), tuple(states), width.threshold_code, width.rice_bits,
         choose_sketch_count(len(hints.channels), count), hints=hints,
     )  # fmt: skip
+
+
+def _measures_prefixes(hints: Hints) -> bool:
+    """With coherent matrices, a query must predict SOMP's exact order. In a steady band the
+    first query measures enough states for that, which the second otherwise does."""
+    is_steady = hints.steady_share >= _MIN_STEADY_SHARE
+    return hints.is_coherent and is_steady and len(hints.channels) <= _MAX_PREFIX_COUNT
+
+
+def _is_order_known(query: Query, model: Model) -> bool:
+    """Return whether `query` measured the prefixes of exactly the channels that `model` expects."""
+    if not (isinstance(query, _AnnotatedQuery) and query.hints and _measures_prefixes(query.hints)):
+        return False
+    expected = model.candidates["channel"][model.candidates["presence"] > 0.5]
+    return set(expected.tolist()) == set(query.ordered_candidates)
 
 
 def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> Query:
@@ -206,11 +230,12 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     count = start.contributors.bit_count() if start else count
     retained = omit_lossy_iteration(shape, iterations)
     criterion = derive_criterion(shape, retained, count)
+    model = _build_model(shape, criterion, iterations, budget, 0.0 if start else budget.turnover)
+    number += _is_order_known(iterations[-1].query, model)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
     effort, max_byte_count, min_presence, state_factor, scan_factor = budget.get_stage(number)
     state_price, scan_price = state_factor * price, scan_factor * price
-    model = _build_model(shape, criterion, iterations, budget, 0.0 if start else budget.turnover)
     if number == 2 and model.candidates["presence"].sum() > shape.max_support_size + 1:
         effort, max_byte_count, *_ = _OVERFULL_STAGE
     candidates, paths = forecast_paths(
@@ -233,7 +258,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         shape.channel_count, state_price, scan_price, max_byte_count, number > 2, min_presence,
         deferred_width,
     )  # fmt: skip
-    members = predict_members(candidates, paths, count) if number == 2 else None
+    members = predict_members(candidates, paths, count) if len(iterations) == 1 else None
     query = _build_query(channels.tolist(), states, reports, widths[width_index], members)
     sketch_count = choose_sketch_count(len(query.ordered_candidates), count)
     query = replace(
@@ -248,8 +273,9 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
 
 def _choose_preview(previous: Query, policy: Policy) -> float | None:
     """Only the query after the first has a preview, and only if that saves a costly round trip."""
-    if policy.is_round_trip_costly and isinstance(previous, _AnnotatedQuery) and previous.hints:
-        return choose_preview_fraction(previous.hints.min_score)
+    hints = previous.hints if isinstance(previous, _AnnotatedQuery) else None
+    if policy.is_round_trip_costly and hints and not hints.is_coherent:
+        return choose_preview_fraction(hints.min_score)
     return None
 
 

@@ -45,7 +45,9 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
-    return build_occupancy(shape, criterion, searches[-1], rows, crowding, base_channels)
+    return build_occupancy(
+        shape, criterion, searches[-1], rows, crowding, base_channels, is_coherent(shape, searches)
+    )
 
 
 def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query | None:
