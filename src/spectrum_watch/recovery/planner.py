@@ -109,7 +109,7 @@ class Budget:
 
 
 _CHEAP_STAGE = Stage(Effort(2.0, 48, 600, 64, 0.9), 800)
-_SECOND_STAGE = Stage(Effort(2.2, 128, 2000, 128, 0.9), 1000)
+_SECOND_STAGE = Stage(Effort(2.2, 128, 2000, 128, 0.9), 1000, 0.5, 0.25, 5.0)
 _MIDDLE_STAGE = Stage(Effort(1.3, 256, 4000, 256, 0.75, min_result_probability=0.01), 1500, 0.03)
 CHEAP_ROUND_TRIP_BUDGET = Budget(1000, 3, 1 / 45, 3.1, 0.005, _CHEAP_STAGE, _CHEAP_STAGE)
 COSTLY_ROUND_TRIP_BUDGET = Budget(4000, 3, 1 / 11, 3.0, 0.01, _SECOND_STAGE, _MIDDLE_STAGE)

@@ -14,7 +14,7 @@ from spectrum_watch.recovery.kernels.votes import SCAN_TYPE
 from spectrum_watch.recovery.query import REPORT_MEMBERS
 from spectrum_watch.recovery.statistics import Shape
 
-MIN_FRACTION, MAX_FRACTION = 0.2, 0.5
+MIN_FRACTION, MAX_FRACTION = 0.2, 0.75
 _REQUIRED_SIGMA = 9.0
 """By which the weakest recent channel would stand out in a preview."""
 _OCCUPIED_SIGMA = 5.1
