@@ -27,5 +27,16 @@ A longer `frame_period_ms` lets such a fleet keep pace.
 Planning now runs in a pool of solvers, and most scans are [narrow](../../decisions/fusion/regression-model.md#coherent-matrices). The limits that
 remain are the receivers' scans, about 25 per frame, and their uplinks.
 
+**A third attempt gained half an iteration in steady bands.** The second query only served to learn SOMP's order. If three quarters of the recent listings are of channels that all those frames have, the first query
+now measures each prefix of them, and the second scans the path. Means over eight fresh worlds of 100 receivers and 20 carriers, with 30 frames each and costly round trips:
+
+| Carriers | Iterations | Bytes | Scans |
+|---|---|---|---|
+| Steady | 3.86 to 3.40 | 5,765 to 5,685 | 27 to 29 |
+| All hop every 20 frames, so hints look steady but are mostly stale | 4.45 to 4.54 | 8,480 to 9,034 | 33 to 35 |
+
+Scanning the path in the second query also when up to three channels are new gained under 0.1 more, for up to 18% more bytes. Narrow scans up to the fifth query, other prices for states, and no limit on the depth each changed the iterations by
+under 10%. One scan per step remains the floor. A single report of each channel's largest term over the states was rejected by calculation: its idle mean is about the early states' winning term.
+
 **Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` (expected to fail) counts
 iterations with sub-band matrices: about 20, where 10 fit a frame period.
