@@ -62,4 +62,6 @@ The kept limit is 75%. With 200 receivers the weakest channels are near the thre
 
 **Not kept: a preview in every band.** With third queries from half of the answers, fourth iterations rose from 0 to 4% on `limit-20`, and from 2.8 to 9.3% on `co-sited`. So those two gain nothing but bytes.
 
+**Wrong guess: that the gate would exclude small fleets.** Their threshold is itself about 10σ. With 48 receivers half of the `mixed` frames were refuted early, and 20% took a fourth iteration. Fleets of up to 128 now have no preview.
+
 **Not built.** Priors from a long history of busy channels: by calculation they cover 40% of the new channels on `mixed`. A first query to the fast links only, in two rounds: pacing gives those links a request every 20 ms.

@@ -272,7 +272,12 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
 
 
 def _choose_preview(previous: Query, policy: Policy) -> float | None:
-    """Only the query after the first has a preview, and only if that saves a costly round trip."""
+    """Only the query after the first has a preview, and only if that saves a costly round trip.
+
+    In a small fleet the threshold itself is about 10 sigma, so no score proves a clear channel.
+    """
+    if policy.expected_count <= _MAX_SMALL_FLEET_COUNT:
+        return None
     hints = previous.hints if isinstance(previous, _AnnotatedQuery) else None
     if policy.is_round_trip_costly and hints and not hints.is_coherent:
         return choose_preview_fraction(hints.min_score)
