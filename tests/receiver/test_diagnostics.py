@@ -178,3 +178,14 @@ def test_spur_in_long_frames_is_named_within_200_frames_and_never_as_another_fau
 def test_most_spurs_are_named_within_125_long_frames():
     results = [diagnose_radio("spur:333", 200, receiver_id) for receiver_id in range(8)]
     assert results == [({None, "signal"}, "spur:333")] * 8
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/slow-fading-looks-like-offsets.md")
+def test_slow_fading_is_no_fault():
+    radios = RadioArray(Scenario("dense-faulty"), [0])  # Its own radio is healthy.
+    matrix, diagnostics = prepare_matrix(radios.matrices[0]), RadioDiagnostics(0, 20)
+    for second in range(6):
+        frames = range(100 * second, 100 * second + 100)
+        batch = {frame: radios.generate_measurements(frame).tobytes() for frame in frames}
+        diagnostics.inspect_batch(matrix, batch, frames, second)
+        assert diagnostics.condition in (None, "signal")

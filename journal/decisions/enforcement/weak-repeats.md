@@ -23,6 +23,19 @@ The filter is part of the detector's checkpoint, so the live pass, the outage re
 grouping all apply it. A repeat still counts for its incident. SOMP maps are exempt, because the ids
 of alerts in saved logs must not change.
 
+## The threshold
+
+Alerts after the first second, with permanent carriers, no licence, and the real solver in one process:
+
+| Band | Receivers | Seconds | No filter | Under 20 | Under 30 | Under 40 |
+|---|---|---|---|---|---|---|
+| `dense` | 48 | 60 | 39,217 | 670 | 81 | 76 |
+| `dense-faulty` | 100 | 30 | 8,845 | 44 | 38 | 38 |
+| `dense` | 800 | 10 | 1,689 | 1 | 1 | 1 |
+| `dense-blocks` | 800 | 10 | 14,126 | 76 | 72 | 72 |
+
+The rest includes carriers that are listed for the first time. No channel had over 9 alerts, against 1,510 without the filter.
+
 ## Mistakes
 
 - An entry was first kept while its channel had any open run. That made the checkpoint depend on where
