@@ -103,3 +103,16 @@ def test_backlog_uses_a_receiver_that_is_briefly_delayed(disturb, duration_s):
     records = [record for record in cluster.observer.records if record.frame in frames]
     assert len(records) == len(frames)
     check_maps(records, ((0, 19),))
+
+
+def test_backlog_closes_after_every_receiver_has_disconnected():
+    """Some frames have a quorum, and await receiver 19 when the links close."""
+    cluster = create_cluster()
+    restart_coordinator(cluster, 6)
+    cluster.run_for(0.8)
+    cluster.delays_s[19] = math.inf
+    cluster.run_for(0.1)
+    cluster.set_connected([])
+    end_frame = cluster.current_frame
+    cluster.run_for(3)
+    assert cluster.observer.records[-1].end_frame > end_frame

@@ -57,10 +57,15 @@ class FleetDelays:
         delays_s: NDArray[np.float64],
         is_enabled: NDArray[np.bool_],
         quorum: int,
+        *,
+        has_aggregator: bool,
     ) -> None:
-        """The arrays are by receiver id. Only the `is_enabled` ones set the pace."""
+        """The arrays are by receiver id. Only the `is_enabled` ones set the pace.
+
+        If the aggregators answer and have none of those, rounds go on, so that an outage closes.
+        """
         if not (count := min(quorum, int(np.count_nonzero(is_enabled)))):
-            self._quorum_delay_s = math.inf
+            self._quorum_delay_s = 0.0 if has_aggregator else math.inf
             return
         quorum_delay_s = np.partition(delays_s[is_enabled], count - 1).item(count - 1)
         limit_s = max(OLD_AGE_BUDGETS * self._budget_s, 2 * quorum_delay_s)

@@ -158,7 +158,11 @@ class Routing:
         receivers, is_connected = self._receivers[:count], unpack_flags(self.connected, count)
         is_enabled = unpack_flags(self.connected & roster.enabled, count)
         self.delays.update_delays(
-            receivers["sample_s"], receivers["delay_s"], is_enabled, roster.quorum
+            receivers["sample_s"],
+            receivers["delay_s"],
+            is_enabled,
+            roster.quorum,
+            has_aggregator=bool(self.assignments),
         )
         receivers["mean_s"] += _MEAN_WEIGHT * (receivers["sample_s"] - receivers["mean_s"])
         medians_s = [view.median_delay_s for view in self._views.values() if view.median_delay_s]
