@@ -50,14 +50,14 @@ def solved_frame(signals):
 
 @pytest.fixture(scope="module")
 def crowded_frame():
-    """Return a checker, a saturated map with nothing fitted, its terms, and an idle channel."""
-    source = ScenarioSource(Scenario("crowded", channel_count=512))
-    signals, active = source.open_signals(range(RECEIVER_COUNT)), source.get_active_channels(7)
-    channels = sorted(active)[:48]
-    columns, values = signals.matrices[:, :, channels], signals.get_measurements(7)[..., None]
-    terms = 64 * (columns * values).sum(1) ** 2 / (columns**2).sum(1) / (values**2).sum(1)
-    idle_channel = min(set(range(512)).difference(active))
-    return create_checker(signals, source), *create_map("saturated", channels, terms), idle_channel
+    """Return a checker, SOMP's saturated map, its terms, and the other occupied channels."""
+    source = ScenarioSource(Scenario("over-full", channel_count=512))
+    signals = source.open_signals(range(RECEIVER_COUNT))
+    measurements = signals.get_measurements(7)
+    channels = list(Reference(signals.matrices).run(measurements[None])[0].channels)
+    terms = compute_terms(signals.matrices[:, :, channels], measurements)
+    others = sorted(set(source.get_active_channels(7)).difference(channels))
+    return create_checker(signals, source), *create_map("saturated", channels, terms), others
 
 
 def add_terms(item, terms):
@@ -97,24 +97,19 @@ def test_one_wrong_map_is_found_in_a_history(signals, solved_frame):
 def test_a_saturated_map_is_recomputed_at_the_same_tolerance(crowded_frame):
     checker, correct_map, terms, _ = crowded_frame
     assert checker.compute_term_error(correct_map) < MAX_TERM_ERROR
-    assert checker.compute_term_error(replace(correct_map, status="ok")) > MAX_TERM_ERROR
     for receiver_id in np.argsort(terms.max(axis=1))[[0, -1]]:
         wrong_map = add_terms(correct_map, terms[receiver_id])
         assert checker.compute_term_error(wrong_map) > MAX_TERM_ERROR
 
 
-def test_a_saturated_map_must_be_as_good_as_the_reference(crowded_frame):
-    checker, correct_map, _, idle_channel = crowded_frame
-    wrong_maps = [
-        replace(correct_map, status="ok"),
-        replace(correct_map, channels=correct_map.channels[:1]),
-        replace(correct_map, channels=[idle_channel, *correct_map.channels[1:]]),
-    ]
-    assert checker.compute_match_rate([correct_map]) == 1
-    assert checker.compute_match_rate(wrong_maps) == 0
+def test_a_saturated_somp_map_must_equal_the_reference(crowded_frame):
+    checker, correct_map, _, others = crowded_frame
+    wrong_map = replace(correct_map, channels=sorted([others[0], *correct_map.channels[1:]]))
+    assert checker.compute_match_rate([correct_map, wrong_map]) == 0.5
+    assert checker.compute_roster_match_rate([correct_map, wrong_map], range(RECEIVER_COUNT)) == 0.5
 
 
-def test_other_channels_are_a_mismatch_unless_the_reference_is_saturated(signals, solved_frame):
+def test_other_occupied_channels_are_a_mismatch(signals, solved_frame):
     correct_map, _ = solved_frame
     channels = sorted(SOURCE.get_active_channels(7), reverse=True)
     wrong_map = replace(correct_map, status="saturated", channels=channels)
@@ -130,8 +125,3 @@ def test_roster_match_notices_a_channel_that_only_excluded_receivers_show(signal
     checker, maps = create_checker(signals), [correct_map, partial_map]
     assert checker.compute_match_rate(maps) == 1
     assert checker.compute_roster_match_rate(maps, range(RECEIVER_COUNT)) == 0.5
-
-
-def test_roster_match_exempts_no_saturated_map(crowded_frame):
-    checker, saturated_map, *_ = crowded_frame
-    assert checker.compute_roster_match_rate([saturated_map], range(RECEIVER_COUNT)) == 0

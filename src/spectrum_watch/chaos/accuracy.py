@@ -4,8 +4,8 @@ Channels come from centralized SOMP. Scores come from the definition, in plain N
 term rounded to its 8-bit code: a receiver that was counted twice, or summed but not listed, shifts
 them by its own terms.
 
-A `saturated` map may end before SOMP would (docs/algorithm.md). Its scores may then be those with
-nothing fitted, and its channels must be as good as SOMP's by the simulation's ground truth.
+A covariance map's scores depend on what each receiver has learned, and cannot be recomputed.
+`simulation/matching.py` judges its channels.
 """
 
 import os
@@ -19,7 +19,7 @@ from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
 from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.cluster.processes import fork_child
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
-from spectrum_watch.recovery.reference import Reference, ReferenceResult
+from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
 from spectrum_watch.simulation.sources import Signals
 
 MIN_MATCH_RATE = 0.99
@@ -36,59 +36,36 @@ class AccuracyChecker:
         self, signals: Signals, get_active_channels: Callable[[int], Sequence[int] | None]
     ) -> None:
         self._signals = signals
-        self._get_active_channels = get_active_channels
-        self._reference = Reference(signals.matrices)
+        self._matcher = MapMatcher(signals, get_active_channels)
 
     def compute_match_rate(self, maps: Sequence[SavedMap]) -> float:
-        """Return the share of `maps` with SOMP's channels. None may be `insufficient`."""
-        if not maps:
-            return 0
-        measurements = np.array([self._signals.get_measurements(item.frame) for item in maps])
-        ids = np.arange(measurements.shape[1])
-        masks = np.array([np.isin(ids, item.list_contributors()) for item in maps])
-        results = self._reference.run(measurements, masks)
-        return sum(map(self._is_match, maps, results)) / len(maps)
+        """Return the share of `maps` that match the reference. None may be `insufficient`."""
+        ids = np.arange(len(self._signals.matrices))
+        mask = np.array([np.isin(ids, item.list_contributors()) for item in maps])
+        flags = self._matcher.flag_matches(_convert_maps(maps), mask, checks_repetition=False)
+        return sum(flags) / max(len(maps), 1)
 
     def compute_roster_match_rate(
         self, maps: Sequence[SavedMap], receiver_ids: Collection[int]
     ) -> float:
-        """Return the share of `maps` that equal SOMP over all valid data of `receiver_ids`.
+        """Return the share of `maps` that match it over all valid data of `receiver_ids`.
 
-        The match is exact, also for `saturated` maps. An `insufficient` one is a mismatch.
+        An `insufficient` one is a mismatch.
         """
-        if not maps:
-            return 0
-        measurements, preceding = (
-            np.array([self._signals.get_measurements(item.frame - offset) for item in maps])
-            for offset in (0, 1)
-        )
-        mask = np.isin(np.arange(measurements.shape[1]), list(receiver_ids))
-        results = self._reference.run(measurements, np.tile(mask, (len(maps), 1)), preceding)
-        pairs = zip(maps, results, strict=True)
-        return sum(item.channels == list(result.channels) for item, result in pairs) / len(maps)
-
-    def _is_match(self, item: SavedMap, result: ReferenceResult) -> bool:
-        channels = item.channels or []
-        return item.channels == list(result.channels) or (
-            item.status == "saturated"
-            and result.saturated
-            and len(channels) >= len(result.channels)
-            and set(channels).issubset(self._get_active_channels(item.frame) or ())
-        )
+        listed = _convert_maps([item for item in maps if item.channels is not None])
+        row = np.isin(np.arange(len(self._signals.matrices)), list(receiver_ids))
+        mask = np.tile(row, (len(listed), 1))
+        flags = self._matcher.flag_matches(listed, mask, checks_repetition=True)
+        return sum(flags) / max(len(maps), 1)
 
     def compute_term_error(self, item: SavedMap) -> float:
-        if not item.channels:
+        if not item.channels or item.method == "covariance":
             return 0
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]
         measurements = self._signals.get_measurements(item.frame)[ids]
-        fits = [compute_terms(columns, measurements)]
-        if item.status == "saturated":
-            singles = np.split(columns, len(item.channels), axis=2)
-            fits.append(np.hstack([compute_terms(column, measurements) for column in singles]))
-        return min(
-            _compare_scores(np.array(item.scores), terms, columns.shape[1]) for terms in fits
-        )
+        terms = compute_terms(columns, measurements)
+        return _compare_scores(np.array(item.scores), terms, columns.shape[1])
 
     def find_largest_term_error(self, history: History, frames: range) -> float:
         """Check every map, on every core. The result is infinite if a worker fails."""
@@ -103,6 +80,13 @@ class AccuracyChecker:
         for pid in [fork_child(partial(check_share, index)) for index in range(worker_count)]:
             os.waitpid(pid, 0)
         return float(errors.max())
+
+
+def _convert_maps(maps: Sequence[SavedMap]) -> list[ListedFrame]:
+    return [
+        ListedFrame(item.frame, item.channels or (), item.method, item.residual_level_db)
+        for item in maps
+    ]
 
 
 def _compare_scores(

@@ -40,6 +40,8 @@ class SavedMap(msgspec.Struct, array_like=True, gc=False):
     contributors: tuple[tuple[int, int], ...]
     excluded: dict[str, tuple[tuple[int, int], ...]]
     unproven_contributors: tuple[tuple[int, int], ...] = ()
+    method: str | None = None
+    residual_level_db: float | None = None
 
     def list_contributors(self) -> list[int]:
         return expand_ranges(self.contributors)

@@ -56,19 +56,24 @@ class Reference:
         if matrices.ndim != 3 or not len(matrices):
             raise InputError(f"matrices must have shape [receivers, M, N], not {matrices.shape}")
         self.shape = Shape(*matrices.shape[1:])
-        self._thread_count = thread_count or os.cpu_count() or 1
-        self._columns = np.empty(matrices.mT.shape, np.float32)
+        self.thread_count = thread_count or os.cpu_count() or 1
+        self.columns = np.empty(matrices.mT.shape, np.float32)
 
         def prepare_receiver(receiver: int) -> Floats | None:
             try:
                 prepared = prepare_matrix(matrices[receiver])
             except InputError as error:
                 raise InputError(f"receiver {receiver}: {error}") from error
-            self._columns[receiver] = prepared.columns
+            self.columns[receiver] = prepared.columns
             return prepared.whitening
 
-        with threadpool_limits(1), ThreadPoolExecutor(self._thread_count) as pool:
+        with threadpool_limits(1), ThreadPoolExecutor(self.thread_count) as pool:
             self._whitenings = list(pool.map(prepare_receiver, range(len(matrices))))
+
+    def whiten_rows(self, receiver: int, measurements: NDArray[np.float32]) -> Floats:
+        """Return `receiver`'s `measurements[F, M]` in the basis of its `columns`."""
+        values, whitening = measurements.astype(np.float64), self._whitenings[receiver]
+        return values if whitening is None else values @ whitening
 
     def run_consecutive(self, measurements: NDArray[np.float32]) -> list[ReferenceResult]:
         """Solve consecutive frames, with the two rules that depend on earlier frames."""
@@ -88,17 +93,17 @@ class Reference:
         `preceding[F, L, M]` holds each frame's predecessor. A measurement that equals its
         predecessor bit for bit is invalid.
         """
-        frame_shape = (len(self._columns), self.shape.projection_count)
+        frame_shape = (len(self.columns), self.shape.projection_count)
         if measurements.shape[1:] != frame_shape:
             raise InputError(
                 f"measurements have shape {measurements.shape}; each frame must be {frame_shape}"
             )
         results = []
-        with threadpool_limits(1), ThreadPoolExecutor(self._thread_count) as pool:
+        with threadpool_limits(1), ThreadPoolExecutor(self.thread_count) as pool:
             for start in range(0, len(measurements), _FRAMES_PER_BATCH):
                 frames = slice(start, start + _FRAMES_PER_BATCH)
                 batch = measurements[frames]
-                included = np.isfinite(batch).all(axis=2) & (batch != 0).any(axis=2)
+                included = flag_valid_measurements(batch)
                 if preceding is not None:
                     included &= (_get_bits(batch) != _get_bits(preceding[frames])).any(axis=2)
                 if mask is not None:
@@ -110,10 +115,10 @@ class Reference:
     def _solve_batch(
         self, pool: ThreadPoolExecutor, batch: NDArray[np.float32], contributor_counts: list[int]
     ) -> list[ReferenceResult]:
-        group_size = -(-len(self._columns) // self._thread_count)
+        group_size = -(-len(self.columns) // self.thread_count)
         groups = [
-            _Residuals(self._columns[receivers], self._whitenings[receivers], batch[:, receivers])
-            for start in range(0, len(self._columns), group_size)
+            _Residuals(self.columns[receivers], self._whitenings[receivers], batch[:, receivers])
+            for start in range(0, len(self.columns), group_size)
             for receivers in [slice(start, start + group_size)]
         ]
         results = [ReferenceResult((), saturated=False)] * len(batch)
@@ -153,6 +158,11 @@ class Reference:
         if len(support) == self.shape.max_support_size:
             return ReferenceResult(tuple(sorted(support)), saturated=True)
         return None
+
+
+def flag_valid_measurements(frames: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Return which measurements of `frames[F, L, M]` are finite and not all zero."""
+    return np.asarray(np.isfinite(frames).all(axis=2) & (frames != 0).any(axis=2))
 
 
 def _get_bits(measurements: NDArray[np.float32]) -> NDArray[np.uint32]:

@@ -6,12 +6,11 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from spectrum_watch.api import OccupancyMap
 from spectrum_watch.errors import InputError
-from spectrum_watch.recovery.reference import Reference
-from spectrum_watch.simulation.sources import Signals, Source
+from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
+from spectrum_watch.simulation.sources import Source
 
 FRAMES_PER_BATCH = 96
 
@@ -28,7 +27,7 @@ class Latency(Struct):
 
 
 class Agreement(Struct):
-    """Shares of the sampled maps whose channels equal those of centralized SOMP."""
+    """Shares of the sampled maps that match the centralized reference (`matching.py`)."""
 
     sample_count: int
     match_rate: float
@@ -111,17 +110,18 @@ def compare_with_reference(
     sample: Sequence[IndexedMap],
     on_progress: Callable[[int], None],
 ) -> Agreement:
-    signals = source.open_signals(range(receiver_count))
-    reference = Reference(signals.matrices)
+    matcher = MapMatcher(source.open_signals(range(receiver_count)), source.get_active_channels)
     match_count = own_match_count = solved_count = 0
     for start in range(0, len(sample), FRAMES_PER_BATCH):
         batch = [
             row for row in sample[start : start + FRAMES_PER_BATCH] if row[1].channels is not None
         ]
         if batch:
-            measurements = np.array([signals.get_measurements(index) for index, _ in batch])
-            preceding = np.array([_get_preceding(signals, index) for index, _ in batch])
-            mask = np.zeros(measurements.shape[:2], bool)
+            maps = [
+                ListedFrame(index, item.channels or (), item.method, item.residual_level_db)
+                for index, item in batch
+            ]
+            mask = np.zeros((len(batch), receiver_count), bool)
             for row, (_, item) in zip(mask, batch, strict=True):
                 for first, last in item.contributors:
                     if last >= receiver_count:
@@ -129,20 +129,18 @@ def compare_with_reference(
                             f"frame {item.frame} lists receiver {last}, which has no radio"
                         )
                     row[first : last + 1] = True
-            expected = own_expected = reference.run(measurements, preceding=preceding)
-            if any(item.excluded.keys() - {"invalid"} for _, item in batch):
-                own_expected = reference.run(measurements, mask)
-            for (_, item), result, own_result in zip(batch, expected, own_expected, strict=True):
-                match_count += item.channels == list(result.channels)
-                own_match_count += item.channels == list(own_result.channels)
+            flags = matcher.flag_matches(maps, np.ones_like(mask), checks_repetition=True)
+            match_count += sum(flags)
+            rows = [
+                row for row, (_, item) in enumerate(batch) if item.excluded.keys() - {"invalid"}
+            ]
+            partial = [maps[row] for row in rows]
+            own_match_count += sum(flags) - sum(flags[row] for row in rows)
+            own_match_count += sum(
+                matcher.flag_matches(partial, mask[rows], checks_repetition=False)
+            )
             solved_count += len(batch)
         on_progress(min(start + FRAMES_PER_BATCH, len(sample)))
     return Agreement(
         len(sample), match_count / max(len(sample), 1), own_match_count / max(solved_count, 1)
     )
-
-
-def _get_preceding(signals: Signals, index: int) -> NDArray[np.float32]:
-    """Return the measurements before `index`, or zeros, which no valid one repeats, at index 0."""
-    measurements = signals.get_measurements(max(index - 1, 0))
-    return measurements if index else np.zeros_like(measurements)

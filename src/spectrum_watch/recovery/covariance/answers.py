@@ -63,7 +63,7 @@ from spectrum_watch.recovery.query import (
 
 MAX_TERM_FRACTION = 0.5
 """Of M. Leave-one-out terms do not mask each other, so a few radios' spurs would add up."""
-_MIN_STEP_TERM = 12.0
+MIN_STEP_TERM = 12.0
 """One idle channel in 3,000 exceeds this term."""
 _MIN_CONFIRMED_STEP_TERM = 3.0
 _LINE_FLOAT_COUNT = 16
@@ -181,7 +181,7 @@ def _read_channels(words: Words, channel_count: int, scratch: Floats) -> tuple[_
     for distance in words[HEADER_FIELD_COUNT + words[6] :].view(np.uint8):
         channel += distance if distance else MAX_DISTANCE
         if distance and channel < channel_count and count < MAX_QUERIED_COUNT:
-            channels[count], rows[1, count], count = channel, _MIN_STEP_TERM, count + 1
+            channels[count], rows[1, count], count = channel, MIN_STEP_TERM, count + 1
         elif distance:
             is_valid = False
     for index in words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + words[6]]:

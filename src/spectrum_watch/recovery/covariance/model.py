@@ -40,11 +40,11 @@ MAX_DELAY_FRAME_COUNT = 1024
 """A frame further after, or before, the newest one may have another band. It restarts learning."""
 _MAX_COPY_DISTANCE = 3000
 """Recovery starts from the live model if that is within this many frames."""
-_MEMORY_PER_PROJECTION = 4
+MEMORY_PER_PROJECTION = 4
 """The time constant of the moments, in frames per row of the matrix."""
-_MIN_POWER_RATIO = 1.3
+MIN_POWER_RATIO = 1.3
 """Over an idle channel's estimate. Weaker channels add more estimation error than they remove."""
-_MIN_LOADING = 1e-10
+MIN_LOADING = 1e-10
 """Of the moments' mean diagonal, which keeps them invertible."""
 
 _NEWEST_FRAME, _SAMPLE_COUNT, _BUFFERED_COUNT, TRACE = range(4)
@@ -149,7 +149,7 @@ def _update_moments(model: Model, count: int, projection_count: int, blocks: Flo
     for index in range(count):
         distance = max(multiply_rows(blocks[0, index], samples[index]), 1e-300)
         blocks[0, index, 0], logarithm = distance, logarithm + math.log(distance) / count
-    total_count = min(previous_count + count, _MEMORY_PER_PROJECTION * projection_count + count)
+    total_count = min(previous_count + count, MEMORY_PER_PROJECTION * projection_count + count)
     is_mature = previous_count >= 2 * projection_count
     transposed = blocks[1].reshape(len(moments), BLOCK_ROW_COUNT)
     for index in range(count):
@@ -167,7 +167,7 @@ def _update_moments(model: Model, count: int, projection_count: int, blocks: Flo
         for index in range(len(moments)):
             moments[row, index] *= scale
             model.inverse_moments[row, index] = moments[row, index]
-        model.inverse_moments[row, row] += _MIN_LOADING * mean * scale
+        model.inverse_moments[row, row] += MIN_LOADING * mean * scale
     _invert_matrix(model.inverse_moments)
 
 
@@ -180,7 +180,7 @@ def _estimate_powers(model: Model, profile: Integers, columns: Columns, blocks: 
         channels = profile[start : start + BLOCK_ROW_COUNT]
         _multiply_columns(channels, columns, model.inverse_moments, blocks)
         for row, channel in enumerate(channels):
-            power = idle_response / multiply_rows(blocks[0, row], blocks[1, row]) - _MIN_POWER_RATIO
+            power = idle_response / multiply_rows(blocks[0, row], blocks[1, row]) - MIN_POWER_RATIO
             model.powers[channel] = min(power, MAX_POWER) if power > 0 else 0.0
 
 

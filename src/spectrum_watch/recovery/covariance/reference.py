@@ -1,0 +1,98 @@
+"""The covariance method, centralized and in plain NumPy: what covariance maps are judged by.
+
+A fleet's terms depend on the frames that each receiver has learned from, so no reference can
+reproduce them. This one trains every receiver on the same complete window, and scores every
+channel exactly. It shares only constants with the receivers' kernels.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from spectrum_watch.recovery.covariance.answers import MAX_TERM_FRACTION, MIN_STEP_TERM
+from spectrum_watch.recovery.covariance.model import MAX_POWER, MIN_LOADING, MIN_POWER_RATIO
+from spectrum_watch.recovery.kernels.algebra import Columns, Flags, Floats, Integers
+from spectrum_watch.recovery.reference import Reference, flag_valid_measurements
+
+_TYLER_ITERATION_COUNT = 2
+
+
+class CovarianceScores(NamedTuple):
+    """Each field has one row per frame."""
+
+    scores: Floats
+    """Every channel's, in standard deviations above an idle one."""
+    levels_db: Floats
+    """As `Occupancy.residual_level_db`."""
+    contributor_counts: Integers
+
+
+def score_frames(
+    reference: Reference, training: Columns, frames: Columns, mask: Flags, profile: Integers
+) -> CovarianceScores:
+    """Score the valid `frames[F, L, M]` for which `mask[F, L]` is set.
+
+    The models have the channels of `profile`, and learn from `training[T, L, M]`.
+    """
+    mask, is_valid = mask & flag_valid_measurements(frames), flag_valid_measurements(training)
+
+    def sum_group(receivers: range) -> Floats:
+        sums = np.zeros((len(frames), reference.shape.channel_count + 1))
+        for receiver in receivers:
+            if len(rows := np.flatnonzero(mask[:, receiver])):
+                samples = reference.whiten_rows(receiver, training[is_valid[:, receiver], receiver])
+                values = reference.whiten_rows(receiver, frames[rows, receiver])
+                sums[rows] += compute_terms(reference.columns[receiver], profile, samples, values)
+        return sums
+
+    count, stride = frames.shape[1], reference.thread_count
+    with threadpool_limits(1), ThreadPoolExecutor(stride) as pool:
+        groups = [range(start, count, stride) for start in range(stride)]
+        sums = np.sum(list(pool.map(sum_group, groups)), axis=0)
+    counts = np.maximum(mask.sum(axis=1), 1)[:, None]
+    scores = (sums[:, :-1] - counts) / np.sqrt(counts * reference.shape.term_variance)
+    return CovarianceScores(scores, sums[:, -1] / counts[:, 0], counts[:, 0])
+
+
+def compute_terms(columns: Columns, profile: Integers, samples: Floats, values: Floats) -> Floats:
+    """Return, for each row of one receiver's `values`, every channel's term and then the level."""
+    vectors, (count, size) = columns[profile].astype(np.float64), values.shape
+    powers = estimate_powers(vectors, samples)
+    precision = np.linalg.inv(np.eye(size) + (vectors.T * powers) @ vectors)
+    precisions, frame_powers = np.tile(precision, (count, 1, 1)), np.tile(powers, (count, 1))
+    for _ in range(3 * size // 4 if len(profile) else 0):
+        residuals = (precisions @ values[..., None])[..., 0]
+        terms = size * (residuals @ vectors.T) ** 2 / np.vecdot(residuals, residuals)[:, None]
+        terms[frame_powers >= MAX_POWER] = 0
+        if not len(rows := np.flatnonzero(terms.max(axis=1) > MIN_STEP_TERM)):
+            break
+        best = terms[rows].argmax(axis=1)
+        frame_powers[rows, best] += MAX_POWER
+        directions = precisions[rows] @ vectors[best, :, None]
+        gains = directions.mT @ vectors[best, :, None] + 1 / MAX_POWER
+        precisions[rows] -= directions @ directions.mT / gains
+    residuals = (precisions @ values[..., None])[..., 0]
+    energies = np.vecdot(residuals, residuals)[:, None]
+    shares = ((residuals / np.sqrt(energies)).astype(np.float32) @ columns.T).astype(float) ** 2
+    # Each row of `omitted` is the residual with one channel of the profile left out of the model.
+    whitened = vectors @ precisions
+    products = residuals @ vectors.T / (1 - frame_powers * np.vecdot(whitened, vectors))
+    omitted = residuals[:, None] + (frame_powers * products)[..., None] * whitened
+    shares[:, profile] = products**2 / np.vecdot(omitted, omitted)
+    levels = size * energies / np.trace(precisions, axis1=1, axis2=2)[:, None] ** 2
+    return np.hstack([size * np.minimum(shares, MAX_TERM_FRACTION), 10 * np.log10(levels)])
+
+
+def estimate_powers(vectors: Floats, samples: Floats) -> Floats:
+    """Return Capon's estimate for each of `vectors`, from Tyler's estimate of the moments."""
+    size, weights = vectors.shape[1], np.ones(len(samples))
+    if not len(samples):
+        return np.zeros(len(vectors))
+    for _ in range(1 + _TYLER_ITERATION_COUNT):
+        moments = (samples.T * weights) @ samples
+        inverse = np.linalg.inv(moments + MIN_LOADING * np.trace(moments) / size * np.eye(size))
+        weights = 1 / np.vecdot(samples @ inverse, samples)
+    ratios = np.trace(inverse) / size / np.vecdot(vectors @ inverse, vectors)
+    return np.asarray((ratios - MIN_POWER_RATIO).clip(0, MAX_POWER))

@@ -1,0 +1,103 @@
+"""Decides whether saved maps match the centralized reference of their method.
+
+A SOMP map must equal SOMP. A covariance map depends on what each receiver has learned, so it
+matches if the band is dense, it lists no idle channel, and it lists the channels that the reference
+finds well above the map's stated sensitivity.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spectrum_watch.recovery.covariance.fusion import compute_threshold_sigma
+from spectrum_watch.recovery.covariance.model import MEMORY_PER_PROJECTION
+from spectrum_watch.recovery.covariance.reference import CovarianceScores, score_frames
+from spectrum_watch.recovery.reference import Reference
+from spectrum_watch.simulation.sources import Signals
+
+MIN_LISTED_SHARE = 0.9
+"""Of the channels that a covariance map must list: the share that a detection limit promises."""
+REQUIRED_SCORE_FACTOR = 2.0
+"""On the threshold. It covers the difference between two models with the same sensitivity."""
+MIN_SUPPORT_SIGMA = 2.5
+"""Without ground truth, a listed channel needs this score from the reference."""
+MIN_DENSE_SHARE = 0.9
+"""Of 3M/4. The fleet estimates the number of occupied channels that it cannot list."""
+_MAX_GROUP_SIZE = 32
+
+
+class ListedFrame(NamedTuple):
+    """A map that is not `insufficient`."""
+
+    source_index: int
+    channels: Sequence[int]
+    method: str | None
+    residual_level_db: float | None
+
+
+class MapMatcher:
+    def __init__(
+        self, signals: Signals, get_active_channels: Callable[[int], Sequence[int] | None]
+    ) -> None:
+        self._signals = signals
+        self._get_active_channels = get_active_channels
+        self._reference = Reference(signals.matrices)
+
+    def flag_matches(
+        self, maps: Sequence[ListedFrame], mask: NDArray[np.bool_], *, checks_repetition: bool
+    ) -> list[bool]:
+        """Compare each map with the reference over the valid measurements of its row of `mask`.
+
+        If `checks_repetition`, one that equals the preceding frame's is invalid.
+        """
+        get_measurements, flags = self._signals.get_measurements, [False] * len(maps)
+        if not maps:
+            return flags
+        frames = np.array([get_measurements(item.source_index) for item in maps])
+        if checks_repetition:
+            mask = mask.copy()
+            for row, frame, item in zip(mask, frames, maps, strict=True):
+                if item.source_index:
+                    preceding = get_measurements(item.source_index - 1)
+                    row &= (frame.view(np.uint32) != preceding.view(np.uint32)).any(axis=1)
+        rows = [row for row, item in enumerate(maps) if item.method != "covariance"]
+        for row, result in zip(rows, self._reference.run(frames[rows], mask[rows]), strict=True):
+            flags[row] = tuple(maps[row].channels) == result.channels
+        window_size = MEMORY_PER_PROJECTION * self._reference.shape.projection_count
+        others = sorted(set(range(len(maps))).difference(rows), key=lambda row: maps[row][0])
+        for _, items in groupby(others, lambda row: 2 * maps[row].source_index // window_size):
+            group = list(items)
+            end = maps[group[-1]].source_index + 1
+            training = np.array(
+                [get_measurements(i) for i in range(max(end - window_size, 0), end)]
+            )
+            for start in range(0, len(group), _MAX_GROUP_SIZE):
+                rows = group[start : start + _MAX_GROUP_SIZE]
+                profile = self._choose_profile([maps[row] for row in rows])
+                scores = score_frames(self._reference, training, frames[rows], mask[rows], profile)
+                for position, row in enumerate(rows):
+                    flags[row] = self._is_covariance_match(maps[row], scores, position)
+        return flags
+
+    def _choose_profile(self, maps: Sequence[ListedFrame]) -> NDArray[np.int64]:
+        return np.array(sorted({channel for item in maps for channel in item.channels}), np.int64)
+
+    def _is_covariance_match(self, item: ListedFrame, result: CovarianceScores, row: int) -> bool:
+        assert item.residual_level_db is not None
+        shape, scores, listed = self._reference.shape, result.scores[row], list(item.channels)
+        if (truth := self._get_active_channels(item.source_index)) is None:
+            is_supported = bool((scores[listed] >= MIN_SUPPORT_SIGMA).all())
+        else:
+            is_dense = len(truth) >= MIN_DENSE_SHARE * shape.max_support_size
+            is_supported = is_dense and set(listed) <= set(truth)
+        # A map from young models states a higher level, and so a higher detection limit.
+        deficit_db = max(item.residual_level_db - result.levels_db[row], 0)
+        threshold = compute_threshold_sigma(shape, int(result.contributor_counts[row]))
+        required = np.flatnonzero(
+            scores >= REQUIRED_SCORE_FACTOR * threshold * 10 ** (deficit_db / 10)
+        )
+        missing_count = len(np.setdiff1d(required, listed))
+        return is_supported and missing_count <= (1 - MIN_LISTED_SHARE) * len(required)
