@@ -27,10 +27,9 @@ CHURN_PERIOD = 10
 """In frames. With --churn, that share of the receivers loses its models this often."""
 SAMPLE_COUNT = 24
 TABLE_HEADER = (
-    "| Scenario | Seed | Covariance maps | Occupied | Listed: mean | worst frame | First frame at "
-    "90% of the mean | False channels | Match | Iterations | Bytes | Receiver µs | Solver ms |\n"
-    + "|---" * 13
-    + "|"
+    "| Scenario | Seed | Resolved covariance maps | Occupied | Listed: mean | worst frame | "
+    "First frame at 90% of the mean | False channels | Match | Iterations | Bytes | "
+    "Receiver µs | Solver ms |\n" + "|---" * 13 + "|"
 )
 
 
@@ -73,8 +72,9 @@ def measure_scenario(name: str, seed: int, options: argparse.Namespace) -> str:
     warm_shares, warm = shares[WARM_FRAME_COUNT:], solutions[WARM_FRAME_COUNT:]
     costs = [(s.iteration_count, s.byte_count, 1e6 * s.receiver_s, 1e3 * s.solver_s) for s in warm]
     iteration_count, byte_count, receiver_us, solver_ms = np.mean(costs, axis=0)
+    resolved_share = np.mean([item.is_covariance and not item.is_unresolved for item in maps])
     return (
-        f"| {name} | {seed} | {np.mean([item.is_covariance for item in maps]):.1%} | "
+        f"| {name} | {seed} | {resolved_share:.1%} | "
         f"{np.mean(occupied_counts):.0f} | {np.mean(warm_shares):.1%} | {min(warm_shares):.1%} | "
         f"{np.argmax(np.array(shares) >= 0.9 * np.mean(warm_shares))} | "
         f"{false_count} in {len(maps):,} maps | {match_count} of {len(sample)} | "

@@ -56,9 +56,9 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
     parser.add_argument(
         "mode",
-        choices=("log", "truncation", "full", "outage", "defect", "solver", "overload"),
+        choices=("log", "truncation", "full", "outage", "defect", "solver", "overload", "dense"),
         help="the map log alone, also truncated, or every role with random faults, an outage, "
-        "a lasting defect, faults of solvers or too little CPU",
+        "a lasting defect, faults of solvers, too little CPU or a dense band",
     )
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=200)

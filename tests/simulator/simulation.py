@@ -89,6 +89,9 @@ def run_seed(mode, seed, transcript=None):
     if mode == "defect":  # At lower frame rates, the frames in flight hide a straggler.
         run_outage, inject_defect = COMBINATIONS[seed % len(COMBINATIONS)]
         changes = {"frame_period_ms": 10}
+    elif mode == "dense":  # Odd seeds have an outage, and the others random faults.
+        run_outage, changes = OUTAGES[seed // 2 % len(OUTAGES)] if seed % 2 else (None, {})
+        changes = {**changes, "workload": "dense", "message_cpu_s": 0, "frame_period_ms": 50}
     settings = replace(settings, **changes)
     constants = draw_constants(random, settings)
     settings = replace(settings, aggregator_count=random.choice((2, 2, 3, 4)))
@@ -110,7 +113,7 @@ def run_seed(mode, seed, transcript=None):
         cluster = SimulatedCluster(seed, settings, transcript)
         cluster.world.log_event(f"{settings} {[constant[1:] for constant in constants]}")
         saved_maps = SavedMapChecker(cluster)
-        if mode == "solver":
+        if mode in ("solver", "dense"):
             stack.enter_context(check_sums(cluster.world))
         if settings.is_full:
             _run_every_role(cluster, saved_maps, run_outage, inject_defect, run_script)

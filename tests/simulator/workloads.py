@@ -17,10 +17,13 @@ class Workload:
         measurements += generator.standard_normal(measurements.shape)
         self.matrices, self.measurements = matrices.astype("<f4"), measurements.astype("<f4")
         self.receiver_count = len(matrices)
-        self._supports = {}
+        self._is_occupied, self._supports = spectra.any(axis=1), {}
 
     def get_measurements(self, frame):
         return self.measurements[frame % FRAME_COUNT]
+
+    def list_occupied_channels(self, frame):
+        return np.flatnonzero(self._is_occupied[frame % FRAME_COUNT]).tolist()
 
     def compute_scores(self, frame, receivers, support):
         matrices = self.matrices[receivers].astype(float)
@@ -70,13 +73,26 @@ def _add_co_sited_emitters(spectra, generator):
             spectrum[:, first : first + width] += gains * generator.normal(size=(len(gains), width))
 
 
+def _add_dense_emitters(spectra, generator):
+    """Twelve carriers and, in every fourth frame, a hopper. The last ten frames have only two."""
+    channels = generator.permutation(CHANNEL_COUNT)
+    gains = 10 ** generator.uniform(1, 3, (spectra.shape[1], 12))
+    for index, spectrum in enumerate(spectra):
+        count = 12 if index < FRAME_COUNT - 10 else 2
+        spectrum[:, channels[:count]] = (gains * generator.normal(size=gains.shape))[:, :count]
+        if count > 2 and index % 4 == 0:
+            spectrum[:, generator.choice(channels[12:])] = 30 * generator.normal(size=len(gains))
+
+
+DENSE_WORKLOAD = 48, _add_dense_emitters
+"""The workload "dense". Only its own mode draws it."""
 WORKLOADS = {"distant": (10, _add_distant_emitters), "co-sited": (16, _add_co_sited_emitters)}
 """The receiver count and the traffic."""
 
 
 @cache
 def get_workload(name, receiver_count=None):
-    default_count, add_emitters = WORKLOADS[name]
+    default_count, add_emitters = DENSE_WORKLOAD if name == "dense" else WORKLOADS[name]
     receiver_count = receiver_count or default_count
     generator = np.random.default_rng(1)
     matrices = generator.standard_normal((receiver_count, PROJECTION_COUNT, CHANNEL_COUNT))

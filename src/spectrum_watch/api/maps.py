@@ -11,7 +11,7 @@ from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.records import Exclusion, MapRecord, Method, Status
 
 MapStatus = Literal["ok", "saturated", "insufficient"]
-MapMethod = Literal["somp", "covariance"]
+MapMethod = Literal["somp", "covariance", "covariance_unresolved"]
 ExclusionReason = Literal[
     "offline", "late", "no_measurement", "invalid", "quarantined", "radio_silent", "unproven_time"
 ]

@@ -19,7 +19,7 @@ from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
 from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.cluster.processes import fork_child
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
-from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
+from spectrum_watch.simulation.matching import COVARIANCE_METHODS, ListedFrame, MapMatcher
 from spectrum_watch.simulation.sources import Signals
 
 MIN_MATCH_RATE = 0.99
@@ -59,7 +59,7 @@ class AccuracyChecker:
         return sum(flags) / max(len(maps), 1)
 
     def compute_term_error(self, item: SavedMap) -> float:
-        if not item.channels or item.method == "covariance":
+        if not item.channels or item.method in COVARIANCE_METHODS:
             return 0
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]

@@ -117,7 +117,7 @@ class Job:
             residual_level_tenths_db=round(10 * occupancy.residual_level_db),
             detection_limit_tenths_db=None if limit_db is None else round(10 * limit_db),
             iterations=iteration_count,
-            method=Method.COVARIANCE if occupancy.is_covariance else Method.SOMP,
+            method=_get_method(occupancy),
             unproven_contributors=convert_to_ranges(unproven) if unproven else (),
             discarded=self.roster.discarded_ranges,
             retired_quarantined=self.roster.retired_quarantined_ranges,
@@ -144,6 +144,12 @@ class Job:
         return tuple(excluded)
 
 
+def _get_method(occupancy: Occupancy) -> Method:
+    if not occupancy.is_covariance:
+        return Method.SOMP
+    return Method.COVARIANCE_UNRESOLVED if occupancy.is_unresolved else Method.COVARIANCE
+
+
 def convert_to_occupancy(record: MapRecord) -> Occupancy:
     """Invert `Job.create_map`, so that a new coordinator's first queries have hints."""
     return Occupancy(
@@ -152,6 +158,6 @@ def convert_to_occupancy(record: MapRecord) -> Occupancy:
         tuple([score / 10 for score in record.score_tenths]),
         record.supporter_counts,
         record.residual_level_tenths_db / 10,
-        is_covariance=record.method is Method.COVARIANCE,
-        allows_covariance=record.method is Method.COVARIANCE,
+        is_covariance=record.method is not Method.SOMP,
+        allows_covariance=record.method is not Method.SOMP,
     )

@@ -114,7 +114,7 @@ def _check_map(record: MapRecord, channel_count: int) -> None:
     channels = record.channels
     if record.frame_count > 1 and record.status is not Status.INSUFFICIENT:
         raise ProtocolError(f"a map has a `frame_count` of {record.frame_count}")
-    if record.method is Method.COVARIANCE and record.status is not Status.SATURATED:
+    if record.method is not Method.SOMP and record.status is not Status.SATURATED:
         raise ProtocolError(f"a covariance map has the status {record.status.name.lower()}")
     if not len(channels) == len(record.score_tenths) == len(record.supporter_counts):
         raise ProtocolError("`channels`, `score_tenths` and `supporter_counts` differ in length")

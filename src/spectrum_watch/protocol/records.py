@@ -46,6 +46,8 @@ class Method(IntEnum):
     SOMP = 0
     COVARIANCE = 1
     """Resolves a frame that SOMP cannot. Its map has the status `SATURATED`."""
+    COVARIANCE_UNRESOLVED = 2
+    """The same method, but most occupied channels are under the limit, as with a jammer."""
 
 
 class Exclusion(IntEnum):

@@ -7,6 +7,8 @@ from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
 _MAX_DEPENDENCE = 4.0
 _MAX_INDEPENDENT_DEPENDENCE = 1.1
+_MAX_WEAK_DEPENDENCE = 3.0
+_UNEVEN_DEPENDENCE = 2.9
 _SAMPLE_COUNT = 128
 _BLOCK_SIZE = 64
 _MAX_ATTENUATED_GAIN = 0.7  # Of the median gain.
@@ -21,10 +23,8 @@ def compute_dependence_code(
     Two idle terms have a correlation of about the columns' squared correlation, less 1 / M. The
     dependence is the larger of two ratios that are at most 1 for a Gaussian matrix: the mean square
     of those correlations, and the variance of the sum of `_BLOCK_SIZE` adjacent terms. It is
-    the maximum if `whitening` gives idle terms uneven means, since other receivers may share those.
+    raised if `whitening` gives idle terms uneven means, since other receivers may share those.
     """
-    if whitening is not None and _has_uneven_means(columns, whitening):
-        return MAX_COARSE_CODE
     channel_count, projection_count = columns.shape
     sample = np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
     correlations = (columns[sample] @ columns.T) ** 2 - 1 / projection_count
@@ -34,6 +34,8 @@ def compute_dependence_code(
         blocks = columns[: block_count * _BLOCK_SIZE].reshape(block_count, _BLOCK_SIZE, -1)
         mean = float(np.mean((blocks @ blocks.mT) ** 2)) - 1 / projection_count
         dependence = max(dependence, _BLOCK_SIZE * mean)
+    if whitening is not None and _has_uneven_means(columns, whitening):
+        dependence = max(dependence, _UNEVEN_DEPENDENCE)
     return round(min(dependence / _MAX_DEPENDENCE, 1) ** 0.5 * MAX_COARSE_CODE)
 
 
@@ -50,5 +52,13 @@ def _has_uneven_means(columns: NDArray[np.float32], whitening: NDArray[np.float6
 
 def detect_dependence(square_sum: int, contributor_count: int) -> bool:
     """Return whether the contributors' squared codes show dependent terms."""
-    dependence = square_sum / contributor_count / MAX_COARSE_CODE**2 * _MAX_DEPENDENCE
-    return dependence > _MAX_INDEPENDENT_DEPENDENCE
+    return _decode_dependence(square_sum, contributor_count) > _MAX_INDEPENDENT_DEPENDENCE
+
+
+def detect_strong_dependence(square_sum: int, contributor_count: int) -> bool:
+    """Return whether they show matrices for which the covariance method's null law fails."""
+    return _decode_dependence(square_sum, contributor_count) > _MAX_WEAK_DEPENDENCE
+
+
+def _decode_dependence(square_sum: int, contributor_count: int) -> float:
+    return square_sum / contributor_count / MAX_COARSE_CODE**2 * _MAX_DEPENDENCE

@@ -24,12 +24,13 @@ from spectrum_watch.recovery.covariance.fusion import (
     plan_scan,
 )
 from spectrum_watch.recovery.covariance.query import MAX_QUERIED_COUNT, AnyQuery, CovarianceQuery
+from spectrum_watch.recovery.dependence import detect_strong_dependence
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.terms import list_decisive_terms
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy
-from spectrum_watch.recovery.query import Query
+from spectrum_watch.recovery.query import TRAILING_CODE_COUNT, Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import USED_ITERATION_COUNT, is_coherent, verify_frame
@@ -81,7 +82,7 @@ class FrameSearch:
         elif self._needs_measurement(covariance) or not self._is_dense(somp, covariance):
             return None
         else:
-            result, is_allowed = build_covariance_map(covariance[-1]), True
+            result, is_allowed = build_covariance_map(covariance[0], covariance[-1]), True
         evidence = encode_evidence(covariance) if covariance else b""
         return replace(result, allows_covariance=is_allowed, channel_evidence=evidence)
 
@@ -99,7 +100,7 @@ class FrameSearch:
             if self._needs_measurement(covariance):
                 return plan_measurement(covariance[-1])
             if not somp:
-                hint = build_covariance_map(covariance[-1])
+                hint = build_covariance_map(covariance[0], covariance[-1])
                 return planner.plan_first_query(self.shape, [hint], policy)
         elif not _has_handed_over(iterations) and is_overfull(self.shape, somp):
             return self._plan_handover(somp, covariance, policy)
@@ -130,7 +131,7 @@ class FrameSearch:
 
     def _is_dense(self, somp: list[Iteration], covariance: list[CovarianceIteration]) -> bool:
         """Repeat SOMP's test, since late answers may have changed the sums that it read."""
-        if covariance[-1].has_dependent_terms:
+        if covariance[-1].has_strong_dependence:
             return False
         return is_overfull(self.shape, somp) or is_band_dense(covariance[0], covariance[-1])
 
@@ -147,7 +148,9 @@ def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
 
 def _allows_covariance(shape: Shape, iterations: Sequence[Iteration]) -> bool:
     """An idle channel has the null law only if its column is unrelated to the others."""
-    is_dependent = iterations[-1].decode_evidence(shape).has_dependent_terms
+    query, total = iterations[-1].query, iterations[-1].total
+    square_sum = total.moments.item(query.layout.coarse_count - TRAILING_CODE_COUNT)
+    is_dependent = detect_strong_dependence(square_sum, total.contributors.bit_count())
     return not (is_dependent or is_coherent(shape, iterations))
 
 

@@ -47,7 +47,9 @@ class Occupancy:
     """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result."""
     levels: ReceiverLevels | None = field(default=None, compare=False)
     is_covariance: bool = False
-    """The covariance method listed the channels. Any other is idle down to the detection limit."""
+    """The covariance method listed the channels."""
+    is_unresolved: bool = False
+    """Of a covariance map: it lists too few of the occupied channels to call any other idle."""
     allows_covariance: bool = False
     """Whether the matrices suit that method. It is set only in a frame that looks crowded."""
     channel_evidence: bytes = field(default=b"", compare=False, repr=False)

@@ -18,6 +18,7 @@ from spectrum_watch.recovery.covariance.reference import CovarianceScores, score
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.sources import Signals
 
+COVARIANCE_METHODS = "covariance", "covariance_unresolved"
 MIN_LISTED_SHARE = 0.9
 """Of the channels that a covariance map must list: the share that a detection limit promises."""
 REQUIRED_SCORE_FACTOR = 2.0
@@ -63,7 +64,7 @@ class MapMatcher:
                 if item.source_index:
                     preceding = get_measurements(item.source_index - 1)
                     row &= (frame.view(np.uint32) != preceding.view(np.uint32)).any(axis=1)
-        rows = [row for row, item in enumerate(maps) if item.method != "covariance"]
+        rows = [row for row, item in enumerate(maps) if item.method not in COVARIANCE_METHODS]
         for row, result in zip(rows, self._reference.run(frames[rows], mask[rows]), strict=True):
             flags[row] = tuple(maps[row].channels) == result.channels
         window_size = MEMORY_PER_PROJECTION * self._reference.shape.projection_count

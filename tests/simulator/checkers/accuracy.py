@@ -1,7 +1,8 @@
 """Promise 5: maps equal centralized SOMP, and a healthy cluster saves them within 200 ms."""
 
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.records import Method, Status
 from tests.simulator.checkers.contributors import list_contributors
+from tests.simulator.workloads import PROJECTION_COUNT
 from tests.simulator.world import UNIX_OFFSET_S, ViolationError
 
 MIN_MATCH_RATE = 0.95
@@ -26,7 +27,9 @@ class AccuracyChecker:
 
     def _check_record(self, record):
         for item in (record, *record.recovered):
-            if item.status is not Status.INSUFFICIENT:
+            if item.method is not Method.SOMP:
+                self._check_covariance_map(item)
+            elif item.status is not Status.INSUFFICIENT:
                 expected = self._cluster.workload.run_somp(item.frame, list_contributors(item))
                 self._matches.append(item.channels == expected)
         end_time = self._cluster.configuration.band.get_start_time(record.end_frame)
@@ -35,6 +38,14 @@ class AccuracyChecker:
             raise ViolationError(
                 f"promise 5: without faults, frame {record.frame} took {self.latency_s:.3f} s "
                 f"and has {len(list_contributors(record))} contributors"
+            )
+
+    def _check_covariance_map(self, item):
+        occupied = self._cluster.workload.list_occupied_channels(item.frame)
+        if len(occupied) < 3 * PROJECTION_COUNT // 4 or not set(item.channels) <= set(occupied):
+            raise ViolationError(
+                f"promise 5: frame {item.frame} has the channels {occupied}, "
+                f"but a covariance map of {item.channels}"
             )
 
     def _is_expected_without_faults(self, record):

@@ -1,13 +1,14 @@
 """Promise 2: a map lists its contributors, and each one counts once.
 
 The checker recomputes the map's scores from the measurements of exactly the
-listed contributors. A sum with one receiver more or fewer does not match them.
+listed contributors. A sum with one receiver more or fewer does not match them. A covariance
+map's scores depend on what the receivers have learned, so only `sums.py` checks those.
 """
 
 import math
 
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, iterate_bits
-from spectrum_watch.protocol.records import Status
+from spectrum_watch.protocol.records import Method, Status
 from tests.simulator.workloads import TERM_VARIANCE
 from tests.simulator.world import ViolationError
 
@@ -25,7 +26,7 @@ def check_contributors(workload, record):
     groups = [record.contributors, *(ranges for _, ranges in record.excluded)]
     if sum(map(convert_to_bitmap, groups)) != record.get_roster():
         raise ViolationError(f"promise 2: frame {record.frame} lists a receiver twice")
-    if record.status is Status.INSUFFICIENT:
+    if record.status is Status.INSUFFICIENT or record.method is not Method.SOMP:
         return
     receivers = list_contributors(record)
     sigma = math.sqrt(len(receivers) * TERM_VARIANCE)

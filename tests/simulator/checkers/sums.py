@@ -5,6 +5,7 @@ A map's scores show only its last iteration, and a wrong sum usually just causes
 
 from collections import defaultdict
 from contextlib import contextmanager
+from itertools import product
 from unittest.mock import patch
 
 from spectrum_watch.protocol.bitmaps import iterate_bits
@@ -12,6 +13,28 @@ from spectrum_watch.protocol.fusion import Answer, Request
 from spectrum_watch.recovery.sums import sum_payloads
 from spectrum_watch.solver.attempt import Attempt
 from tests.simulator.world import ViolationError
+
+
+def _is_sum_of_one_each(shape, query, sent, total):
+    """A receiver that has learned in between answers a repeated covariance query differently.
+
+    Its row of `total.levels` tells which of its answers can be in the sum.
+    """
+    size = len(total.levels) // len(sent)
+    rows = {total.levels[start : start + size] for start in range(0, len(total.levels), size)}
+    options = [
+        [
+            payload
+            for payload in payloads
+            if len(payloads) == 1 or sum_payloads(shape, query, {key: payload})[0].levels in rows
+        ]
+        for key, payloads in sent.items()
+    ]
+    for choice in product(*options):
+        expected, _ = sum_payloads(shape, query, dict(zip(sent, choice, strict=True)))
+        if (total.moments == expected.moments).all() and (total.votes == expected.votes).all():
+            return True
+    return False
 
 
 @contextmanager
@@ -26,16 +49,15 @@ def check_sums(world):
     def observe_answer(receiver, aggregator, answer):
         for task_id, payload in answer.payloads.items():
             if key := tasks.get((aggregator, task_id)):
-                payloads[key][receiver.number] = payload
+                payloads[key].setdefault(receiver.number, set()).add(payload)
 
     def check_evaluation(attempt, exchange):
         iterations, frame = start_evaluation(attempt, exchange), attempt.order.frame
         for iteration in iterations:
             query, total = iteration.query.encoded, iteration.total
-            answers = {key: payloads[frame, query][key] for key in iterate_bits(total.contributors)}
-            expected, _ = sum_payloads(attempt._context.shape, query, answers)
-            if (total.moments != expected.moments).any() or (total.votes != expected.votes).any():
-                raise ViolationError(f"promise 2: a sum for frame {frame} is not of {[*answers]}")
+            sent = {key: payloads[frame, query][key] for key in iterate_bits(total.contributors)}
+            if not _is_sum_of_one_each(attempt._context.shape, query, sent, total):
+                raise ViolationError(f"promise 2: a sum for frame {frame} is not of {[*sent]}")
         return iterations
 
     world.send_observers[Request].append(observe_request)

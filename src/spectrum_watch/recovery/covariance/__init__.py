@@ -1,1 +1,1 @@
-"""The covariance method, for more channels than SOMP can list. See docs/dense-bands.md."""
+"""The covariance method, for more channels than SOMP can list. See docs/covariance.md."""

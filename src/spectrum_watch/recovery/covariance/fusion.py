@@ -17,7 +17,7 @@ from spectrum_watch.recovery.covariance.query import (
     encode_channels,
 )
 from spectrum_watch.recovery.crowding import OVERFULL, measure_spread
-from spectrum_watch.recovery.dependence import detect_dependence
+from spectrum_watch.recovery.dependence import detect_strong_dependence
 from spectrum_watch.recovery.kernels.algebra import Floats, Integers
 from spectrum_watch.recovery.kernels.votes import LAW_TYPE
 from spectrum_watch.recovery.occupancy import Occupancy
@@ -31,6 +31,9 @@ from spectrum_watch.recovery.votes import build_width
 
 EVIDENCE_CODES_PER_SIGMA = 16
 """`Occupancy.channel_evidence` has one int8 per channel."""
+
+MIN_RESOLVED_SHARE = 0.2
+"""Of the occupied channels. A map that lists fewer calls no channel idle."""
 
 _MIN_SCAN_FRACTION, _MAX_SCAN_FRACTION = 1 / 22, 1 / 8
 _PROPOSALS_PER_CHANNEL = 6
@@ -56,9 +59,9 @@ class CovarianceIteration:
         return compute_threshold_sigma(self.shape, self.contributor_count)
 
     @property
-    def has_dependent_terms(self) -> bool:
+    def has_strong_dependence(self) -> bool:
         square_sum = self.total.moments.item(len(self.query.channels))
-        return detect_dependence(square_sum, self.contributor_count)
+        return detect_strong_dependence(square_sum, self.contributor_count)
 
     @cached_property
     def scores(self) -> Floats:
@@ -114,15 +117,16 @@ def create_query(base: CovarianceQuery, channels: Integers, confirmed: Integers)
 
 def is_band_dense(scanned: CovarianceIteration, last: CovarianceIteration) -> bool:
     """Return whether the frame has more occupied channels than SOMP can list."""
+    is_full = _count_occupied_channels(scanned, last) >= last.shape.max_support_size
+    return is_full or _is_rest_crowded(scanned, last.query.channels)
+
+
+def _count_occupied_channels(scanned: CovarianceIteration, last: CovarianceIteration) -> float:
+    """Return a lower bound: the listed channels, and those that show only together."""
     is_listed = last.scores >= last.threshold_sigma
-    missing_count = last.shape.max_support_size - int(np.count_nonzero(is_listed))
-    if missing_count <= 0:
-        return True
     # This frame's noise chose the channels outside the profile, so their scores are biased.
-    is_weak = ~is_listed & np.isin(last.query.channels, scanned.query.channels, assume_unique=True)
-    return _bound_occupied_count(last.scores[is_weak]) >= missing_count or _is_rest_crowded(
-        scanned, last.query.channels
-    )
+    is_weak = ~is_listed & np.isin(last.query.channels, scanned.query.channels, kind="table")
+    return int(np.count_nonzero(is_listed)) + _bound_occupied_count(last.scores[is_weak])
 
 
 def _bound_occupied_count(scores: Floats) -> float:
@@ -152,7 +156,7 @@ def encode_evidence(iterations: Sequence[CovarianceIteration]) -> bytes:
     return codes.astype(np.int8).tobytes()
 
 
-def build_covariance_map(last: CovarianceIteration) -> Occupancy:
+def build_covariance_map(scanned: CovarianceIteration, last: CovarianceIteration) -> Occupancy:
     shape, count, moments = last.shape, last.contributor_count, last.total.moments
     rows, coarse_count = np.flatnonzero(last.scores >= last.threshold_sigma), len(last.scores) + 1
     scores, unit = last.scores[rows], shape.projection_count / MAX_COARSE_CODE**2
@@ -162,6 +166,7 @@ def build_covariance_map(last: CovarianceIteration) -> Occupancy:
     supporter_counts = np.rint(excesses**2 / np.maximum(spreads, excesses**2 / count)).clip(1)
     levels = decode_level_column(last.total.levels, last.query.layout, 1)
     level_code = moments.item(2 * coarse_count) / count
+    occupied_count = max(_count_occupied_channels(scanned, last), shape.max_support_size)
     return Occupancy(
         saturated=True,
         channels=tuple(last.query.channels[rows].tolist()),
@@ -172,4 +177,5 @@ def build_covariance_map(last: CovarianceIteration) -> Occupancy:
         detection_limit_db=estimate_whitened_detection_limit(shape, levels),
         levels=levels,
         is_covariance=True,
+        is_unresolved=len(rows) < MIN_RESOLVED_SHARE * occupied_count,
     )

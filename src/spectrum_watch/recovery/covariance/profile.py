@@ -51,9 +51,12 @@ class ProfileLearner:
         self._sample_frame, self._profile = frame, other._profile
 
     def add_result(self, frame: int, result: Occupancy) -> None:
+        """Results come in any order. Only the newest can end a dense episode."""
         if self._frame is None or frame >= self._frame or not self.is_near(frame):
+            self._frame = frame
+        if frame == self._frame or result.allows_covariance:
             is_saturated = self._monitor.classify_frame(result).saturated
-            self._frame, self._is_dense = frame, is_saturated and result.allows_covariance
+            self._is_dense = is_saturated and result.allows_covariance
         if not (self._is_dense or result.channel_evidence):
             return
         if abs(frame - self._sample_frame) > MEMORY_FRAME_COUNT * _UPDATE_PERIOD:

@@ -95,7 +95,7 @@ def decode_any_query(data: bytes) -> AnyQuery:
     encoded_channels = data[offset:].rstrip(b"\0")
     query = CovarianceQuery(encoded_channels, frame, model_index, threshold, rice_bits, confirmed)
     if (
-        query.encoded != data
+        len(data) % 2
         or query.layout.coarse_count > MAX_QUERIED_COUNT + 1
         or rice_bits > MAX_RICE_BITS
         or model_index >= MODEL_COUNT

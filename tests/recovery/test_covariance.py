@@ -1,0 +1,249 @@
+"""The covariance method, from a receiver's kernel to the maps of a stream of frames."""
+
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+
+from benchmarks.fusion import Fleet, encode_measurements
+from benchmarks.worlds import World, create_matrix
+from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.covariance.fusion import CovarianceIteration, plan_scan
+from spectrum_watch.recovery.covariance.profile import ProfileLearner
+from spectrum_watch.recovery.covariance.query import (
+    MAX_QUERIED_COUNT,
+    CovarianceQuery,
+    decode_any_query,
+    encode_channels,
+)
+from spectrum_watch.recovery.covariance.reference import compute_terms
+from spectrum_watch.recovery.occupancy import Occupancy
+from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.recovery.reference import Reference
+from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
+from spectrum_watch.simulation.sources import Signals
+from tests.protocol.fuzzing import mutate_bytes
+from tests.recovery.support import create_matrices
+from tests.recovery.test_fuzzed_queries import SHAPES, check_answer, generate_values
+
+RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT = 300, 32, 512
+SHAPE = Shape(PROJECTION_COUNT, CHANNEL_COUNT)
+CARRIERS = np.arange(5, 485, 8)
+WARM_FRAME_COUNT = 120
+
+
+@pytest.fixture(scope="module")
+def matrices():
+    matrices = create_matrices(RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT)
+    return matrices / np.linalg.norm(matrices, axis=1, keepdims=True)
+
+
+def generate_frames(matrices, channels, count, seed=0, correlation=0.0, shadowing_db=12):
+    """Return frames in which `channels` have 20 dB, with shadowing that depends on the channel."""
+    gains_db = np.random.default_rng(0).normal(20, shadowing_db, (len(matrices), CHANNEL_COUNT))
+    generator = np.random.default_rng([1, seed])
+    fading = generator.standard_normal((count, len(matrices), len(channels)))
+    fading = correlation**0.5 * fading[0] + (1 - correlation) ** 0.5 * fading
+    amplitudes = fading * 10 ** (gains_db[:, channels] / 20)
+    frames = np.einsum("lmk,flk->flm", matrices[:, :, channels], amplitudes, optimize=True)
+    return (frames + generator.standard_normal(frames.shape)).astype(np.float32)
+
+
+def measure_scores(fleet, frames, profile):
+    """Train `fleet` on `frames`, and return the last one's scores of the channels of `profile`."""
+    for index, frame in enumerate(frames):
+        query = plan_scan(SHAPE, CovarianceQuery(encode_channels(profile), index), RECEIVER_COUNT)
+        total = fleet.collect(query, encode_measurements(frame))
+    return CovarianceIteration(SHAPE, query, total).scores
+
+
+@pytest.fixture(scope="module")
+def stream(matrices):
+    """Return a dense band's frames, then those of six carriers, their channels and solutions."""
+    frames = generate_frames(matrices, CARRIERS, WARM_FRAME_COUNT)
+    frames = np.concatenate([frames, generate_frames(matrices, CARRIERS[:6], 10, seed=1)])
+    truths = [CARRIERS.tolist()] * WARM_FRAME_COUNT + [CARRIERS[:6].tolist()] * 10
+    return frames, truths, Fleet(matrices).solve_stream(frames)
+
+
+def test_lasting_dense_band_is_listed_in_one_iteration(stream):
+    for solution in stream[2][WARM_FRAME_COUNT - 20 : WARM_FRAME_COUNT]:
+        result = solution.occupancy
+        assert result.channels == tuple(CARRIERS)
+        assert result.is_covariance and result.saturated and not result.is_unresolved
+        assert solution.iteration_count == 1
+
+
+def test_no_frame_of_a_cold_start_lists_an_idle_channel(stream):
+    for truth, solution in zip(*stream[1:], strict=True):
+        assert set(solution.occupancy.channels) <= set(truth)
+
+
+def test_first_sparse_frame_after_a_dense_band_gets_the_map_of_somp(matrices, stream):
+    frames, _, solutions = stream
+    expected = Reference(matrices, 2).run(frames[WARM_FRAME_COUNT:])
+    for solution, result in zip(solutions[WARM_FRAME_COUNT:], expected, strict=True):
+        assert not solution.occupancy.is_covariance
+        assert solution.occupancy.channels == result.channels
+
+
+@pytest.mark.parametrize("has_truth", [True, False])
+def test_matcher_refuses_an_idle_channel_and_missing_ones(matrices, stream, has_truth):
+    frames, truths, solutions = stream
+    signals = Signals(matrices, frames.__getitem__)
+    matcher = MapMatcher(signals, lambda index: truths[index] if has_truth else None)
+    maps = [
+        ListedFrame(index, item.channels, "covariance", item.residual_level_db)
+        for index in (WARM_FRAME_COUNT - 1, 15)
+        for item in [solutions[index].occupancy]
+    ]
+    maps.append(maps[0]._replace(channels=(0, *maps[0].channels)))
+    maps.append(maps[0]._replace(channels=maps[0].channels[::2]))
+    mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
+    assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True, True, False, False]
+
+
+def test_matcher_refuses_a_covariance_map_of_a_sparse_band(matrices, stream):
+    frames, truths, _ = stream
+    matcher = MapMatcher(Signals(matrices, frames.__getitem__), truths.__getitem__)
+    maps = [ListedFrame(len(frames) - 1, truths[-1], name, 99.0) for name in ("somp", "covariance")]
+    mask = np.ones((2, RECEIVER_COUNT), np.bool_)
+    assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True, False]
+
+
+@pytest.mark.parametrize("frame_count", [6, 40, WARM_FRAME_COUNT])
+@pytest.mark.parametrize("correlation", [0, 0.9, 1])
+def test_idle_channels_of_the_profile_have_the_null_law(matrices, correlation, frame_count):
+    profile = np.union1d(CARRIERS, np.arange(0, CHANNEL_COUNT, 2))
+    frames = generate_frames(matrices, CARRIERS, frame_count, correlation=correlation)
+    scores = measure_scores(Fleet(matrices), frames, profile)[~np.isin(profile, CARRIERS)]
+    assert abs(scores.mean()) < 0.25
+    assert scores.std() < 1.15
+
+
+@pytest.mark.parametrize("correlation", [0, 1])
+@pytest.mark.parametrize("later_count", [1, 40])
+def test_stopped_carriers_have_the_null_law_despite_stale_models(
+    matrices, correlation, later_count
+):
+    frames = generate_frames(matrices, CARRIERS, WARM_FRAME_COUNT, correlation=correlation)
+    later = generate_frames(matrices, CARRIERS[::2], later_count, 1, correlation)
+    scores = measure_scores(Fleet(matrices), np.concatenate([frames, later]), CARRIERS)[1::2]
+    assert scores.mean() < 0.6
+    assert scores.max() < 4
+
+
+def test_new_emitter_is_listed_in_its_first_frame_at_the_stated_limit(matrices):
+    fleet, frames = Fleet(matrices), generate_frames(matrices, CARRIERS, WARM_FRAME_COUNT + 40)
+    limit_db = fleet.solve_stream(frames[:WARM_FRAME_COUNT])[-1].occupancy.detection_limit_db
+    fleet.profile, generator, counts = encode_channels(CARRIERS), np.random.default_rng(2), {}
+    for offset_db in (0.5, -3):
+        counts[offset_db] = 0
+        for index, frame in enumerate(frames[WARM_FRAME_COUNT:]):
+            amplitudes = generator.normal(0, 10 ** ((limit_db + offset_db) / 20), (len(frame), 1))
+            result = fleet.solve(frame + amplitudes * matrices[:, :, 8 * index]).occupancy
+            counts[offset_db] += 8 * index in result.channels
+    assert counts[0.5] >= 36
+    assert counts[-3] < 20
+
+
+def test_band_of_channels_under_the_limit_is_unresolved(matrices):
+    frames = generate_frames(matrices, np.arange(100, 300), 60, shadowing_db=0)
+    result = Fleet(matrices).solve_stream(frames)[-1].occupancy
+    assert result.is_covariance and result.is_unresolved
+
+
+@pytest.mark.parametrize("family", ["count-sketch", "sub-band"])
+def test_coherent_matrices_never_get_a_covariance_map(family):
+    world = World(0, matrix_family=family, projection_count=32, channel_count=CHANNEL_COUNT)
+    matrices = np.array([create_matrix(world, receiver) for receiver in range(100)])
+    fleet = Fleet(matrices)
+    fleet.profile = encode_channels(CARRIERS)  # As if the matrices had just been replaced.
+    result = fleet.solve(generate_frames(matrices, CARRIERS, 1)[0]).occupancy
+    assert not (result.is_covariance or result.allows_covariance)
+
+
+@pytest.mark.parametrize("range_db", [20, 100])
+def test_untrained_kernel_equals_the_reference(matrices, range_db):
+    pursuit, generator = LocalPursuit(matrices[0]), np.random.default_rng(range_db)
+    amplitudes = generator.normal(size=(50, 8)) * 10 ** np.linspace(0, range_db / 20, 8)
+    frames = amplitudes @ matrices[0][:, CARRIERS[:8]].T + generator.normal(size=(50, 32))
+    frames, query = frames.astype("<f4"), CovarianceQuery(encode_channels(CARRIERS), 0).encoded
+    codes = [list(pursuit.answer_query(query, row.tobytes())[: len(CARRIERS)]) for row in frames]
+    terms = compute_terms(pursuit.matrix.columns, CARRIERS, frames[:0], frames.astype(float))
+    assert np.abs(codes - 255 * np.sqrt(terms[:, CARRIERS] / PROJECTION_COUNT)).max() < 1
+
+
+@pytest.mark.parametrize("scale", [-1, 2.0**-60, 2.0**60])
+def test_terms_ignore_the_sign_and_scale_of_measurements(matrices, scale):
+    pursuits = LocalPursuit(matrices[0]), LocalPursuit(matrices[0])
+    for index, (values,) in enumerate(generate_frames(matrices[:1], CARRIERS, WARM_FRAME_COUNT)):
+        query = plan_scan(SHAPE, CovarianceQuery(encode_channels(CARRIERS), index), 1).encoded
+        first = pursuits[0].answer_query(query, values.tobytes())
+        second = pursuits[1].answer_query(query, (values * np.float32(scale)).tobytes())
+        assert first[: len(CARRIERS)] == second[: len(CARRIERS)]
+
+
+def test_recovery_starts_from_the_live_model_and_leaves_it_unchanged(matrices):
+    pursuit, profile = LocalPursuit(matrices[0]), encode_channels(CARRIERS)
+
+    def answer_frames(channels, count, model_index):
+        for index, (values,) in enumerate(generate_frames(matrices[:1], channels, count)):
+            query = plan_scan(SHAPE, CovarianceQuery(profile, 5000 + index, model_index), 1)
+            pursuit.answer_query(query.encoded, values.tobytes())
+
+    def measure_frame(model_index):
+        values = generate_frames(matrices[:1], CARRIERS, 1, seed=9).tobytes()
+        return pursuit.answer_query(CovarianceQuery(profile, 0, model_index).encoded, values)
+
+    answer_frames(CARRIERS, WARM_FRAME_COUNT, 0)
+    expected = measure_frame(0)
+    assert measure_frame(1) != expected
+    answer_frames(CARRIERS, 1, 1)
+    assert measure_frame(1) == expected
+    answer_frames(CARRIERS[:20], WARM_FRAME_COUNT, 1)
+    assert measure_frame(0) == expected != measure_frame(1)
+
+
+def test_only_the_newest_result_ends_a_dense_episode():
+    sparse = Occupancy(False, (3,), (9.0,), (9,), 0.0, crowding_evidence=-20.0)
+    dense = replace(sparse, saturated=True, crowding_evidence=11.0, allows_covariance=True)
+    learner, profiles = ProfileLearner(), []
+    for frame, result in (10, sparse), (8, dense), (9, sparse), (11, sparse):
+        learner.add_result(frame, result)
+        profiles.append(learner.get_profile())
+    assert profiles == [None, b"\4", b"\4", None]
+
+
+@pytest.mark.parametrize("channels", [[], [0], [254, 255, 510, 766], [32_767]])
+def test_query_survives_its_encoding(channels):
+    query = CovarianceQuery(encode_channels(np.array(channels, np.int64)), 7, 1, 900, 3, (0,))
+    assert decode_any_query(query.encoded) == query
+    assert query.channels.tolist() == channels
+
+
+def test_query_with_too_many_channels_is_refused():
+    query = CovarianceQuery(encode_channels(np.arange(MAX_QUERIED_COUNT + 1)), 0).encoded
+    with pytest.raises(ProtocolError):
+        decode_any_query(query)
+    with pytest.raises(ProtocolError):
+        LocalPursuit(create_matrices(1, 8, 2048)[0]).answer_query(query, np.ones(8, "f").tobytes())
+
+
+@pytest.mark.parametrize("shape", SHAPES, ids=str)
+def test_kernel_answers_or_refuses_and_its_models_stay_finite(shape):
+    random, matrix = Random(0), np.random.default_rng(0).standard_normal(shape, np.float32)
+    matrix[:, -1] = matrix[:, 0]
+    pursuit, results = LocalPursuit(matrix), set()
+    for frame in range(400):
+        count = min(random.choice([0, 1, 40, MAX_QUERIED_COUNT]), shape[1])
+        channels = np.array(sorted(random.sample(range(shape[1]), count)), np.int64)
+        options = random.randrange(2), random.choice([0, 1, 800, 65_535]), random.randrange(15)
+        confirmed = tuple(range(min(count, random.choice([0, 300]))))
+        query = CovarianceQuery(encode_channels(channels), frame, *options, confirmed).encoded
+        query = mutate_bytes(random, query) if random.random() < 0.2 else query
+        results.add(check_answer(random, pursuit, query, generate_values(random, matrix)))
+    assert results == {"answered", "refused"}
+    assert np.isfinite(pursuit.precision).all()
