@@ -14,6 +14,7 @@ def stream_until_outage(*frames):
             frame=frame,
             time="",
             status="ok",
+            method="somp",
             channels=[],
             contributor_count=1,
         )

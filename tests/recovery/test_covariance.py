@@ -210,11 +210,21 @@ def test_recovery_starts_from_the_live_model_and_leaves_it_unchanged(matrices):
 def test_only_the_newest_result_ends_a_dense_episode():
     sparse = Occupancy(False, (3,), (9.0,), (9,), 0.0, crowding_evidence=-20.0)
     dense = replace(sparse, saturated=True, crowding_evidence=11.0, allows_covariance=True)
+    dense = replace(dense, is_covariance=True)
     learner, profiles = ProfileLearner(), []
     for frame, result in (10, sparse), (8, dense), (9, sparse), (11, sparse):
         learner.add_result(frame, result)
         profiles.append(learner.get_profile())
     assert profiles == [None, b"\4", b"\4", None]
+
+
+def test_only_lasting_saturation_starts_a_dense_episode():
+    result = Occupancy(True, (3,), (9.0,), (9,), 0.0, 11.0, allows_covariance=True)
+    learner, profiles = ProfileLearner(), []
+    for frame in range(4):
+        learner.add_result(frame, result)
+        profiles.append(learner.get_profile())
+    assert profiles == [None, None, None, b"\4"]
 
 
 @pytest.mark.parametrize("channels", [[], [0], [254, 255, 510, 766], [32_767]])

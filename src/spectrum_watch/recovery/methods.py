@@ -20,6 +20,7 @@ from spectrum_watch.recovery.covariance.fusion import (
     encode_evidence,
     has_unmeasured_channel,
     is_band_dense,
+    may_be_dense,
     plan_measurement,
     plan_scan,
 )
@@ -97,7 +98,7 @@ class FrameSearch:
         """Return the query that follows `iterations`, which did not verify."""
         somp, covariance = _split_iterations(iterations)
         if isinstance(iterations[-1], CovarianceIteration):
-            if self._needs_measurement(covariance):
+            if self._needs_measurement(covariance) and (somp or may_be_dense(covariance[0])):
                 return plan_measurement(covariance[-1])
             if not somp:
                 hint = build_covariance_map(covariance[0], covariance[-1])

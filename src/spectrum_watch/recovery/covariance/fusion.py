@@ -121,6 +121,14 @@ def is_band_dense(scanned: CovarianceIteration, last: CovarianceIteration) -> bo
     return is_full or _is_rest_crowded(scanned, last.query.channels)
 
 
+def may_be_dense(scanned: CovarianceIteration) -> bool:
+    """Return whether measuring the best-voted channels can show that the band is dense."""
+    candidates = np.flatnonzero(scanned.vote_deviations >= _MIN_CANDIDATE_SIGMA)
+    count = _count_occupied_channels(scanned, scanned) + len(candidates)
+    measured = np.union1d(scanned.query.channels, candidates)
+    return count >= scanned.shape.max_support_size or _is_rest_crowded(scanned, measured)
+
+
 def _count_occupied_channels(scanned: CovarianceIteration, last: CovarianceIteration) -> float:
     """Return a lower bound: the listed channels, and those that show only together."""
     is_listed = last.scores >= last.threshold_sigma

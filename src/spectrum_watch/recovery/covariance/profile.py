@@ -16,6 +16,8 @@ MEMORY_FRAME_COUNT = 32
 """The time constant of a channel's mean score."""
 MAX_DISTANCE_FRAME_COUNT = 512
 """A result describes the frames within this distance: as many as can be in flight."""
+_MIN_SUSPECT_COUNT = 4
+"""Consecutive crowded results of SOMP. After fewer, the next frames are likely sparse."""
 _UPDATE_PERIOD = 4
 """In results, once the means have their full memory."""
 _ADMISSION_SIGMA, _REMOVAL_SIGMA = 3.5, 1.5
@@ -30,6 +32,7 @@ class ProfileLearner:
         self._monitor = CrowdingMonitor()
         self._frame: int | None = None
         self._is_dense = False
+        self._suspect_count = 0
         self._means = np.zeros(0, np.float32)
         self._is_member = np.zeros(0, np.bool_)
         self._sample_count = 0
@@ -56,7 +59,11 @@ class ProfileLearner:
             self._frame = frame
         if frame == self._frame or result.allows_covariance:
             is_saturated = self._monitor.classify_frame(result).saturated
-            self._is_dense = is_saturated and result.allows_covariance
+            is_suspect = result.saturated or result.crowding_evidence > 0
+            self._suspect_count = self._suspect_count + 1 if is_suspect else 0
+            is_lasting = result.is_covariance or self._suspect_count >= _MIN_SUSPECT_COUNT
+            is_eligible = is_saturated and result.allows_covariance
+            self._is_dense = is_eligible and (self._is_dense or is_lasting)
         if not (self._is_dense or result.channel_evidence):
             return
         if abs(frame - self._sample_frame) > MEMORY_FRAME_COUNT * _UPDATE_PERIOD:
