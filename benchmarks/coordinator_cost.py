@@ -83,7 +83,7 @@ class _Aggregator(StateMachine):
                     self._schedule(due_time, self, peer, fusion.ClockProbe(0, now))
             changes, self.changes[peer] = self.changes[peer], {}
             clock = fusion.ClockReading(time.time(), len(self.healths))
-            fields = changes, {}, message.sent_at, delays, None, ROUND_TRIP_MS / 1e3, clock
+            fields = changes, {}, message.sent_at, delays, False, None, ROUND_TRIP_MS / 1e3, clock
             self.send(peer, fusion.Membership(*fields))
         elif type(message) is levels.LevelQuery:
             ids = unpack_ids(decode_bitmap(message.assigned))[: levels.STRONGEST_COUNT].tolist()

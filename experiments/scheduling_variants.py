@@ -55,6 +55,7 @@ SETTINGS = {
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "release": (pacing, "RELEASE_TIME_S"),
     "preview": (preview, "MAX_FRACTION"),
+    "congested": (pacing, "CONGESTED_QUEUEING_TICKS"),
     "step": (server, "MAX_STEP_INTERVAL_S"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }

@@ -75,3 +75,18 @@ def test_ticks_lead_by_less_than_the_shortest_one_way_delay():
     pacing = Pacing(TICK_S, len(IDS))
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
     assert 0 < pacing.get_lead_s(0) < pacing.get_lead_s(1) < PATH_DELAYS_S.min() / 2
+
+
+def test_queries_stay_narrow_for_longer_each_time_that_the_queue_returns():
+    pacing, now, durations_s = Pacing(TICK_S, 800), 1.0, []
+    for pause_s in 0, 1, 1, 1, 1, 20:
+        now += pause_s
+        for _ in range(3):
+            assert not pacing.is_congested
+            pacing.add_queueing_sample(0.02, now)
+        started_at = now
+        while pacing.is_congested:
+            now += 0.125
+            pacing.add_queueing_sample(0, now)
+        durations_s.append(now - started_at)
+    assert durations_s == [0.5, 2, 8, 16, 16, 0.5]

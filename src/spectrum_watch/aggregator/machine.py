@@ -276,6 +276,7 @@ class Aggregator(StateMachine):
             dict(self.counters),
             sent_at,
             delays,
+            self._pacing.is_congested,
             min(self.peer_refusals.values(), default=None),
             path_delay_s,
             self._clocks.compute_reading(now),

@@ -24,6 +24,11 @@ RELEASE_TIME_S = 0.4
 MAX_UNPACED_RECEIVER_COUNT = 500
 """Level 0 nearly doubles the requests. It saved 14 ms with 400 receivers on one machine, and cost
 20 to 50 ms with 800 (journal/decisions/scheduling/request-timing.md)."""
+CONGESTED_QUEUEING_TICKS = 1.2
+"""From here on, queries are narrow. That saves CPU time, but more frames need a third iteration."""
+MIN_CONGESTION_S, MAX_CONGESTION_S = 0.5, 16.0
+"""Narrow queries remove the queue that caused them, so they outlast it. That period is four times
+as long if the queue returns within `MAX_CONGESTION_S`."""
 MIN_LEAD_FRACTION, MAX_LEAD_FRACTION = 0.3, 0.9
 """Of the shortest one-way delay, by which a tick precedes a frame's end."""
 
@@ -35,7 +40,8 @@ class Pacing:
         self._min_level = int(receiver_count > MAX_UNPACED_RECEIVER_COUNT)
         self._max_lead_s = 0.0
         self._tick_period_s = tick_period_s
-        self._queueing_s = self._sampled_at = 0.0
+        self._queueing_s = self._sampled_at = self._congestion_s = 0.0
+        self._congested_until = -math.inf
         self._samples_s = deque([0.0], SUSTAINED_SAMPLE_COUNT)
         self._groups: dict[tuple[int, int], int] = {}
         """The links that skip ticks, by period and phase."""
@@ -48,6 +54,10 @@ class Pacing:
         ratio = self._queueing_s / (MIN_QUEUEING_TICKS * self._tick_period_s)
         return max(int(ratio).bit_length(), self._min_level)
 
+    @property
+    def is_congested(self) -> bool:
+        return self._sampled_at < self._congested_until
+
     def get_lead_s(self, phase: float) -> float:
         """`phase`, from 0 to 1, spreads the aggregators' ticks."""
         fraction = MIN_LEAD_FRACTION + phase * (MAX_LEAD_FRACTION - MIN_LEAD_FRACTION)
@@ -59,6 +69,12 @@ class Pacing:
         decayed_s = self._queueing_s * math.exp((self._sampled_at - now) / RELEASE_TIME_S)
         limit_s = (2 ** (MAX_PERIOD - 2) + 1) * MIN_QUEUEING_TICKS * self._tick_period_s
         self._queueing_s, self._sampled_at = min(max(min(self._samples_s), decayed_s), limit_s), now
+        if min(self._samples_s) >= CONGESTED_QUEUEING_TICKS * self._tick_period_s:
+            if now >= self._congested_until + MAX_CONGESTION_S:
+                self._congestion_s = MIN_CONGESTION_S
+            elif now >= self._congested_until:
+                self._congestion_s = min(4 * self._congestion_s, MAX_CONGESTION_S)
+            self._congested_until = now + self._congestion_s
 
     def assign_periods(self, ids: Integers, path_delays_s: Floats, awaited_s: Floats) -> Floats:
         """Return for how long each link of `ids` may delay a task.

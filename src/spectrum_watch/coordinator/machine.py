@@ -247,6 +247,7 @@ class Coordinator(StateMachine):
             pace,
             routing.delays.round_trip_s,
             routing.path_delay_s,
+            routing.is_congested,
             self._scheduler.is_behind(now),
         )
 

@@ -58,6 +58,7 @@ class _AggregatorView:
     median_sample_s: float = 0.0
     """Unlike a delay, a sample does not grow while its receiver is cut off."""
     path_delay_s: float = 0.0
+    is_congested: bool = False
 
 
 class Routing:
@@ -103,6 +104,10 @@ class Routing:
         views = self._list_busy_views()
         return median_low([x.median_sample_s - x.path_delay_s for x in views] or [0.0])
 
+    @property
+    def is_congested(self) -> bool:
+        return median_low([view.is_congested for view in self._list_busy_views()] or [False])
+
     def add_aggregator(self, aggregator: int) -> None:
         self._views[aggregator] = _AggregatorView()
         self.silence.add_peer(aggregator)
@@ -145,7 +150,7 @@ class Routing:
         self.silence.record_answer(aggregator, now)
         if membership.poll_sent_at is not None:
             view = self._views[aggregator]
-            view.path_delay_s = membership.path_delay_s
+            view.path_delay_s, view.is_congested = membership.path_delay_s, membership.is_congested
             self._record_delays(
                 aggregator, membership.delays, max(now - membership.poll_sent_at, 0.0)
             )

@@ -219,6 +219,8 @@ class Membership(Message, frozen=True, tag=26):
     """That of the `Poll` which this message answers, if any."""
     delays: bytes = b""
     """An array of `DELAY_FIELDS` for the assigned and probed links. Only the leader gets it."""
+    is_congested: bool = False
+    """Whether answers have recently queued although the links skip ticks."""
     refusal: Annotated[str, Meta(max_length=512)] | None = None
     """Why the aggregator currently refuses one of its peers, or which have other node lists."""
     path_delay_s: Duration = 0.0

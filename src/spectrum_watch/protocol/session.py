@@ -15,9 +15,9 @@ from spectrum_watch.protocol.framing import Message, MessageReader
 from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate, SignedSetting
 
 INGEST_PROTOCOL_VERSION = 1
-RECEIVER_PROTOCOL_VERSIONS = range(8, 9)
+RECEIVER_PROTOCOL_VERSIONS = range(9, 10)
 """What this release speaks between receivers and aggregators. See docs/upgrade.md."""
-SERVER_PROTOCOL_VERSIONS = range(8, 9)
+SERVER_PROTOCOL_VERSIONS = range(9, 10)
 """The same for the links between servers."""
 FIRST_NEGOTIATED_VERSION = 8
 PACKAGE_VERSION = metadata.version("spectrum-watch")

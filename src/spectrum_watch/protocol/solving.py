@@ -42,6 +42,8 @@ class View(Struct, array_like=True, frozen=True):
     """The time from a query to nearly all of its answers."""
     path_delay_s: Duration
     """The shortest round trip to the median receiver."""
+    is_congested: bool
+    """Whether answers queue, so that queries should save CPU time instead of round trips."""
     is_behind: bool
     """Whether the oldest unfinished frame is old, so that no later one gains from early plans."""
 

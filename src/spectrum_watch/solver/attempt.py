@@ -336,7 +336,7 @@ class Attempt:
 
     def _choose_policy(self, expected: int) -> Policy:
         view = self._context.view
-        is_short_of_cpu = self._is_old or view.is_behind
+        is_short_of_cpu = self._is_old or view.is_congested or view.is_behind
         return Policy(expected.bit_count(), self._context.is_distant and not is_short_of_cpu)
 
     def _summarize_replies(self) -> Replies:
