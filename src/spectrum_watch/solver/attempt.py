@@ -186,17 +186,20 @@ class Attempt:
         is_due = not awaited or now >= deadline
         is_due |= is_overdue and budget.can_afford(missing_fraction)
         fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
-        has_most = 1 - missing_fraction >= fraction
+        # A later query is planned for all receivers, so it may fail only because some are missing.
+        may_plan = 1 - missing_fraction >= fraction or (is_overdue and len(self.exchanges) == 1)
         if is_due or now >= cutoff_time:
-            self._evaluate_answers(exchange, awaited, now, is_early=not (is_due or is_overdue))
+            self._evaluate_answers(
+                exchange, awaited, now, is_early=not is_due, may_plan=is_due or may_plan
+            )
             if self._result:
                 self._enter_stage(Stage.VERIFICATION, now)
                 self._finish_frame(exchange, self._result, missing_fraction, now)
                 if self.is_solved:
                     return math.inf
                 deadline = deadline if now < deadline else self._get_deadline(EXTENDED, exchange)
-        elif self.is_hurried and not exchange.evaluated_count and (is_overdue or has_most):
-            self._evaluate_answers(exchange, awaited, now, is_early=True)
+        elif self.is_hurried and not exchange.evaluated_count and may_plan:
+            self._evaluate_answers(exchange, awaited, now, is_early=True, may_plan=True)
         if exchange is self.exchanges[-1]:
             self._enter_stage(Stage.STRAGGLERS, now)
             self._timeline.awaited = awaited
@@ -254,7 +257,7 @@ class Attempt:
         return wait.get_deadline(self._context.budget_s, round_trip_s, self._ended_at, asked_at)
 
     def _evaluate_answers(
-        self, exchange: Exchange, awaited: int, now: float, *, is_early: bool
+        self, exchange: Exchange, awaited: int, now: float, *, is_early: bool, may_plan: bool
     ) -> None:
         """Set the result or ask the next query, or neither if the awaited answers will do."""
         search, contributors = self._search, exchange.replies.contributors
@@ -267,8 +270,10 @@ class Attempt:
         )
         self._result = None if is_hint else search.verify_frame(iterations)
         policy = self._choose_policy(contributors | awaited)
-        if self._result or (
-            is_early and not is_hint and search.requires_all_replies(iterations, policy)
+        if (
+            self._result
+            or not may_plan
+            or (is_early and not is_hint and search.requires_all_replies(iterations, policy))
         ):
             return
         query, asked = search.plan_query(iterations, policy), exchange.asked

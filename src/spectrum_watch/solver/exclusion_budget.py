@@ -29,11 +29,7 @@ class ExclusionBudget:
         self._capacity, self._remaining = capacity + reserve, capacity + reserve / 2
 
     def can_afford(self, cost: float, *, uses_reserve: bool = False) -> bool:
-        """While the reserve is being refilled, other maps may spend three quarters of `mean`."""
-        available = self._remaining + self._mean
-        if uses_reserve:
-            return cost <= available
-        return cost <= max(available - self._reserve, 0.75 * self._mean)
+        return cost <= self._mean + max(self._remaining - self._reserve * (not uses_reserve), 0)
 
     def record_map(self, cost: float) -> None:
         self._remaining = min(max(self._remaining + self._mean - cost, 0), self._capacity)
