@@ -1,5 +1,8 @@
 """`spectrum-watch chaos` on real processes. Only safety is judged, never latency."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.live_cluster import (
@@ -39,6 +42,16 @@ def test_records_a_running_cluster(tmp_path):
         stop_command(supervisor)
 
 
+def test_recorders_with_one_start_time_share_the_radios(tmp_path):
+    with LiveCluster(tmp_path / "cluster") as live, ThreadPoolExecutor() as pool:
+        stop_command(live.radios)
+        options = "--fault", "none", "--duration", 2, "--cluster-directory", live.directory
+        options += "--start-time", (start_time := time.time() + 15)
+        outputs = list(pool.map(lambda x: run_chaos(*options, "--radios", x), ["0-19", "20-39"]))
+        assert time.time() > start_time + 2
+        assert all("20 radios were not recorded here" in output for output in outputs)
+
+
 def test_earlier_roster_changes_and_the_scenarios_radio_faults_are_no_violation(tmp_path):
     with LiveCluster(tmp_path / "cluster") as live:
         run_command("roster", "retire", 5, "-C", live.directory)
@@ -54,6 +67,7 @@ def test_earlier_roster_changes_and_the_scenarios_radio_faults_are_no_violation(
         (("--fault", "pauses,typo"), "unknown fault 'typo'"),
         (("--duration", "0"), "--duration must be"),
         (("--radios", "0-3"), "--radios needs"),
+        (("--start-time", "1e12"), "is no Unix time within"),
     ],
 )
 def test_bad_options_are_refused(options, message):

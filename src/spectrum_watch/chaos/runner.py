@@ -68,6 +68,7 @@ def run_schedules(
     names: Sequence[str],
     duration_s: float | None,
     external_radios: range | None = None,
+    start_time: float = 0,
 ) -> Run:
     """Start `cluster` and inject faults, or with `external_radios` only feed a running one."""
     band = cluster.configuration.band
@@ -97,9 +98,10 @@ def run_schedules(
             )
             simulation.wait_until_ready()
             fleet = simulation.radios
-        frames = range(choose_frames(cluster, None).start, capacity.stop)
-        fleet.start(frames)
+        first_frame = max(choose_frames(cluster, None).start, band.get_frame(start_time))
+        fleet.start(frames := range(first_frame, capacity.stop))
         subscribers = stack.enter_context(Subscribers(cluster, frames))
+        time.sleep(max(0, start_time - time.time()))
         client = stack.enter_context(connect_subscriber(cluster, 5))
         parts = cluster, source, network, injector, client, subscribers, radios, frame_offsets
         testbed = Testbed(*parts, roster, duration_s, is_external=bool(external_radios))

@@ -1,6 +1,7 @@
 """The `chaos` command."""
 
 import tempfile
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +18,8 @@ from spectrum_watch.cli.options import (
 )
 from spectrum_watch.configuration import Band, Cluster
 from spectrum_watch.errors import InputError
+
+MAX_START_DELAY_S = 600
 
 FaultOption = Annotated[
     str,
@@ -60,6 +63,9 @@ def run_fault_suite(
     radios: Annotated[
         str | None, typer.Option(help="FIRST-LAST: feed only these receivers of a running cluster.")
     ] = None,
+    start_time: Annotated[
+        float, typer.Option(help="The Unix time at which all recorders start their radios.")
+    ] = 0,
 ) -> None:
     """Inject faults under load, and check what radios and subscribers saw. Fails on a violation."""
     from spectrum_watch.chaos.report import Report
@@ -73,6 +79,8 @@ def run_fault_suite(
     from spectrum_watch.simulation.scenarios import Scenario
 
     names = parse_schedule_names(fault)
+    if not 0 <= start_time <= time.time() + MAX_START_DELAY_S:
+        raise InputError(f"--start-time {start_time} is no Unix time within {MAX_START_DELAY_S} s")
     cluster = external_radios = None
     if cluster_directory and (cluster_directory / "cluster.toml").exists():
         if names != ["none"] or link_profile != "loopback":
@@ -99,7 +107,7 @@ def run_fault_suite(
             )
             layout = Layout(create_locations(range(receiver_count)), band, tls=tls)
             cluster = create_cluster(directory, network.assign_hosts(layout))
-        run = run_schedules(cluster, source, network, names, duration, external_radios)
+        run = run_schedules(cluster, source, network, names, duration, external_radios, start_time)
     report = Report(run, source, sample_count, checks_timing=not safety_only)
     print("\n".join(report.lines))
     if report.failures:
