@@ -18,6 +18,7 @@ import re
 import secrets
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import zipfile
@@ -42,7 +43,7 @@ from spectrum_watch.logs import configure_logging
 from spectrum_watch.simulation.evaluation import Tally
 from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.harness import connect_subscriber
-from spectrum_watch.simulation.links import PROFILES, assign_links
+from spectrum_watch.simulation.links import PROFILES, LinkClass, assign_links
 from spectrum_watch.simulation.participation import Participation
 from spectrum_watch.simulation.radios import RadioFleet
 from spectrum_watch.simulation.scenarios import SCENARIOS, Scenario
@@ -51,21 +52,28 @@ from spectrum_watch.simulation.stages import summarize_stages
 from spectrum_watch.simulation.usage import find_processes, read_cpu_seconds, read_unused_seconds
 
 PLAN_NAME = "plan.json"
-START_DELAY_S = 3.0
-"""Every machine learns the start time within this."""
-DRAIN_TIME_S = 15.0
-"""How long the nodes outlast the radios. The subscriber awaits maps for half of it."""
-SAMPLE_COUNT = 200
+START_DELAY_S = 10.0
+"""Every machine learns the start time, and starts its recorder, within this."""
+SAMPLE_COUNT, RECORDER_SAMPLE_COUNT = 200, 20
 SOCKET = re.compile(r"pid=(\d+).*\n.*bytes_received:(\d+)")
 """One TCP connection in the output of `ss -tinp`."""
 
 
+def list_links(profile: str, receiver_count: int) -> tuple[LinkClass, ...]:
+    """Return each receiver's class. A host gets consecutive ids, as `chaos --radios` needs."""
+    return tuple(sorted(assign_links(profile, receiver_count, seed=0)))
+
+
 def create_archive(options: argparse.Namespace) -> None:
-    links = assign_links(options.links, options.receivers, options.seed)
+    links = list_links(options.links, options.receivers)
     class_hosts = {name: hosts for name, *hosts in options.link_class}
     if missing := {link.name for link in links if not class_hosts.get(link.name)}:
         raise InputError(f"--links {options.links} needs --link-class {min(missing)} HOST ...")
-    cycles = {name: itertools.cycle(hosts) for name, hosts in class_hosts.items()}
+    receiver_hosts = [
+        class_hosts[link.name][index * len(class_hosts[link.name]) // count]
+        for link, count in Counter(links).items()
+        for index in range(count)
+    ]
     layout = Layout(
         create_locations(range(options.receivers)),
         aggregator_count=options.aggregator_count,
@@ -73,7 +81,7 @@ def create_archive(options: argparse.Namespace) -> None:
         hosts=options.servers,
         aggregator_hosts=options.aggregators,
         solver_hosts=options.solvers,
-        receiver_hosts=[next(cycles[link.name]) for link in links],
+        receiver_hosts=receiver_hosts,
         base_port=options.port + 1,
         tls=True,
     )
@@ -130,6 +138,26 @@ def read_totals(names: dict[str, str]) -> dict[str, Counter[str]]:
     return totals
 
 
+def start_recorder(
+    receiver_ids: list[int], seed: int, start_time: float, options: argparse.Namespace
+) -> subprocess.Popen[bytes]:
+    """Start `chaos` as this machine's radios. It writes its verdict to the output directory."""
+    arguments = {
+        "--fault": "none",
+        "--cluster-directory": options.directory,
+        "--radios": f"{receiver_ids[0]}-{receiver_ids[-1]}",
+        "--scenario": options.scenario,
+        "--seed": seed,
+        "--start-time": start_time,
+        "--duration": list_run_times(start_time, options)[-1] - start_time,
+        "--sample": RECORDER_SAMPLE_COUNT,
+    }
+    command = [sys.executable, "-m", "spectrum_watch", "chaos"]
+    command += map(str, itertools.chain(*arguments.items()))
+    with (options.output_directory / f"chaos-{options.host}.txt").open("wb") as output:
+        return subprocess.Popen(command, stdout=output, stderr=output)
+
+
 def run_nodes(
     cluster: Cluster, plan: Plan, nodes: list[NodeId], clock: ClockLink, options: argparse.Namespace
 ) -> None:
@@ -144,8 +172,8 @@ def run_nodes(
             supervisor.check_health()
             offsets_ms.append(abs(1000 * clock.offset_s.value))
 
-    with supervisor, RadioFleet(cluster, source, receiver_ids) as radios:
-        os.nice(19)  # Reading /proc must not delay a frame.
+    with supervisor, ExitStack() as radio_stack:
+        radios = radio_stack.enter_context(RadioFleet(cluster, source, receiver_ids))
         deadline = time.monotonic() + 2 * options.start_timeout
         while not clock.start_time.value:
             if time.monotonic() > deadline:
@@ -154,9 +182,13 @@ def run_nodes(
             wait_until(time.time() + 0.2)
         times = list_run_times(clock.start_time.value, options)
         get_frame = cluster.configuration.band.get_frame
-        radios.start(
-            range(get_frame(max(clock.start_time.value, time.time())), get_frame(times[-1] + 1))
-        )
+        start_time = max(clock.start_time.value, time.time())
+        if options.check and receiver_ids:
+            radio_stack.close()
+            radio_stack.enter_context(start_recorder(receiver_ids, plan.seed, start_time, options))
+        else:
+            radios.start(range(get_frame(start_time), get_frame(times[-1] + options.drain / 2)))
+        os.nice(19)  # Reading /proc must not delay a frame.
         for index, end_time in enumerate(times, -1):
             if end_time < time.time():  # This machine has restarted.
                 continue
@@ -177,7 +209,7 @@ def run_nodes(
                 path.write_bytes(msgspec.json.encode(usage))
             previous = totals
             offsets_ms.clear()
-        wait_until(times[-1] + DRAIN_TIME_S)
+        wait_until(times[-1] + options.drain)
 
 
 def wait_until_ready(cluster: Cluster, plan: Plan, clock: ClockLink, timeout_s: float) -> None:
@@ -192,7 +224,8 @@ def wait_until_ready(cluster: Cluster, plan: Plan, clock: ClockLink, timeout_s: 
                 hosts = [host for host, x in zip(plan.hosts, clock.are_ready, strict=True) if not x]
                 missing_count = status.roster_size - status.connected_receiver_count
                 if not (hosts or missing_count) and status.usable_solvers and lag_s < 5:
-                    print(f"Ready after {time.monotonic() - started_at:.0f} s", flush=True)
+                    elapsed_s, leader = time.monotonic() - started_at, status.active_coordinator
+                    print(f"Ready after {elapsed_s:.0f} s; coordinator {leader} leads", flush=True)
                     return
                 state = (
                     f"{hosts}; {missing_count} receivers; {lag_s:.0f} s behind; {status.problems}"
@@ -209,7 +242,7 @@ def record_maps(
     bounds, arrivals = list(map(band.get_frame, times)), []
     print(f"Runs start at Unix times {[round(item) for item in times[:-1]]}", flush=True)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    signal.alarm(math.ceil(times[-1] + DRAIN_TIME_S / 2 - time.time()))
+    signal.alarm(math.ceil(times[-1] + options.drain / 2 - time.time()))
     with suppress(KeyboardInterrupt), connect_subscriber(cluster, math.inf) as subscriber:
         for item in itertools.islice(subscriber.stream_maps(bounds[0]), bounds[-1] - bounds[0]):
             # Encoded, so that no garbage collection delays a later map.
@@ -225,7 +258,7 @@ def record_maps(
         with suppress(GatewayUnavailableError), connect_subscriber(cluster, 0) as subscriber:
             stages = summarize_stages(subscriber, frames, latencies_ms)
         runs.append((frames, rows, latencies_ms, stages))
-    links = assign_links(plan.links, len(cluster.configuration.receivers), plan.seed)
+    links = list_links(plan.links, len(cluster.configuration.receivers))
     scenario = Scenario(options.scenario, plan.seed)
     for index, (frames, rows, latencies_ms, stages) in enumerate(runs):
         tally, participation = Tally(ScenarioSource(scenario), SAMPLE_COUNT), Participation(links)
@@ -292,6 +325,8 @@ def main() -> None:
     run.add_argument("--runs", type=int, default=3, help="consecutive, with separate results")
     run.add_argument("--duration", type=float, default=30, help="seconds of each run")
     run.add_argument("--warm-up", type=float, default=10, help="seconds before the first run")
+    run.add_argument("--drain", type=float, default=15, help="seconds after the last run")
+    run.add_argument("--check", action="store_true", help="`chaos` records and checks the radios")
     run.add_argument("--start-timeout", type=float, default=90, help="seconds")
     run.add_argument(
         "--set-clock", action="store_true", help="set this machine's clock; needs root"
