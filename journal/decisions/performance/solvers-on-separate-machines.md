@@ -28,3 +28,16 @@ What the run shows: the wait for stragglers is five times that on one machine, a
 The busiest aggregator took 0.63 core, the leader 0.43 and a solver 0.27.
 
 A further run needs half as many receivers per machine, and cellular links on several machines. Larger fleets were not run: on hosts in this state, they would measure the same steal.
+
+## 800 receivers on 130 cores
+
+Commit 16ee225. Five servers of 8 cores, which also ran the aggregators, and 22 sites of 4 cores with up to 40 receivers each, the cellular ones on four. Three consecutive runs of 20 s of `mixed`.
+
+| p50; p99; maximum, ms | Participation; cellular | First answers; second quorum; stragglers, ms | Steal of the worst server; of the worst site |
+|---|---|---|---|
+| 290; 556; 652 | 93.0%; 91.1% | 58; 108; 43 | 62%; 57% |
+| 286; 567; 639 | 91.6%; 89.5% | 50; 107; 35 | 61%; 52% |
+| 330; 635; 704 | 95.5%; 94.5% | 62; 123; 45 | 61%; 51% |
+
+**The guess that the first cluster had measured its own overload was wrong.** The sites were only 18 to 39% busy, and the result was worse. Two servers, with their aggregators, and four sites lost 26 to 62% of their time throughout, while about half of the machines lost under 7% in the first two runs.
+The tunnels took 17 cores, and 0.77 core, in one process, on a server with two aggregators. No fault was injected, and the maps were not compared with SOMP. The next attempt [chooses its machines](fleets-on-selected-machines.md).
