@@ -12,8 +12,8 @@ from collections.abc import Callable
 import numpy as np
 
 from spectrum_watch.recovery.covariance.fusion import compute_threshold_sigma
-from spectrum_watch.recovery.kernels.algebra import Floats
-from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.kernels.algebra import Floats, Integers
+from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.simulation.geography import Terrain
 from spectrum_watch.simulation.scenarios import SCENARIOS, Scenario
 
@@ -54,12 +54,18 @@ ESTIMATORS: dict[str, Estimator] = {
     "none": lambda columns, moments, powers: 0 * powers,
     "true powers": lambda columns, moments, powers: powers.clip(0, 1e6),
     "joint": fit_jointly,
-    **{
-        f"capon {share} {m}": create_capon_estimator(share, m)
-        for share in (1, 2, 4, 8)
-        for m in (0.2, 0.5, 1.5)
-    },
+    "Capon, noise share 0.2": create_capon_estimator(0.2),
+    "Capon, noise share 4": create_capon_estimator(4, 0.3),
+    "Capon (chosen)": create_capon_estimator(1, 0.3),
 }
+NEIGHBOUR_RATIOS = 1.15, 1.3, 1.6, 2.5
+
+
+def compute_neighbour_ratios(channels: Integers, columns: Floats, moments: Floats) -> Floats:
+    """Return each channel's mean Capon ratio over the three channels on each side of it."""
+    inverse, ratios = np.linalg.inv(moments), np.ones(SHAPE.channel_count)
+    ratios[channels] = np.trace(inverse) / len(inverse) / np.vecdot(columns @ inverse, columns)
+    return np.convolve(ratios, np.array([1, 1, 1, 0, 1, 1, 1]) / 6, "same")[channels]
 
 
 def compute_terms(columns: Floats, powers: Floats, frames: Floats) -> Floats:
@@ -87,6 +93,7 @@ def main() -> None:
         terrain = Terrain(options.seed, range(count), exponent)
         levels_db += terrain.compute_gains_db(emitters.positions)
     sums = dict.fromkeys(ESTIMATORS, np.zeros(1))
+    selections = []
     for row in levels_db:
         powers = np.pad(10 ** (row / 10), (0, IDLE_COUNT))
         columns = generator.standard_normal((len(powers), SHAPE.projection_count))
@@ -102,7 +109,10 @@ def main() -> None:
         moments += 1e-9 * np.trace(moments) / len(moments) * np.eye(len(moments))
         for name, estimate in ESTIMATORS.items():
             estimated = estimate(columns, moments, powers)
-            sums[name] = sums[name] + compute_terms(columns, estimated, test)
+            terms = compute_terms(columns, estimated, test)
+            sums[name] = sums[name] + terms
+        ratios = compute_neighbour_ratios(emitters.channels, columns[:-IDLE_COUNT], moments)
+        selections.append((ratios, terms[:, :-IDLE_COUNT]))
     is_near = abs(emitters.snr_db - np.median(emitters.snr_db)) <= 10
     threshold = compute_threshold_sigma(SHAPE, FLEET_SIZE)
     print("| Powers | Listed within 10 dB of the median | Their median score | Idle score |")
@@ -111,6 +121,14 @@ def main() -> None:
         near, idle = scores[:, :-IDLE_COUNT][:, is_near], scores[:, -IDLE_COUNT:]
         recall = np.mean(near >= threshold)
         print(f"| {name} | {recall:.1%} | {np.median(near):.1f} | {idle.mean():+.2f} |")
+    # A second sum, over the receivers that hear a channel's neighbours, also has the null law.
+    all_ratios, all_terms = map(np.array, zip(*selections, strict=True))
+    for min_ratio in NEIGHBOUR_RATIOS:
+        weights = (all_ratios > min_ratio) * (FLEET_SIZE / count)
+        limits = [compute_threshold(SHAPE, max(round(size), 1)) for size in weights.sum(axis=0)]
+        is_listed = np.einsum("lk,lfk->fk", weights, all_terms) >= limits
+        recall = np.mean(is_listed[:, is_near] | (near >= threshold))
+        print(f"| Also a sum where neighbours exceed {min_ratio} | {recall:.1%} | | |")
 
 
 if __name__ == "__main__":

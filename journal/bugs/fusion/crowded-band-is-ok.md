@@ -62,3 +62,5 @@ stage in every iteration, and few samples with 6,000 B of states. All matched 24
 receivers still took 8 to 10 iterations, 17 to 23 KB and 15 to 18 ms of the coordinator, against 3, 2 KB and 3 ms.
 At those costs a 10 ms period has room for the exact search in at most about half of the frames, so no planner budget is left to try. The expected failure is `test_overfull_band_equals_the_reference` in
 `tests/recovery/test_fusion.py`.
+
+The early ending of over-full frames has since been deleted: see `decisions/fusion/covariance-method.md`.
