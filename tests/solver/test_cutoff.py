@@ -12,7 +12,7 @@ SLOW_IDS = range(36, 40)
 
 
 def run_with_stalls(interval_s, stall_count):
-    """Return each map's latency, share of the fleet and record, while the slowest links stall briefly."""
+    """Return the latencies, shares of the fleet and records, while the slowest links stall."""
     cluster = ScriptedCluster(timing=Timing(), band=BAND)
     cluster.get_channel = lambda frame: ACTIVE_CHANNEL + frame % 2
     delays_s = {number: 0.05 if number in SLOW_IDS else 0.02 for number in range(40)}
