@@ -31,7 +31,7 @@ from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy
 from spectrum_watch.recovery.preview import is_query_refuted
 from spectrum_watch.recovery.statistics import Shape
-from spectrum_watch.solver.exchange import Exchange
+from spectrum_watch.solver.exchange import Exchange, find_first_exchange, is_audit
 from spectrum_watch.solver.exclusion_budget import (
     MAX_CUTOFF_MISSING_FRACTION,
     Cutoff,
@@ -133,6 +133,8 @@ class Attempt:
             exchange.quorum_at, exchange.quorum_round = now, self._context.view.pace.round_count
         if self._shortfall:
             self._report_plan(exchange, None)
+        if is_audit(exchange.query):
+            return self._await_audit(exchange, now)
         deadline = self._await_stragglers(exchange, now)
         return deadline if exchange is self.exchanges[-1] else now
 
@@ -173,6 +175,18 @@ class Attempt:
                 self._shortfall = shortfall
                 self.outbox.append(shortfall)
         return deadline if now < deadline else math.inf
+
+    def _await_audit(self, audit: Exchange, now: float) -> float:
+        """An audit only decides the status, so the search before it keeps its contributors."""
+        deadline = (
+            self._get_deadline(SHORT, audit) if self._wait else self._get_wait_end(audit, now)
+        )
+        if self._get_awaited_receivers(audit) and now < deadline:
+            self._enter_stage(Stage.STRAGGLERS, now)
+            return deadline
+        self.exchanges.insert(-1, self.exchanges.pop())
+        self.exchanges[-1].evaluated_count = 0
+        return now
 
     def _await_stragglers(self, exchange: Exchange, now: float) -> float:
         awaited, budget = self._get_awaited_receivers(exchange), self._context.participation_budget
@@ -281,7 +295,7 @@ class Attempt:
             self._report_plan(exchange, search.get_prediction(query))
         if self._wait is not NORMAL:  # Whoever has outlasted a long wait causes no other.
             asked = contributors
-        elif len(iterations) == MAX_UNPINNED_ITERATION_COUNT:
+        elif len(iterations) >= MAX_UNPINNED_ITERATION_COUNT and not is_audit(query):
             self._wait = EXTENDED
             asked = contributors | self._get_awaited_receivers(exchange)
         self._ask_query(query, asked, now)
@@ -295,7 +309,7 @@ class Attempt:
         self, exchange: Exchange, result: Occupancy, missing_fraction: float, now: float
     ) -> None:
         """Report `result`, unless the healthy receivers that it lacks must be awaited."""
-        context, first = self._context, self.exchanges[0].replies
+        context, first = self._context, find_first_exchange(self.exchanges).replies
         healthy = context.connected & ~context.suspects[EXTENDED]
         missing = (first.contributors | first.silent) & healthy & ~exchange.replies.contributors
         probability = result.estimate_change_probability(missing.bit_count())

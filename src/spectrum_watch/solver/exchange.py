@@ -7,6 +7,7 @@ from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.recovery.covariance.query import AnyQuery
 from spectrum_watch.recovery.methods import AnyIteration, create_iteration
 from spectrum_watch.recovery.planner import get_preview_fraction
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
 
@@ -84,3 +85,12 @@ class Exchange:
         if not (self.is_live and outcome in PROVISIONAL_OUTCOMES):
             self.replies.pending &= ~receivers
             self.remove_routes(aggregator, receivers)
+
+
+def is_audit(query: AnyQuery | None) -> bool:
+    return isinstance(query, Query) and query.is_audit
+
+
+def find_first_exchange(exchanges: list[Exchange]) -> Exchange:
+    """A finished audit precedes the search that it follows, so the first need not lead the list."""
+    return min(exchanges[:2], key=lambda exchange: exchange.task_id)

@@ -15,7 +15,7 @@ from spectrum_watch.protocol.solving import Cancel, Solve, SolverPoll, SolverSta
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import USED_ITERATION_COUNT
 from spectrum_watch.solver.attempt import Attempt, Context
-from spectrum_watch.solver.exchange import Exchange
+from spectrum_watch.solver.exchange import Exchange, find_first_exchange
 
 REPORT_LEAD_S = 0.002
 """Aggregators report this long before a deadline, so that their sums arrive by then."""
@@ -219,7 +219,7 @@ class Solver(StateMachine):
         solve, report_time = attempt.order, attempt.get_report_time(exchange)
         return Order(
             exchange.task_id,
-            attempt.exchanges[0].task_id,
+            find_first_exchange(attempt.exchanges).task_id,
             solve.frame,
             solve.frame_count,
             exchange.query.encoded if exchange.query else b"",
@@ -249,7 +249,7 @@ class Solver(StateMachine):
             self._tasks.pop(exchange.task_id, None)
             aggregators |= {key for key, receivers in exchange.routes.items() if receivers}
         for aggregator in aggregators:
-            self._links[aggregator].closed.append(exchanges[0].task_id)
+            self._links[aggregator].closed.append(find_first_exchange(exchanges).task_id)
 
     def _read_time(self, now: float) -> float:
         return self._read_clock() if self._read_clock else now
