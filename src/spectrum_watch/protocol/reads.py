@@ -29,7 +29,7 @@ class Read(Message, frozen=True, tag=41):
     request_id: int
     frame: Frame
     form: ReadForm = ReadForm.RECORDS
-    """With another, a holder asks for `StoredBlocks` instead. Release 0.8.0 ignores it."""
+    """With another, a holder asks for `StoredBlocks` instead."""
 
 
 class Segment(Message, frozen=True, tag=42):
