@@ -103,7 +103,7 @@ class _Solver(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is solving.SolverPoll:
-            self.send(peer, solving.SolverState(now, self._silences_s, {}))
+            self.send(peer, solving.SolverState(now, self._silences_s, {}, []))
         elif type(message) is solving.Solve and message.frame_count == 1:
             result = self._results[message.frame % len(self._results)]
             start_time = now + max(message.end_delay_s or 0, 0)

@@ -35,6 +35,7 @@ class _SolverView:
     clock_offset_s: float = -math.inf
     """Its monotonic clock minus this coordinator's."""
     counters: dict[str, int] = field(default_factory=dict)
+    solved_frames: Collection[int] = ()
 
 
 class SolverPool:
@@ -74,6 +75,7 @@ class SolverPool:
         view = self._solvers[solver]
         self.silence.record_answer(solver, now)
         view.silences_s, view.counters, self._inputs = state.silences_s, state.counters, None
+        view.solved_frames = state.solved_frames
         view.clock_offset_s = max(view.clock_offset_s - CLOCK_DRIFT_S, state.sent_at - now)
 
     def get_clock_offset_s(self, solver: int) -> float:
@@ -131,7 +133,9 @@ class SolverPool:
 
     def start_attempt(self, job: Job, create_order: Callable[[int], Message]) -> None:
         """Choose the usable solver that should finish first. They take turns on a tie."""
-        solver, attempt = min(self.usable, key=self._rank_solver), next(self._attempt_ids)
+        finished = [key for key in self.usable if job.frame in self._solvers[key].solved_frames]
+        solver = min(finished or self.usable, key=self._rank_solver)
+        attempt = next(self._attempt_ids)
         view = self._solvers[solver]
         view.jobs[attempt], view.last_attempt, job.attempts[attempt] = job, attempt, solver
         view.load, job.latest_attempt = view.load + 1, attempt

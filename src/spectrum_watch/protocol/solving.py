@@ -81,6 +81,8 @@ class SolverState(Message, frozen=True, tag=83):
     silences_s: dict[Number, Duration]
     """For how long each connected aggregator has owed an answer, by its id."""
     counters: Counters
+    solved_frames: list[Frame]
+    """The unsaved frames whose results it could give a new leader at once."""
 
 
 class Planned(Message, frozen=True, tag=84):

@@ -11,11 +11,12 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Order, Orders, Sums
 from spectrum_watch.protocol.machine import StateMachine
-from spectrum_watch.protocol.solving import Cancel, Solve, SolverPoll, SolverState, View
+from spectrum_watch.protocol.solving import Cancel, Solve, Solved, SolverPoll, SolverState, View
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.verifier import USED_ITERATION_COUNT
 from spectrum_watch.solver.attempt import Attempt, Context
 from spectrum_watch.solver.exchange import Exchange, find_first_exchange
+from spectrum_watch.solver.unsaved_results import UnsavedResults
 
 REPORT_LEAD_S = 0.002
 """Aggregators report this long before a deadline, so that their sums arrive by then."""
@@ -57,6 +58,7 @@ class Solver(StateMachine):
         self._fleet_state: object = None
         """The parts of the last view on which old frames depend, unless a receiver was returned."""
         self._attempts: dict[int, Attempt] = {}
+        self._results = UnsavedResults()
         self._tasks: dict[int, tuple[Attempt, Exchange]] = {}
         self._ready: dict[int, tuple[bool, int]] = {}
         """The attempts with news, and their ranks: live frames first, and then the oldest."""
@@ -89,13 +91,17 @@ class Solver(StateMachine):
         elif type(message) is Cancel and message.attempt in self._attempts:
             self._remove_attempt(message.attempt)
         elif type(message) is Solve and message.attempt not in self._attempts:
-            self._attempts[message.attempt] = attempt = Attempt(message, self._context, now)
-            self._mark_ready(attempt)
+            if result := self._results.take_result(message, self._context.connected, now):
+                self.send(peer, result)
+            else:
+                self._attempts[message.attempt] = attempt = Attempt(message, self._context, now)
+                self._mark_ready(attempt)
 
     def advance(self, now: float) -> float:
         while self._pollers:  # Sums that arrived with a poll have ended their silences by now.
             silences_s = {key: max(now - x.unanswered_since, 0) for key, x in self._links.items()}
-            self.send(self._pollers.popitem()[0], SolverState(now, silences_s, dict(self.counters)))
+            state = SolverState(now, silences_s, dict(self.counters), sorted(self._results.frames))
+            self.send(self._pollers.popitem()[0], state)
         if (context := self._context) is None:
             return math.inf
         if self._has_new_view:
@@ -132,11 +138,13 @@ class Solver(StateMachine):
             arguments = self._shape, self._budget_s, self._read_time, self._task_ids
             self._context = Context(*arguments, view)
         self._context.set_view(view)
+        self._results.remove_saved_results(view.saved_end_frame)
         self._leader, self._has_new_view = coordinator, True
 
     def _end_term(self) -> None:
         for key in list(self._attempts):
             self._remove_attempt(key)
+        self._results.end_term()
         self._leader = self._context = None
 
     def _follow_view(self, view: View) -> None:
@@ -194,7 +202,10 @@ class Solver(StateMachine):
         assert self._leader is not None
         attempt = self._attempts[key]
         exchanges, wake_time = attempt.exchanges, attempt.advance(now)
-        self.outbox += [(self._leader, message) for message in attempt.outbox]
+        for message in attempt.outbox:
+            self.send(self._leader, message)
+            if type(message) is Solved:
+                self._results.add_result(attempt.order, message)
         attempt.outbox.clear()
         if exchanges is not attempt.exchanges:
             self.counters["restarted_attempts"] += 1
