@@ -9,7 +9,7 @@ import pytest
 from benchmarks.fusion import Fleet, encode_measurements
 from benchmarks.worlds import World, create_matrix
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.recovery.covariance.fusion import CovarianceIteration, plan_scan
+from spectrum_watch.recovery.covariance.fusion import CovarianceIteration, create_query, plan_scan
 from spectrum_watch.recovery.covariance.profile import ProfileLearner
 from spectrum_watch.recovery.covariance.query import (
     MAX_QUERIED_COUNT,
@@ -133,6 +133,35 @@ def test_stopped_carriers_have_the_null_law_despite_stale_models(
     scores = measure_scores(Fleet(matrices), np.concatenate([frames, later]), CARRIERS)[1::2]
     assert scores.mean() < 0.6
     assert scores.max() < 4
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@pytest.mark.parametrize("frame_count", [0, 10, 40, WARM_FRAME_COUNT])
+def test_local_steps_keep_the_null_law_of_modelled_channels(matrices, frame_count, is_confirmed):
+    """In a backlog, a frame is measured with the models of a band that has changed since."""
+    fleet, generator, scores = Fleet(matrices), np.random.default_rng(frame_count), []
+    if frame_count:
+        measure_scores(fleet, generate_frames(matrices, CARRIERS, frame_count), CARRIERS)
+    for seed in range(12):
+        occupied = np.sort(generator.choice(CARRIERS + 1, generator.integers(20, 60), False))
+        channels, confirmed = np.union1d(CARRIERS, occupied), occupied[: 30 * is_confirmed]
+        query = create_query(CovarianceQuery(b"", 0), channels, confirmed)
+        (frame,) = generate_frames(matrices, occupied, 1, seed + 1)
+        iteration = CovarianceIteration(
+            SHAPE, query, fleet.collect(query, encode_measurements(frame))
+        )
+        scores.append(iteration.scores[np.isin(channels, CARRIERS)])
+    assert np.mean(scores) < 0.15
+    assert np.max(scores) < 4.5
+
+
+@pytest.mark.parametrize("step", [2, 1000])
+def test_modelled_channels_outside_the_profile_are_listed(matrices, step):
+    """In a backlog, a frame's profile can be older than the one that the models were fitted to."""
+    fleet, frames = Fleet(matrices), generate_frames(matrices, CARRIERS, WARM_FRAME_COUNT + 1)
+    measure_scores(fleet, frames[:-1], CARRIERS)
+    fleet.profile, fleet.frame_index = encode_channels(CARRIERS[::step]), WARM_FRAME_COUNT
+    assert fleet.solve(frames[-1]).occupancy.channels == tuple(CARRIERS)
 
 
 def test_new_emitter_is_listed_in_its_first_frame_at_the_stated_limit(matrices):

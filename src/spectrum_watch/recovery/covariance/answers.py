@@ -3,7 +3,9 @@
 The *residual* is `C⁻¹ y`, and a channel's term is SOMP's term for the residual that omits that
 channel from `C`. So an idle channel has SOMP's null law with any model: a new, stale or wrong one
 costs only sensitivity. A *local step* suppresses, for one answer, a channel that dominates the
-residual although the model does not expect it.
+measurement although the model does not expect it. Steps are selected without the model: a
+selection from the residual would depend on the column of every modelled channel, and inflate the
+terms of those that have stopped.
 """
 
 import math
@@ -15,6 +17,7 @@ from numba.extending import register_jitable
 from spectrum_watch.recovery.covariance.model import (
     BLOCK_ROW_COUNT,
     MAX_POWER,
+    MEMBER_COUNT,
     TRACE,
     Model,
     compute_model_size,
@@ -65,7 +68,12 @@ MAX_TERM_FRACTION = 0.5
 """Of M. Leave-one-out terms do not mask each other, so a few radios' spurs would add up."""
 MIN_STEP_TERM = 12.0
 """One idle channel in 3,000 exceeds this term."""
+MAX_STEP_POWER = 4.0
+"""The model suppresses a channel of higher power well enough without a step."""
 _MIN_CONFIRMED_STEP_TERM = 3.0
+_SELECTED = 1e9
+"""Replaces a selected channel's minimum term, which it then cannot reach again."""
+_MAX_TERM_COUNT = 2 * MAX_QUERIED_COUNT
 _LINE_FLOAT_COUNT = 16
 _VECTOR_COUNT = 4
 
@@ -74,6 +82,7 @@ class _Whitening(NamedTuple):
     """One answer's precision matrix: the model's, less `d dᵀ` for each of `directions`."""
 
     precision: Floats
+    """Without rows, it stands for the identity."""
     directions: Floats
     residual: Floats
     scratch: Floats
@@ -81,17 +90,15 @@ class _Whitening(NamedTuple):
 
 
 class _Terms(NamedTuple):
-    """Parallel arrays over the queried channels. `Model` explains three of them."""
+    """Parallel arrays: the queried channels, then the model's others. `Model` explains the last."""
 
     channels: Integers
     min_step_terms: Floats
+    shares: Floats
+    """The terms, divided by M."""
     powers: Floats
     gains: Floats
     energies: Floats
-    products: Floats
-    """⟨a, residual⟩."""
-    overlaps: Floats
-    """⟨b, residual⟩."""
 
 
 @register_jitable
@@ -103,7 +110,7 @@ def compute_storage_size(channel_count: int, projection_count: int) -> int:
     """Return the length of `write_covariance_answer`'s storage: the models and scratch space."""
     size = MODEL_COUNT * compute_model_size(channel_count, projection_count)
     size += _count_scratch_rows(projection_count) * pad_length(projection_count)
-    return int(size + len(_Terms._fields) * MAX_QUERIED_COUNT)
+    return int(size + len(_Terms._fields) * _MAX_TERM_COUNT)
 
 
 @compile_leaf
@@ -134,7 +141,8 @@ def write_covariance_answer(
     length = pad_length(projection_count)
     scratch, row_count = storage[MODEL_COUNT * model_size :], _count_scratch_rows(len(values))
     rows = scratch[: row_count * length].reshape(row_count, length)
-    terms, is_valid = _read_channels(words, channel_count, scratch[rows.size :])
+    terms, size, is_valid = _read_channels(words, channel_count, scratch[rows.size :])
+    channels = terms.channels[:size]
     measurement = rows[0]
     copy_row(measurement, values)
     for row in range(len(row_whitening)):
@@ -151,32 +159,38 @@ def write_covariance_answer(
     if has_scan:
         block_rows = rows[_VECTOR_COUNT : _VECTOR_COUNT + 2 * BLOCK_ROW_COUNT]
         blocks = block_rows.reshape(2, BLOCK_ROW_COUNT, length)
-        learn_measurement(model, measurement, terms.channels, columns, blocks)
+        learn_measurement(model, measurement, channels, columns, blocks)
+    _prefetch_columns(channels, columns)
+    identity = _Whitening(model.precision[:0], rows[_VECTOR_COUNT:], rows[1], rows[2:4])
+    _select_steps(identity, measurement, columns, terms, size)
+    count = _append_members(model, terms, size) if has_scan else size
     whitening = _Whitening(model.precision, rows[_VECTOR_COUNT:], rows[1], rows[2:4])
-    _prefetch_columns(terms.channels, columns)
     _apply_precision(whitening, 0, measurement, whitening.residual)
-    _measure_channels(whitening, model, columns, terms)
-    depth, trace = _suppress_queried_channels(whitening, columns, terms, model.scalars[TRACE])
-    energy, size = multiply_rows(whitening.residual, whitening.residual), len(terms.channels)
-    _write_terms(terms, energy, output)
+    depth, trace = _apply_steps(whitening, model, columns, terms, count)
+    energy = _measure_channels(whitening, depth, columns, terms, count)
+    for index in range(size):
+        output[index] = encode_term(math.sqrt(terms.shares[index]), MAX_COARSE_CODE)
     # A new emitter of this power adds 1 to its mean term.
     write_level(energy * projection_count / trace**2, False, output[size + 1 :])
     output[size], size = sketches[-1, 0], size + 5
     output[size - 2], output[size - 1] = sketches[-1, 1], sketches[-1, 2]
     if not has_scan:
-        return size
+        return int(size)
     _scan_residual(whitening, depth, columns, packed, step_count, scan_workspace)
-    for channel in terms.channels:
+    for channel in channels:
         scan_workspace[channel] = 0
+    for index in range(len(channels), count):  # The model hides these from the scan.
+        magnitude = UNIT_MAGNITUDE * math.sqrt(projection_count * terms.shares[index])
+        scan_workspace[terms.channels[index]] = int(magnitude)
     threshold = words[1] / THRESHOLD_CODES_PER_TERM * UNIT_MAGNITUDE**2
     size += write_proposals(scan_workspace, channel_count, threshold, words[2] + 0, output[size:])
     return int(size)
 
 
 @compile_macro
-def _read_channels(words: Words, channel_count: int, scratch: Floats) -> tuple[_Terms, bool]:
-    """Return the query's channels with uninitialised terms, and whether they are within limits."""
-    rows = scratch[: 7 * MAX_QUERIED_COUNT].reshape(7, MAX_QUERIED_COUNT)
+def _read_channels(words: Words, channel_count: int, scratch: Floats) -> tuple[_Terms, int, bool]:
+    """Return terms that start with the query's channels, their count, and whether all are valid."""
+    rows = scratch[: 6 * _MAX_TERM_COUNT].reshape(6, _MAX_TERM_COUNT)
     channels, channel, count, is_valid = rows[0].view(np.int64), -1, 0, True
     for distance in words[HEADER_FIELD_COUNT + words[6] :].view(np.uint8):
         channel += distance if distance else MAX_DISTANCE
@@ -187,8 +201,19 @@ def _read_channels(words: Words, channel_count: int, scratch: Floats) -> tuple[_
     for index in words[HEADER_FIELD_COUNT : HEADER_FIELD_COUNT + words[6]]:
         is_valid &= index < count
         rows[1, index if index < count else 0] = _MIN_CONFIRMED_STEP_TERM
-    terms = _Terms(channels[:count], rows[1], rows[2], rows[3], rows[4], rows[5], rows[6])
-    return terms, is_valid
+    return _Terms(channels, rows[1], rows[2], rows[3], rows[4], rows[5]), count, is_valid
+
+
+@compile_leaf
+def _append_members(model: Model, terms: _Terms, queried_count: int) -> int:
+    """Append the model's channels that the query lacks, and return the new count."""
+    index, count = 0, queried_count
+    for channel in model.members[: int(model.scalars[MEMBER_COUNT])]:
+        while index < queried_count and terms.channels[index] < channel:
+            index += 1
+        if index == queried_count or terms.channels[index] != channel:
+            terms.channels[count], terms.min_step_terms[count], count = channel, 0.0, count + 1
+    return count
 
 
 @compile_inline
@@ -204,6 +229,8 @@ def _apply_precision(whitening: _Whitening, depth: int, source: Floats, target: 
     """Multiply `source` by the precision matrix after the first `depth` local steps."""
     keep_loops_compact()
     for row in range(len(target)):
+        target[row] = source[row]
+    for row in range(len(whitening.precision)):
         target[row] = multiply_rows(whitening.precision[row], source)
     for step in range(depth):
         direction = whitening.directions[step]
@@ -211,30 +238,10 @@ def _apply_precision(whitening: _Whitening, depth: int, source: Floats, target: 
 
 
 @compile_leaf
-def _measure_channels(whitening: _Whitening, model: Model, columns: Columns, terms: _Terms) -> None:
-    keep_loops_compact()
-    second = whitening.scratch[0]
-    _apply_precision(whitening, 0, whitening.residual, second)
-    for index, channel in enumerate(terms.channels):
-        if index + 8 < len(terms.channels):
-            for row in range(0, columns.shape[1], _LINE_FLOAT_COUNT):
-                prefetch_element(columns, (terms.channels[index + 8], row))
-        terms.products[index] = multiply_rows(whitening.residual, columns[channel])
-        terms.powers[index] = model.powers[channel]
-        if terms.powers[index]:
-            terms.overlaps[index] = multiply_rows(second, columns[channel])
-            terms.gains[index] = model.gains[channel]
-            terms.energies[index] = model.energies[channel]
-        else:
-            terms.overlaps[index] = terms.gains[index] = terms.energies[index] = 0.0
-
-
-@compile_leaf
-def _take_step(whitening: _Whitening, depth: int, column: Columns) -> tuple[float, float, float]:
+def _take_step(whitening: _Whitening, depth: int, column: Columns) -> tuple[float, float]:
     """Add MAX_POWER to the channel with `column`, and update the residual.
 
-    Return the channel's previous gain, the factor from its `b` to the new direction, and the
-    multiple of that direction that the residual lost. `scratch[0]` then holds the column.
+    Return the channel's previous gain, and the factor from its `b` to the new direction.
     """
     keep_loops_compact()
     source, direction = whitening.scratch[0], whitening.directions[depth]
@@ -246,38 +253,59 @@ def _take_step(whitening: _Whitening, depth: int, column: Columns) -> tuple[floa
         direction[row] *= scale
     weight = scale * multiply_rows(whitening.residual, source)
     add_scaled_row(whitening.residual, -weight, direction)
-    return gain, scale, weight
+    return gain, scale
 
 
 @compile_leaf
-def _suppress_queried_channels(
-    whitening: _Whitening, columns: Columns, terms: _Terms, trace: float
-) -> tuple[int, float]:
-    """Take the local steps, updating `terms`. Return their count, and the precision's trace."""
+def _select_steps(
+    identity: _Whitening, measurement: Floats, columns: Columns, terms: _Terms, count: int
+) -> None:
+    """Mark those of the first `count` channels that orthogonal matching pursuit selects."""
     keep_loops_compact()
-    projection_count, residual, depth = columns.shape[1], whitening.residual, 0
-    while depth < 3 * projection_count // 4:
+    projection_count, residual = columns.shape[1], identity.residual
+    _apply_precision(identity, 0, measurement, residual)
+    for depth in range(3 * projection_count // 4):
         best, peak, unit = -1, 0.0, multiply_rows(residual, residual) / projection_count
-        for index in range(len(terms.channels)):
-            square = terms.products[index] ** 2
-            is_better = square > max(peak, unit * terms.min_step_terms[index])
-            if is_better and terms.powers[index] < MAX_POWER:
+        for index in range(count):
+            if not depth and index + 8 < count:
+                for row in range(0, projection_count, _LINE_FLOAT_COUNT):
+                    prefetch_element(columns, (terms.channels[index + 8], row))
+            square = multiply_rows(residual, columns[terms.channels[index]]) ** 2
+            if square > max(peak, unit * terms.min_step_terms[index]):
                 best, peak = index, square
         if best < 0:
             break
-        gain, scale, weight = _take_step(whitening, depth, columns[terms.channels[best]])
+        terms.min_step_terms[best] = _SELECTED
+        _take_step(identity, depth, columns[terms.channels[best]])
+
+
+@compile_leaf
+def _apply_steps(
+    whitening: _Whitening, model: Model, columns: Columns, terms: _Terms, count: int
+) -> tuple[int, float]:
+    """Take the selected steps, updating `terms`. Return their count, and the precision's trace."""
+    keep_loops_compact()
+    for index, channel in enumerate(terms.channels[:count]):
+        terms.powers[index] = model.powers[channel]
+        if terms.powers[index]:
+            terms.gains[index], terms.energies[index] = (
+                model.gains[channel],
+                model.energies[channel],
+            )
+    depth, trace = 0, model.scalars[TRACE]
+    for best in range(count):
+        if terms.min_step_terms[best] != _SELECTED or terms.powers[best] >= MAX_STEP_POWER:
+            continue
+        gain, scale = _take_step(whitening, depth, columns[terms.channels[best]])
         direction, second = whitening.directions[depth], whitening.scratch[1]
         _apply_precision(whitening, depth, direction, second)
-        energy, overlap = multiply_rows(direction, direction), multiply_rows(direction, residual)
+        energy = multiply_rows(direction, direction)
         terms.gains[best], terms.energies[best] = gain, energy / scale**2
-        terms.overlaps[best] = (overlap + weight * energy) / scale
         terms.powers[best] += MAX_POWER
-        for index, channel in enumerate(terms.channels):
-            share = multiply_rows(direction, columns[channel])  # The channel's b loses this much d.
-            terms.products[index] -= weight * share
+        for index, channel in enumerate(terms.channels[:count]):
             if terms.powers[index]:
+                share = multiply_rows(direction, columns[channel])  # Its b loses this much d.
                 cross = multiply_rows(second, columns[channel])
-                terms.overlaps[index] -= weight * cross + share * overlap
                 terms.gains[index] -= share * share
                 terms.energies[index] += share * (share * energy - 2 * cross)
         depth, trace = depth + 1, trace - energy
@@ -285,15 +313,25 @@ def _suppress_queried_channels(
 
 
 @compile_leaf
-def _write_terms(terms: _Terms, energy: float, output: Bytes) -> None:
-    for index in range(len(terms.channels)):
-        # Without the channel in C, the residual gains `weight` times the channel's b.
+def _measure_channels(
+    whitening: _Whitening, depth: int, columns: Columns, terms: _Terms, count: int
+) -> float:
+    """Set the first `count` of `terms.shares`, and return the residual's energy."""
+    keep_loops_compact()
+    residual, second = whitening.residual, whitening.scratch[0]
+    _apply_precision(whitening, depth, residual, second)
+    energy = multiply_rows(residual, residual)
+    for index, channel in enumerate(terms.channels[:count]):
+        product, total = multiply_rows(residual, columns[channel]), energy
         power = terms.powers[index]
-        product = terms.products[index] / (1 - power * terms.gains[index])
-        weight = power * product
-        total = energy + weight * (2 * terms.overlaps[index] + weight * terms.energies[index])
-        share = min(product * product / total, MAX_TERM_FRACTION) if total > 0 else 0.0
-        output[index] = encode_term(math.sqrt(share), MAX_COARSE_CODE)
+        if power:
+            # Without the channel in C, the residual gains `weight` times the channel's b.
+            product /= 1 - power * terms.gains[index]
+            weight, overlap = power * product, multiply_rows(second, columns[channel])
+            total += weight * (2 * overlap + weight * terms.energies[index])
+        share = product * product / total if total > 0 else 0.0
+        terms.shares[index] = share if share < MAX_TERM_FRACTION else MAX_TERM_FRACTION
+    return float(energy)
 
 
 @compile_leaf

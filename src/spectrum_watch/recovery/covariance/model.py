@@ -47,7 +47,7 @@ MIN_POWER_RATIO = 1.3
 MIN_LOADING = 1e-10
 """Of the moments' mean diagonal, which keeps them invertible."""
 
-_NEWEST_FRAME, _SAMPLE_COUNT, _BUFFERED_COUNT, TRACE = range(4)
+_NEWEST_FRAME, _SAMPLE_COUNT, _BUFFERED_COUNT, TRACE, MEMBER_COUNT = range(5)
 
 
 class Model(NamedTuple):
@@ -67,7 +67,7 @@ class Model(NamedTuple):
     energies: Floats
     """⟨b, b⟩, where the power is positive."""
     members: Integers
-    """It starts with the channels whose power is positive."""
+    """The first `scalars[MEMBER_COUNT]` are the channels whose power is positive, ascending."""
 
 
 @register_jitable
@@ -192,6 +192,7 @@ def _update_precision(model: Model, profile: Integers, columns: Columns, blocks:
     for channel in profile:
         members[count] = channel
         count += model.powers[channel] > 0
+    model.scalars[MEMBER_COUNT] = count
     _fill_identity(precision)
     block, transposed = blocks[0], blocks[1].reshape(len(precision), BLOCK_ROW_COUNT)
     for start in range(0, count, BLOCK_ROW_COUNT):

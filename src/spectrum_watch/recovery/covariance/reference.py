@@ -11,7 +11,11 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from spectrum_watch.recovery.covariance.answers import MAX_TERM_FRACTION, MIN_STEP_TERM
+from spectrum_watch.recovery.covariance.answers import (
+    MAX_STEP_POWER,
+    MAX_TERM_FRACTION,
+    MIN_STEP_TERM,
+)
 from spectrum_watch.recovery.covariance.model import MAX_POWER, MIN_LOADING, MIN_POWER_RATIO
 from spectrum_watch.recovery.kernels.algebra import Columns, Flags, Floats, Integers
 from spectrum_watch.recovery.reference import Reference, flag_valid_measurements
@@ -58,21 +62,10 @@ def score_frames(
 
 def compute_terms(columns: Columns, profile: Integers, samples: Floats, values: Floats) -> Floats:
     """Return, for each row of one receiver's `values`, every channel's term and then the level."""
-    vectors, (count, size) = columns[profile].astype(np.float64), values.shape
+    vectors, size = columns[profile].astype(np.float64), values.shape[1]
     powers = estimate_powers(vectors, samples)
-    precision = np.linalg.inv(np.eye(size) + (vectors.T * powers) @ vectors)
-    precisions, frame_powers = np.tile(precision, (count, 1, 1)), np.tile(powers, (count, 1))
-    for _ in range(3 * size // 4 if len(profile) else 0):
-        residuals = (precisions @ values[..., None])[..., 0]
-        terms = size * (residuals @ vectors.T) ** 2 / np.vecdot(residuals, residuals)[:, None]
-        terms[frame_powers >= MAX_POWER] = 0
-        if not len(rows := np.flatnonzero(terms.max(axis=1) > MIN_STEP_TERM)):
-            break
-        best = terms[rows].argmax(axis=1)
-        frame_powers[rows, best] += MAX_POWER
-        directions = precisions[rows] @ vectors[best, :, None]
-        gains = directions.mT @ vectors[best, :, None] + 1 / MAX_POWER
-        precisions[rows] -= directions @ directions.mT / gains
+    frame_powers = powers + MAX_POWER * (_select_steps(vectors, values) & (powers < MAX_STEP_POWER))
+    precisions = np.linalg.inv(np.eye(size) + (vectors.T * frame_powers[:, None]) @ vectors)
     residuals = (precisions @ values[..., None])[..., 0]
     energies = np.vecdot(residuals, residuals)[:, None]
     shares = ((residuals / np.sqrt(energies)).astype(np.float32) @ columns.T).astype(float) ** 2
@@ -83,6 +76,25 @@ def compute_terms(columns: Columns, profile: Integers, samples: Floats, values: 
     shares[:, profile] = products**2 / np.vecdot(omitted, omitted)
     levels = size * energies / np.trace(precisions, axis1=1, axis2=2)[:, None] ** 2
     return np.hstack([size * np.minimum(shares, MAX_TERM_FRACTION), 10 * np.log10(levels)])
+
+
+def _select_steps(vectors: Floats, values: Floats) -> Flags:
+    """Flag, for each row of `values`, the `vectors` that orthogonal matching pursuit selects."""
+    count, size = values.shape
+    precisions = np.tile(np.eye(size), (count, 1, 1))
+    is_selected = np.zeros((count, len(vectors)), np.bool_)
+    for _ in range(3 * size // 4 if len(vectors) else 0):
+        residuals = (precisions @ values[..., None])[..., 0]
+        terms = size * (residuals @ vectors.T) ** 2 / np.vecdot(residuals, residuals)[:, None]
+        terms[is_selected] = 0
+        if not len(rows := np.flatnonzero(terms.max(axis=1) > MIN_STEP_TERM)):
+            break
+        best = terms[rows].argmax(axis=1)
+        is_selected[rows, best] = True
+        directions = precisions[rows] @ vectors[best, :, None]
+        gains = directions.mT @ vectors[best, :, None] + 1 / MAX_POWER
+        precisions[rows] -= directions @ directions.mT / gains
+    return is_selected
 
 
 def estimate_powers(vectors: Floats, samples: Floats) -> Floats:

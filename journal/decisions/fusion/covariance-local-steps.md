@@ -1,0 +1,41 @@
+# Local steps that keep the null law
+
+**Problem.** A `dense` benchmark at 800 receivers that ran 10 s behind listed 45 false channels in 1,500 maps. In process, 6,000 maps had none.
+
+## Cause
+
+The in-process benchmark ends each frame before the next starts. Empty, old and shuffled profiles gave no false channel there. They appeared once a frame's
+queries were 40 frames apart: 12 in 408 maps, with scores up to 12.7σ, all in frames that SOMP had handed over.
+
+Steps were selected from the whitened residual. For a modelled channel that residual lacks its column's direction, so a real emitter with a similar column is
+not selected, and then leaks into that channel's leave-one-out term. A backlog supplies both conditions: models of a later band, which have bursts that the frame lacks,
+and the handover's steps from a term of 3. With every carrier replaced, stopped carriers' mean scores reached 28σ in a handover, and 5σ without one.
+
+## Options
+
+200 receivers scaled to 800, four seeds. The bias is the mean score of stopped carriers, after every carrier is replaced, without a handover.
+
+| Selection of steps | Listed, trained | After 12 frames | After the replacement | Bias, σ |
+|---|---|---|---|---|
+| From the residual, over 12 (before) | 95.4 to 97.3% | 76 to 84% | 48 to 59% | +0.7 to +0.9 |
+| From the residual, over 20 | 92.3 to 96.5% | 72 to 80% | 31 to 41% | 0 to +0.1 |
+| No step for the profile's terms | 76 to 90% | 63 to 73% | 46 to 58% | −0.4 to −0.2 |
+| **From the measurement, over 12, applied under a power of 4** | 90.1 to 94.7% | 76 to 84% | 54 to 69% | −0.3 to −0.2 |
+| The same, over 9 | 91.6 to 96.1% | 80 to 88% | 65 to 77% | 0 to +0.1 |
+| The same, over 7 | 93.5 to 96.2% | 89 to 93% | 77 to 85% | +1.4 to +1.6 |
+
+Answering a handover without the model would have left the 5σ, which grows with the square root of the fleet. Higher thresholds only shrink it. Lower ones select
+the idle channel itself more often, which has the same effect. Refitting the model to the channels that the first query confirmed would be exact, but costs a fit per frame.
+
+The chosen rule costs about 2 points of `dense` at 800 receivers (97.2 to 99.7%, then 95.0 to 98.7%), and about a fifth more of a receiver's time, on a loaded machine.
+The same backlog then gave no false channel in 216 maps, and a largest idle score of 5.5σ. A handover keeps a mean bias of 0.1 to 0.5σ.
+
+## Channels that a model hid
+
+The same runs showed maps with 69 channels, not 125. The scan reads the whitened residual, so it could not see a channel that the model suppressed and the frame's
+older profile lacked. The scan now gives those channels their leave-one-out terms.
+
+## Wrong guesses
+
+- The profile, or an answer summed for the wrong frame. The profile only chooses what is measured.
+- "No other power depends on the idle column" was taken for the whole proof. The selection of steps is a joint fit too.
