@@ -12,6 +12,7 @@ import pytest
 from spectrum_watch import api
 from spectrum_watch.client import streams
 from spectrum_watch.client import subscriber as subscriber_module
+from spectrum_watch.client.errors import RequestRefusedError
 from spectrum_watch.client.subscriber import ChainChangedError, GatewayUnavailableError, Subscriber
 from spectrum_watch.errors import InputError
 from tests.gateway.mock_cluster import BAND, create_record, wait_until
@@ -19,8 +20,8 @@ from tests.gateway.mock_cluster import BAND, create_record, wait_until
 HEADERS = {api.FROM_FRAME_HEADER: "7"}
 
 
-def create_subscriber(handle_request):
-    subscriber = Subscriber(["http://first", "http://second"])
+def create_subscriber(handle_request, **options):
+    subscriber = Subscriber(["http://first", "http://second"], **options)
     subscriber._create_client = partial(httpx.Client, transport=httpx.MockTransport(handle_request))
     subscriber._client = subscriber._create_client()
     return subscriber
@@ -86,10 +87,45 @@ def test_invalid_certificate_is_an_error_only_if_every_gateway_has_one():
         subscriber.get_end_frame()
 
 
-def test_retries_back_off_until_the_timeout(monkeypatch):
-    clock, request_times = SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     clock.sleep = lambda duration_s: setattr(clock, "now", clock.now + duration_s)
     monkeypatch.setattr(subscriber_module, "time", clock)
+    return clock
+
+
+def request_archived_frames(clock, archive_host, status, recovery_time):
+    """Only `archive_host` has the frames. Until `recovery_time` it answers `status`, or is down."""
+
+    def handle_request(request):
+        if request.url.host != archive_host:
+            return httpx.Response(410, content=b"truncated")
+        if status is None and clock.now < recovery_time:
+            raise httpx.ConnectError("connection refused")
+        return httpx.Response(status if clock.now < recovery_time else 200)
+
+    subscriber = create_subscriber(handle_request, retry_timeout_s=2)
+    return subscriber.open_response("GET", "/v1/exports/csv", timeout_s=60)
+
+
+@pytest.mark.parametrize("archive_host", ["first", "second"])
+@pytest.mark.parametrize(("status", "recovery_time"), [(None, 0.5), (503, 0.5), (503, 30)])
+def test_status_410_waits_for_a_gateway_that_may_have_an_archive(
+    clock, archive_host, status, recovery_time
+):
+    assert request_archived_frames(clock, archive_host, status, recovery_time).is_success
+
+
+@pytest.mark.parametrize(("status", "expected_s"), [(410, 0), (None, 2), (503, 60)])
+def test_status_410_is_reported_from_all_gateways_or_at_the_timeout(clock, status, expected_s):
+    with pytest.raises(RequestRefusedError) as refusal:
+        request_archived_frames(clock, "second", status, 1000)
+    assert (refusal.value.body, clock.now) == (b"truncated", expected_s)
+
+
+def test_retries_back_off_until_the_timeout(clock):
+    request_times = []
 
     def handle_request(request):
         request_times.extend([clock.now] * (request.url.host == "first"))

@@ -21,3 +21,7 @@ class AttemptError(Exception):
     def __init__(self, message: str, truncated_body: bytes | None = None) -> None:
         super().__init__(message)
         self.truncated_body = truncated_body
+
+
+class ServerError(AttemptError):
+    """A gateway is running, but answered with a 5xx status, as while its index catches up."""

@@ -4,7 +4,12 @@ import math
 import random
 from collections.abc import Iterable
 
-from spectrum_watch.client.errors import AttemptError, GatewayUnavailableError, RequestRefusedError
+from spectrum_watch.client.errors import (
+    AttemptError,
+    GatewayUnavailableError,
+    RequestRefusedError,
+    ServerError,
+)
 from spectrum_watch.errors import InputError
 
 MIN_RETRY_DELAY_S = 0.1
@@ -13,11 +18,26 @@ MIN_RETRY_DELAY_S = 0.1
 class RetrySchedule:
     """Delays double up to `max_delay_s`, with jitter, and count from the failed attempt's start."""
 
-    def __init__(self, urls: Iterable[str], deadline: float, max_delay_s: float) -> None:
+    def __init__(
+        self,
+        urls: Iterable[str],
+        deadline: float,
+        max_delay_s: float,
+        response_deadline: float = -math.inf,
+    ) -> None:
+        """`response_deadline` is until when the caller would await a slow response."""
         self._urls, self._deadline, self._max_delay_s = set(urls), deadline, max_delay_s
+        self._response_deadline = response_deadline
         self._errors: dict[str, AttemptError] = {}
         self._delays_s: dict[str, float] = {}
         self._retry_times: dict[str, float] = {}
+
+    def get_deadline(self) -> float:
+        """After status 410, a running gateway that may have an archive counts as a slow one."""
+        errors = self._errors.values()
+        if self._list_truncated_bodies() and any(isinstance(e, ServerError) for e in errors):
+            return max(self._deadline, self._response_deadline)
+        return self._deadline
 
     def get_retry_time(self, url: str) -> float:
         return self._retry_times.get(url, -math.inf)
@@ -32,10 +52,14 @@ class RetrySchedule:
         if self._errors.keys() != self._urls:
             return
         message = "; ".join(map(str, self._errors.values()))
-        for error in self._errors.values():
-            if error.truncated_body is not None:
-                raise RequestRefusedError(message, error.truncated_body)
+        bodies, is_overdue = self._list_truncated_bodies(), now >= self.get_deadline()
+        if bodies and (is_overdue or len(bodies) == len(self._urls)):
+            raise RequestRefusedError(message, bodies[0])
         if all("CERTIFICATE_VERIFY_FAILED" in str(error) for error in self._errors.values()):
             raise InputError(f"{message}; check authority_path")
-        if now >= self._deadline:
+        if is_overdue:
             raise GatewayUnavailableError(f"no gateway is available: {message}")
+
+    def _list_truncated_bodies(self) -> list[bytes]:
+        bodies = (error.truncated_body for error in self._errors.values())
+        return [body for body in bodies if body is not None]

@@ -32,7 +32,12 @@ from spectrum_watch.api import (
     SiteEntry,
     SiteList,
 )
-from spectrum_watch.client.errors import AttemptError, GatewayUnavailableError, RequestRefusedError
+from spectrum_watch.client.errors import (
+    AttemptError,
+    GatewayUnavailableError,
+    RequestRefusedError,
+    ServerError,
+)
 from spectrum_watch.client.retries import RetrySchedule
 from spectrum_watch.client.streams import IDLE_TIMEOUT_S, EventStream
 from spectrum_watch.configuration import Endpoint
@@ -275,11 +280,13 @@ class Subscriber:
             change_id = f"{self.get_end_frame()}-{secrets.token_hex(16)}"
             headers = {CHANGE_ID_HEADER: change_id, **(headers or {})}
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
-        deadline = time.monotonic() + self._retry_timeout_s
-        retries = RetrySchedule(self._urls, deadline, MAX_RETRY_DELAY_S)
+        now = time.monotonic()
+        deadline = now + self._retry_timeout_s
+        retries = RetrySchedule(self._urls, deadline, MAX_RETRY_DELAY_S, now + timeout_s)
         while True:
             url = self._urls[self._url_index % len(self._urls)]
-            if (delay_s := min(retries.get_retry_time(url), deadline) - time.monotonic()) > 0:
+            retry_time = min(retries.get_retry_time(url), retries.get_deadline())
+            if (delay_s := retry_time - time.monotonic()) > 0:
                 time.sleep(delay_s)
             request = self._client.build_request(
                 method,
@@ -311,7 +318,7 @@ def _send_request(
     if response.status_code == httpx.codes.GONE:  # Another may have an archive.
         raise AttemptError(failure, response.content)
     if response.is_server_error:
-        raise AttemptError(failure)
+        raise ServerError(failure)
     raise RequestRefusedError(failure, response.content)
 
 
