@@ -109,6 +109,18 @@ def test_a_saturated_somp_map_must_equal_the_reference(crowded_frame):
     assert checker.compute_roster_match_rate([correct_map, wrong_map], range(RECEIVER_COUNT)) == 0.5
 
 
+def test_only_a_dense_band_without_idle_channels_exempts_a_map_from_the_term_check(
+    signals, solved_frame, crowded_frame
+):
+    sparse_map = replace(solved_frame[0], method="covariance")
+    assert create_checker(signals).compute_term_error(sparse_map) > MAX_TERM_ERROR
+    checker, correct_map, _, others = crowded_frame
+    dense_map = replace(correct_map, method="covariance")
+    assert checker.compute_term_error(dense_map) == 0
+    idle_channel = min(set(range(512)).difference(dense_map.channels, others))
+    assert checker.compute_term_error(replace(dense_map, channels=[idle_channel])) > MAX_TERM_ERROR
+
+
 def test_other_occupied_channels_are_a_mismatch(signals, solved_frame):
     correct_map, _ = solved_frame
     channels = sorted(SOURCE.get_active_channels(7), reverse=True)

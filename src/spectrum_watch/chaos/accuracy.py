@@ -8,6 +8,7 @@ A covariance map's scores depend on what each receiver has learned, and cannot b
 `simulation/matching.py` judges its channels.
 """
 
+import math
 import os
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
@@ -59,7 +60,10 @@ class AccuracyChecker:
         return sum(flags) / max(len(maps), 1)
 
     def compute_term_error(self, item: SavedMap) -> float:
-        if not item.channels or item.method in COVARIANCE_METHODS:
+        """A covariance map has no recomputable terms, so the ground truth must justify it."""
+        if item.method in COVARIANCE_METHODS:
+            return math.inf if self._matcher.contradicts_truth(*_convert_maps([item])) else 0
+        if not item.channels:
             return 0
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]

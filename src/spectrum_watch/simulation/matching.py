@@ -83,17 +83,23 @@ class MapMatcher:
                     flags[row] = self._is_covariance_match(maps[row], scores, position)
         return flags
 
+    def contradicts_truth(self, item: ListedFrame) -> bool:
+        """Return whether a covariance map lists an idle channel, or its band is not dense."""
+        if (truth := self._get_active_channels(item.source_index)) is None:
+            return False
+        is_dense = len(truth) >= MIN_DENSE_SHARE * self._reference.shape.max_support_size
+        return not (is_dense and set(item.channels) <= set(truth))
+
     def _choose_profile(self, maps: Sequence[ListedFrame]) -> NDArray[np.int64]:
         return np.array(sorted({channel for item in maps for channel in item.channels}), np.int64)
 
     def _is_covariance_match(self, item: ListedFrame, result: CovarianceScores, row: int) -> bool:
         assert item.residual_level_db is not None
         shape, scores, listed = self._reference.shape, result.scores[row], list(item.channels)
-        if (truth := self._get_active_channels(item.source_index)) is None:
+        if self._get_active_channels(item.source_index) is None:
             is_supported = bool((scores[listed] >= MIN_SUPPORT_SIGMA).all())
         else:
-            is_dense = len(truth) >= MIN_DENSE_SHARE * shape.max_support_size
-            is_supported = is_dense and set(listed) <= set(truth)
+            is_supported = not self.contradicts_truth(item)
         # A map from young models states a higher level, and so a higher detection limit.
         deficit_db = max(item.residual_level_db - result.levels_db[row], 0)
         threshold = compute_threshold_sigma(shape, int(result.contributor_counts[row]))

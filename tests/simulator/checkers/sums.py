@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 from spectrum_watch.protocol.bitmaps import iterate_bits
 from spectrum_watch.protocol.fusion import Answer, Request
+from spectrum_watch.recovery.covariance.query import CovarianceQuery
 from spectrum_watch.recovery.sums import sum_payloads
 from spectrum_watch.solver.attempt import Attempt
 from tests.simulator.world import ViolationError
@@ -49,13 +50,16 @@ def check_sums(world):
     def observe_answer(receiver, aggregator, answer):
         for task_id, payload in answer.payloads.items():
             if key := tasks.get((aggregator, task_id)):
-                payloads[key].setdefault(receiver.number, set()).add(payload)
+                payloads[key].setdefault(receiver.number, []).append(payload)
 
     def check_evaluation(attempt, exchange):
         iterations, frame = start_evaluation(attempt, exchange), attempt.order.frame
         for iteration in iterations:
             query, total = iteration.query.encoded, iteration.total
-            sent = {key: payloads[frame, query][key] for key in iterate_bits(total.contributors)}
+            # A SOMP query has one right answer, so only the latest is accepted.
+            start = 0 if isinstance(iteration.query, CovarianceQuery) else -1
+            history = payloads[frame, query]
+            sent = {key: set(history[key][start:]) for key in iterate_bits(total.contributors)}
             if not _is_sum_of_one_each(attempt._context.shape, query, sent, total):
                 raise ViolationError(f"promise 2: a sum for frame {frame} is not of {[*sent]}")
         return iterations
