@@ -307,7 +307,7 @@ def main() -> None:
     create.add_argument("--receivers", type=int, default=800)
     create.add_argument("--links", choices=PROFILES, default="field")
     create.add_argument("--seed", type=int, default=secrets.randbelow(2**31))
-    create.add_argument("--port", type=int, default=2000, help="the first; each node takes one")
+    create.add_argument("--port", type=int, default=3000, help="the first; each node takes one")
     create.add_argument("--subscriber", required=True, metavar="HOST")
     create.add_argument("--servers", nargs="+", required=True, metavar="HOST")
     for role in "aggregator", "solver":
