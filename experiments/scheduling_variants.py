@@ -56,6 +56,7 @@ SETTINGS = {
     "release": (pacing, "RELEASE_TIME_S"),
     "preview": (preview, "MAX_FRACTION"),
     "congested": (pacing, "CONGESTED_QUEUEING_TICKS"),
+    "hold": (pacing, "MAX_CONGESTION_S"),
     "step": (server, "MAX_STEP_INTERVAL_S"),
     "queueing": (pacing, "MIN_QUEUEING_TICKS"),
 }
