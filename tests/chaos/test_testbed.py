@@ -2,7 +2,7 @@
 
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -48,7 +48,7 @@ def record_external_cluster(
             network=Mock(is_emulated=False),
             injector=None,
             client=Mock(get_status=lambda: status, get_fleet=lambda: fleet),
-            subscribers=Mock(),
+            subscribers=MagicMock(find_slowest_frame=lambda *_: None),
             radios=RadioHistory.allocate(radio_ids, range(1)),
             radio_frame_offsets=None,
             roster=Roster(frozenset(ROSTER), frozenset(quarantined)),
