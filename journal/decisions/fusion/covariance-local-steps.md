@@ -27,13 +27,21 @@ and the handover's steps from a term of 3. With every carrier replaced, stopped 
 Answering a handover without the model would have left the 5σ, which grows with the square root of the fleet. Higher thresholds only shrink it. Lower ones select
 the idle channel itself more often, which has the same effect. Refitting the model to the channels that the first query confirmed would be exact, but costs a fit per frame.
 
-The chosen rule costs about 2 points of `dense` at 800 receivers (97.2 to 99.7%, then 95.0 to 98.7%), and about a fifth more of a receiver's time, on a loaded machine.
-The same backlog then gave no false channel in 216 maps, and a largest idle score of 5.5σ. A handover keeps a mean bias of 0.1 to 0.5σ.
+The chosen rule costs about 2 points of `dense` at 800 receivers (97.2 to 99.7%, then 95.0 to 98.7%). A receiver's frame went from 72 to 78 µs on `dense`, and from 59 to 77 µs on
+`dense-blocks`: the best of three alternating runs on a busy machine, whose worst were 115, 119, 89 and 128 µs. Selecting in single precision gained nothing measurable.
+Backlogs on four seeds then gave no false channel in 2,436 maps, 701 of them handovers, and a largest idle score of 6.1σ. A handover keeps a mean bias of 0.1 to 0.5σ.
 
 ## Channels that a model hid
 
 The same runs showed maps with 69 channels, not 125. The scan reads the whitened residual, so it could not see a channel that the model suppressed and the frame's
 older profile lacked. The scan now gives those channels their leave-one-out terms.
+
+## A small fleet's backlog: not solved
+
+With 40 receivers SOMP lists 2 or 3 channels of a dense band, and never hands over. Every frame that starts before the first results gets its `saturated` map.
+Handing over each old frame that SOMP finds saturated seemed to resolve them: 166 such maps became 1, and the new ones listed 33 channels. But it also gave covariance
+maps to `co-sited` bands of 30 channels. A handover's channels are chosen by the frame's own noise, which biases the count of weak channels. Without that count no
+handover proved a dense band, so the change was removed. Such a frame needs a profile, so a backlog would have to await its first results before it starts the rest.
 
 ## Wrong guesses
 
