@@ -36,6 +36,11 @@ Backlogs on four seeds then gave no false channel in 2,436 maps, 701 of them han
 The same runs showed maps with 69 channels, not 125. The scan reads the whitened residual, so it could not see a channel that the model suppressed and the frame's
 older profile lacked. The scan now gives those channels their leave-one-out terms.
 
+## A handover's detection limit
+
+Its 48 greedy steps fit the other emitters too, so the residual's energy understated them: of 150 equal channels at 20 dB a map listed 87 and stated 14.5 dB.
+The level before the steps gives 20.9 dB, but ignores the dimensions that they remove. A handover now states that level over the remaining dimensions, an upper bound.
+
 ## A small fleet's backlog: not solved
 
 With 40 receivers SOMP lists 2 or 3 channels of a dense band, and never hands over. Every frame that starts before the first results gets its `saturated` map.

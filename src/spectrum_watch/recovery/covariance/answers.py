@@ -166,12 +166,16 @@ def write_covariance_answer(
     count = _append_members(model, terms, size) if has_scan else size
     whitening = _Whitening(model.precision, rows[_VECTOR_COUNT:], rows[1], rows[2:4])
     _apply_precision(whitening, 0, measurement, whitening.residual)
+    initial_power = multiply_rows(whitening.residual, whitening.residual) / model.scalars[TRACE]
     depth, trace = _apply_steps(whitening, model, columns, terms, count)
     energy = _measure_channels(whitening, depth, columns, terms, count)
     for index in range(size):
         output[index] = encode_term(math.sqrt(terms.shares[index]), MAX_COARSE_CODE)
+    # Steps for confirmed channels also fit the other emitters, so what they leave understates the
+    # interference. The level then counts the dimensions that they remove, and no suppression.
+    power = initial_power if words[6] else energy / trace
     # A new emitter of this power adds 1 to its mean term.
-    write_level(energy * projection_count / trace**2, False, output[size + 1 :])
+    write_level(power * projection_count / trace, False, output[size + 1 :])
     output[size], size = sketches[-1, 0], size + 5
     output[size - 2], output[size - 1] = sketches[-1, 1], sketches[-1, 2]
     if not has_scan:
