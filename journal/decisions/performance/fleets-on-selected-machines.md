@@ -8,5 +8,5 @@ So these clusters start about half as many machines again as they need, measure 
 1. **800 receivers, 198 cores, of which 120 are used.** On one 32-core machine, the fleet and its emulated links take 25 cores from the servers. With quiet machines, and one for each aggregator,
    is p99 under 100 ms on `mixed` with 98.5% participation, and what is it on `co-sited`, `surge` and `dense`? When the leader's server silently loses power under `surge`, is no map later than 500 ms, and none `insufficient`?
    With five holders on three sites 20 ms apart, do maps resume within 1 s of the loss of the leader's site? One machine can neither drop unsynced writes nor delay the servers' links.
-2. **4,000 receivers, 376 cores, of which 262 are used.** One machine can only replay recorded answers at this size. With real receivers, TLS and the `field` delays, is p99 under 150 ms, without a growing backlog?
+2. **4,000 receivers, 392 cores, of which 295 are used.** One machine can only replay recorded answers at this size. With real receivers, TLS and the `field` delays, is p99 under 150 ms, without a growing backlog?
    Which stage and process limit it? Does the leader's power loss under `surge` stay within 500 ms?
