@@ -10,3 +10,5 @@ So these clusters start about half as many machines again as they need, measure 
    With five holders on three sites 20 ms apart, do maps resume within 1 s of the loss of the leader's site? One machine can neither drop unsynced writes nor delay the servers' links.
 2. **4,000 receivers, 392 cores, of which 295 are used.** One machine can only replay recorded answers at this size. With real receivers, TLS and the `field` delays, is p99 under 150 ms, without a growing backlog?
    Which stage and process limit it? Does the leader's power loss under `surge` stay within 500 ms?
+3. **10,000 receivers, 776 cores, of which 688 are used.** 4,000 kept up without a backlog. Version 0.2.0 was 5.5 s late at 10,000, behind its coordinator, and today's costs at that size come from recorded answers.
+   Does a real fleet keep up with 50 aggregators and six solvers, is p99 under 200 ms, and which process is the busiest?
