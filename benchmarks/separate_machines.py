@@ -296,6 +296,9 @@ def run_machine(options: argparse.Namespace) -> None:
             run_nodes(cluster, plan, nodes, clock, options)
         else:
             record_maps(cluster, plan, clock, options)
+            # A machine that restarts late still needs the reference clock.
+            end_time = list_run_times(clock.start_time.value, options)[-1] + options.drain
+            time.sleep(max(0, end_time - time.time()))
 
 
 def main() -> None:
