@@ -378,7 +378,7 @@ setting is slower than separate machines were: 800 receivers and the delaying ag
 
 ## With deadlines, on field links
 
-`docs/separate-machines.md` has the figures. What it leaves out:
+[Another entry](separate-machines-0.2.0.md) has the figures. What it leaves out:
 
 - **Wrong guess: a core for each aggregator is enough.** Five on an 8-core machine left 38% of it idle,
   but its tunnel's one thread ran at 78 to 92%, and TCP's round trips were about twice the configured
