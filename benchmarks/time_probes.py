@@ -206,7 +206,8 @@ def _instrument_server(file, schedstat: int) -> None:
         events.clear()
 
     def record_order(_, table, solver, order, *__):
-        key = table._next_id - 1
+        if (key := table._next_id - 1) not in table.tasks:  # The table was full.
+            return
         pending[key] = table.tasks[key].pending_receivers
         record("order", key, solver.number, order.task_id, pending[key], len(order.query))
 

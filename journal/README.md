@@ -13,15 +13,19 @@
 - [An area violation is only what positions show](decisions/enforcement/area-claims.md)
 - [Grouping a hopper's incidents](decisions/enforcement/hopping-incidents.md)
 - [Incidents are recomputed, not patched](decisions/enforcement/incidents-are-recomputed.md)
+- [Levels in a dense band](decisions/enforcement/levels-in-a-dense-band.md)
 - [Levels and location](decisions/enforcement/location.md)
 - [Recovered maps, regional coverage and incidents in the index](decisions/enforcement/recovered-history.md)
 - [A register's columns are recognized or chosen, never guessed](decisions/enforcement/register-choices.md)
 - [Site edits are logged commands](decisions/enforcement/site-commands.md)
+- [Alerts for a carrier at the detection limit](decisions/enforcement/weak-repeats.md)
 
 ## Fusion
 
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
 - [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
+- [Local steps that keep the null law](decisions/fusion/covariance-local-steps.md)
+- [The covariance method](decisions/fusion/covariance-method.md)
 - [Each map states its detection limit](decisions/fusion/detection-limit.md)
 - [Fusion rule](decisions/fusion/fusion-rule.md)
 - [Hints](decisions/fusion/hints.md)
@@ -29,6 +33,7 @@
 - [Local pursuit steps](decisions/fusion/local-steps.md)
 - [Verifying SOMP's path](decisions/fusion/path-rule.md)
 - [The planner's CPU time, and the third iteration](decisions/fusion/planner.md)
+- [An early third query, and one plan instead of two](decisions/fusion/preview.md)
 - [A residual far above the quiet level is `saturated`](decisions/fusion/quiet-level.md)
 - [The planner's model as a regression](decisions/fusion/regression-model.md)
 - [Accepting a reordering by its risk](decisions/fusion/reordering-risk.md)
@@ -39,13 +44,16 @@
 
 ## Gateway
 
+- [Storing and serving maps of 600 channels](decisions/gateway/dense-maps.md)
 - [The history index and alerts](decisions/gateway/gateway-index.md)
 - [Serving the stream beside heavy queries](decisions/gateway/gateway-stream.md)
+- [Queries after a stall, and streams after a silent loss](decisions/gateway/overload-and-failover.md)
 
 ## Map log
 
 - [A busy leader is not a failed leader](decisions/map-log/busy-leader.md)
 - [From `append` to the gateway](decisions/map-log/commit-latency.md)
+- [New nodes on a long log](decisions/map-log/new-nodes.md)
 - [Where saved maps are stored](decisions/map-log/record-store.md)
 - [Replicating the map log](decisions/map-log/replication.md)
 - [Truncating the map log](decisions/map-log/retention.md)
@@ -59,6 +67,7 @@
 - [Servers change by command, and receivers learn their aggregators](decisions/operations/membership.md)
 - [Starting a receiver with `node`](decisions/operations/node-start.md)
 - [`backup` needs a gateway, or `--offline`](decisions/operations/offline-backup.md)
+- [Compiling the kernels in parallel](decisions/operations/parallel-compilation.md)
 - [Revocation and tokens travel as settings that the authority signs](decisions/operations/signed-settings.md)
 - [`status` reports late maps and different node lists](decisions/operations/status-latency-and-node-lists.md)
 - [Which tokens are valid, and who needs one](decisions/operations/token-validation.md)
@@ -69,10 +78,17 @@
 - [What the cheaper frame gained at 800 receivers](decisions/performance/cost-of-a-frame.md)
 - [The fault suite on version 0.2.0](decisions/performance/fault-suite-0.2.0.md)
 - [The fault suite on versions 0.4.0 and 0.5.0](decisions/performance/fault-suite-0.4.0.md)
+- [The fault suite on 0.6.0 and 0.8.0](decisions/performance/fault-suite-0.8.0.md)
+- [Faults that one machine cannot absorb at 800 receivers](decisions/performance/faults-at-800.md)
+- [Faults that need separate machines](decisions/performance/faults-on-separate-machines.md)
+- [800 to 10,000 receivers on machines selected by their steal](decisions/performance/fleets-on-selected-machines.md)
 - [800 receivers miss 200 ms](decisions/performance/latency-at-full-size.md)
 - [Performance of version 0.2.0 on one machine](decisions/performance/performance-0.2.0.md)
 - [Performance of versions 0.4.0 to 0.6.0 on one machine](decisions/performance/performance-0.6.0.md)
+- [The performance of 0.8.0](decisions/performance/performance-0.8.0.md)
+- [Real servers with the links of 10,000 receivers](decisions/performance/real-servers-large-fleets.md)
 - [The servers at 4,000 and 10,000 receivers, with recorded answers](decisions/performance/recorded-large-fleets.md)
+- [Results of version 0.2.0 on separate machines](decisions/performance/separate-machines-0.2.0.md)
 - [Separate machines](decisions/performance/separate-machines.md)
 - [The pool of solvers on separate machines](decisions/performance/solvers-on-separate-machines.md)
 - [Where the time goes at 800 receivers](decisions/performance/where-the-time-goes.md)
@@ -88,13 +104,16 @@
 - [`radio_silent` instead of withheld acknowledgements](decisions/receiver/radio-silent.md)
 - [Receiver step](decisions/receiver/receiver-step.md)
 - [The cost of a receiver's wake-up](decisions/receiver/receiver-wake-up.md)
+- [What an SDR projects](decisions/receiver/sdr-projection.md)
 - [The cost of a site: live, idle and overloaded](decisions/receiver/site-cost.md)
 - [A time label is proven, early or unproven](decisions/receiver/time-labels.md)
 
 ## Scheduling
 
+- [The tail of live frames: a cutoff, fewer repeated iterations, and results that outlast a leader](decisions/scheduling/cutoff.md)
 - [Deadlines](decisions/scheduling/deadlines.md)
 - [A receiver's facts are kept per link](decisions/scheduling/facts-per-link.md)
+- [Whom an old frame awaits, and how many are in flight](decisions/scheduling/old-frames.md)
 - [Faults at 800 receivers](decisions/scheduling/overload.md)
 - [Pacing, and the cost of a wake-up](decisions/scheduling/pacing.md)
 - [When links get requests, and when an iteration ends](decisions/scheduling/request-timing.md)
