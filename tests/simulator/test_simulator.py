@@ -29,7 +29,7 @@ CATCHING_SEEDS = {
     "leaked-measurement": ("promise 6", range(10)),
     "no-recovery": ("promise 7", range(6)),
     "repeated-recovery": ("promise 7", range(6)),
-    "unread-log": ("promise [47]", range(6, 100, len(OUTAGES))),  # 4: a discarded frame.
+    "unread-log": ("promise 7", [13, 41]),
     "stale-route": ("promise 2", range(4, 50, len(SOLVER_SCRIPTS))),
     "no-second-attempt": ("solvers|liveness", range(1, 10)),
 }

@@ -93,4 +93,4 @@ def is_audit(query: AnyQuery | None) -> bool:
 
 def find_first_exchange(exchanges: list[Exchange]) -> Exchange:
     """A finished audit precedes the search that it follows, so the first need not lead the list."""
-    return min(exchanges[:2], key=lambda exchange: exchange.task_id)
+    return min(exchanges, key=lambda exchange: exchange.task_id)
