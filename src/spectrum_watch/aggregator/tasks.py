@@ -2,7 +2,9 @@
 
 Each answer enters exactly one sum. An attempt is reported when most receivers have answered its
 first task, so that the next query can be planned; at a later task's preview; when all have answered
-its latest; and from that task's deadline on. Sets of receivers are bitmaps.
+its latest; and from that task's deadline on. A receiver stays in a task until it answers, is
+returned, or the solver closes the attempt, so the leader's window bounds the table. Sets of
+receivers are bitmaps.
 """
 
 import math
@@ -25,8 +27,6 @@ from spectrum_watch.protocol.fusion import (
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import sum_payloads
 
-MAX_OPEN_TASK_COUNT = 4096
-"""Beyond this the oldest attempt is dropped, and its missing answers count as late."""
 OVERDUE_REPORT_COUNT = 16
 """After a deadline, the most reports within the time that the task was given."""
 
@@ -49,12 +49,13 @@ class OpenTask:
     """On the receivers' links, which outlive any solver's ids."""
     order: Order
     attempt: _Attempt
-    pending_receivers: int
-    unsent_receivers: int
-    timely_receivers: int
+    asked_receivers: int = 0
+    pending_receivers: int = 0
+    unsent_receivers: int = 0
+    timely_receivers: int = 0
     """Those that are not suspect, and not known to lack the measurement. If pending, they are
     awaited."""
-    report_count: int
+    report_count: int = 0
     """The task is reported as soon as no more than this many receivers are awaited."""
     payloads: dict[int, bytes] = field(default_factory=dict)
     outcomes: dict[Outcome, int] = field(default_factory=dict)
@@ -74,7 +75,7 @@ class TaskTable:
         self.tasks: dict[int, OpenTask] = {}
         self._attempts: dict[tuple[NodeId, int], _Attempt] = {}
         """By solver and `Order.first_task_id`."""
-        self._unsent: list[OpenTask] = []
+        self._unsent: dict[OpenTask, None] = {}
         self._unreported: dict[_Attempt, None] = {}
 
     @property
@@ -91,18 +92,22 @@ class TaskTable:
             attempt.latest_task_id = order.task_id
             attempt.report_time = attempt.deadline = now + order.report_delay_s
             attempt.report_period_s = order.report_delay_s / OVERDUE_REPORT_COUNT
-        timely = asked & ~suspects
+        entry = attempt.tasks[-1] if attempt.tasks else None
+        # A receiver that is asked again needs a new id, since its earlier answer may still arrive.
+        if not entry or entry.order.task_id != order.task_id or entry.asked_receivers & receivers:
+            entry = self.tasks[self._next_id] = OpenTask(self._next_id, order, attempt)
+            self._next_id += 1
+            attempt.tasks.append(entry)
+        entry.asked_receivers |= asked
+        entry.pending_receivers |= receivers
+        entry.unsent_receivers |= asked
+        entry.timely_receivers |= asked & ~suspects
         is_first = order.task_id == order.first_task_id
         fraction = EARLY_REPORT_FRACTION if is_first else order.preview_fraction
-        report_count = int(order.is_hurried * (1 - fraction) * timely.bit_count())
-        entry = OpenTask(self._next_id, order, attempt, receivers, asked, timely, report_count)
-        self._next_id += 1
-        self.tasks[entry.id] = entry
-        attempt.tasks.append(entry)
-        self._unsent.append(entry)
-        self._return_receivers(entry, ~usable)
-        if len(self.tasks) > MAX_OPEN_TASK_COUNT:
-            self.close_attempt(*next(iter(self._attempts)))
+        awaited_count = (entry.pending_receivers & entry.timely_receivers).bit_count()
+        entry.report_count = int(order.is_hurried * (1 - fraction) * awaited_count)
+        self._unsent[entry] = None
+        self._return_receivers(entry, receivers & ~usable)
 
     def take_unsent_tasks(
         self, receivers: int, saved_end_frame: int
@@ -113,12 +118,12 @@ class TaskTable:
         """
         groups: dict[int, list[OpenTask]] = {receivers: []} if receivers else {}
         full = overflowing = 0
-        self._unsent = [
-            entry
+        self._unsent = {
+            entry: None
             for entry in self._unsent
             if entry.unsent_receivers & entry.pending_receivers
             and (entry.order.is_recovery or entry.order.frame >= saved_end_frame)
-        ]
+        }
         for entry in self._unsent:
             recipients = entry.unsent_receivers & receivers & entry.pending_receivers
             if not recipients or (entry.order.is_recovery and entry.order.frame >= saved_end_frame):
