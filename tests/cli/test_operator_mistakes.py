@@ -10,7 +10,7 @@ from spectrum_watch.api import SavedChange, SettingReport
 from spectrum_watch.cli import certificates, options, servers, tokens
 from spectrum_watch.cli.cluster import provision_receivers
 from spectrum_watch.cli.settings import publish_settings
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster.certificates import list_subjects
 from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.errors import InputError
@@ -34,7 +34,7 @@ def directory(template, tmp_path):
 def gateway(directory, monkeypatch):
     """Every node works, except those in `down`. The requested gateway is the first of the URLs."""
     state = SimpleNamespace(settings={}, rotated=[], down=set(), retired=set(), serving=True)
-    cluster = Cluster.load(directory)
+    state.sites_from_log, cluster = False, Cluster.load(directory)
 
     def list_working(role):
         nodes = Cluster.load(directory).configuration.list_nodes(role)
@@ -59,10 +59,14 @@ def gateway(directory, monkeypatch):
             versions={"1": {role: [(n, n) for n in list_working(role)] for role in Role}},
         )
 
-    def get_fleet(_):
+    def get_fleet(subscriber):
+        if cluster.get_api_urls().index(subscriber._urls[0]) not in list_working(Role.GATEWAY):
+            raise GatewayUnavailableError("connection refused")
         numbers = set(list_working(Role.RECEIVER)) - state.retired
         reports = [SimpleNamespace(id=n, state="contributing", problem=None) for n in numbers]
-        return SimpleNamespace(receivers=reports)
+        return SimpleNamespace(
+            receivers=reports, serving=state.serving, sites_from_log=state.sites_from_log
+        )
 
     def save_setting(*_, content, **__):
         setting = msgspec.json.decode(content, type=SignedSetting)
@@ -186,9 +190,33 @@ def test_outdated_directory_reuses_no_receiver_id(directory, gateway, tmp_path):
     assert len(Cluster.load(outdated).configuration.receivers) == 42
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/operations/outdated-directory.md")
 def test_outdated_directory_reuses_no_receiver_id_without_a_gateway(directory, tmp_path):
     outdated = shutil.copytree(directory, tmp_path / "outdated")
-    provision_receivers(directory)
-    with pytest.raises(InputError):
+    run_command("provision", directory, "--offline")
+    with pytest.raises(InputError, match=r"receiver id 40 is unused.*--offline"):
         provision_receivers(outdated)
+    assert len(Cluster.load(outdated).configuration.receivers) == 40
+    assert len(Cluster.load(directory).configuration.receivers) == 41
+
+
+@pytest.mark.parametrize("offline", [False, True])
+def test_connected_receiver_keeps_an_id_that_no_gateway_lists(
+    directory, gateway, tmp_path, offline
+):
+    outdated = shutil.copytree(directory, tmp_path / "outdated")
+    provision_receivers(directory)
+    gateway.retired = {40}  # It leaves the mock's fleet, and stays connected.
+    with pytest.raises(InputError, match="knows 41 receivers"):
+        provision_receivers(outdated, offline=offline)
+
+
+@pytest.mark.parametrize(("serving", "sites_from_log"), [(False, True), (True, False)])
+def test_one_gateway_confirms_an_id_only_with_the_current_logs_sites(
+    directory, gateway, serving, sites_from_log
+):
+    gateway.down, gateway.serving, gateway.sites_from_log = {"gateway-0"}, serving, sites_from_log
+    with pytest.raises(InputError, match="--offline"):
+        provision_receivers(directory)
+    gateway.serving = gateway.sites_from_log = True
+    provision_receivers(directory)
+    assert len(Cluster.load(directory).configuration.receivers) == 41

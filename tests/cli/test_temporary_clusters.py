@@ -127,7 +127,8 @@ def test_replay_loops_in_the_same_directory_with_other_matrices_and_a_killed_nod
 
 def test_replay_does_not_wait_for_a_receiver_outside_the_roster(replayed, tmp_path):
     directory, dataset = shutil.copytree(replayed / "cluster", tmp_path / "cluster"), tmp_path / "d"
-    run_command("provision", directory, "--latitude", 50, "--longitude", 10, "--region", "north")
+    site = "--latitude", 50, "--longitude", 10, "--region", "north"
+    run_command("provision", directory, "--offline", *site)
     shape = "--receivers", RECEIVER_COUNT + 1, "--projections", 32, "--channels", 256
     run_command("dataset", dataset, *shape, "--frames", 5)
     lines = run_command("replay", dataset, "--cluster-directory", directory).stdout.splitlines()

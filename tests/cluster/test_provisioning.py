@@ -14,7 +14,7 @@ def cluster(tmp_path):
 def provision_file(cluster, text, **options):
     path = cluster.directory.parent / "sites.csv"
     path.write_text(text, "utf-8-sig")
-    provision_receivers(cluster.directory, locations_path=path, **options)
+    provision_receivers(cluster.directory, locations_path=path, offline=True, **options)
     return Cluster.load(cluster.directory).configuration.receivers
 
 

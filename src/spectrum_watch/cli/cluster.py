@@ -15,7 +15,6 @@ from spectrum_watch.cli.options import (
     ClusterArgument,
     ProjectionCountOption,
     console,
-    create_subscriber,
     error_console,
 )
 from spectrum_watch.cli.tables import format_ids
@@ -138,13 +137,22 @@ def provision_receivers(
         Path | None,
         typer.Option("--locations", help="A CSV as for `init`, with only the new receivers."),
     ] = None,
+    offline: Annotated[
+        bool,
+        typer.Option(
+            "--offline",
+            help="State that cluster.toml lists every receiver that was ever provisioned, as "
+            "before the cluster's first start. Otherwise the gateways must confirm it.",
+        ),
+    ] = False,
 ) -> None:
     """Add one receiver, or a file of them, to the configuration and issue their certificates."""
+    from spectrum_watch.cli.receiver_ids import check_receiver_count
     from spectrum_watch.cluster.locations import read_new_locations
     from spectrum_watch.cluster.provisioning import LOOPBACK, Location, add_receivers
 
     def list_locations(existing: Sequence[ReceiverSite]) -> list[Location]:
-        _check_receiver_count(directory, len(existing))
+        check_receiver_count(directory, len(existing), is_offline=offline)
         if locations_path is None:
             return [(latitude or 0.0, longitude or 0.0, "default" if region is None else region)]
         return read_new_locations(locations_path, existing)
@@ -161,27 +169,6 @@ def provision_receivers(
         else f"receivers {text}. They contribute"
     )
     console.print(f"Provisioned {subject} after `roster add {text}`.", soft_wrap=True)
-
-
-def _check_receiver_count(directory: Path, receiver_count: int) -> None:
-    """Refuse a directory that lacks receivers which any gateway knows, as after its restore."""
-    from spectrum_watch.client.subscriber import GatewayUnavailableError
-    from spectrum_watch.cluster.access import list_api_urls
-
-    known_ids = []
-    for url in list_api_urls(Cluster.load(directory)):
-        with (
-            suppress(GatewayUnavailableError, InputError),
-            create_subscriber(directory, [url], None, None, retry_timeout_s=0) as subscriber,
-        ):
-            known_ids += [item.id for item in subscriber.get_fleet().receivers]
-    if not known_ids:
-        error_console.print("No gateway confirmed that the next receiver id is unused.")
-    elif (known_count := max(known_ids) + 1) > receiver_count:
-        raise InputError(
-            f"the cluster knows {known_count} receivers, but {directory / 'cluster.toml'} lists "
-            f"{receiver_count}, so an id would be reused; copy that file back from a server"
-        )
 
 
 def package_machine(
