@@ -22,7 +22,7 @@ async def build_fleet(gateway: Gateway, now: float) -> api.Fleet:
     active = follower.get_fleet_status(now)
     connected, lagging = set(iterate_ids(active.connected)), set(iterate_ids(active.lagging))
     receivers, members = [], defaultdict(list)
-    async for batch in iterate_batches(enumerate(gateway.sites.list_sites())):
+    async for batch in iterate_batches(enumerate(gateway.sites.get_view().sites)):
         for number, site in batch:
             item = api.ReceiverReport(
                 number,

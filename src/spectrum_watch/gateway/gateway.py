@@ -1,12 +1,8 @@
 """The state that a gateway's request handlers share."""
 
 import asyncio
-import logging
 
-import msgspec
-
-from spectrum_watch.configuration import Cluster, Configuration, NodeId
-from spectrum_watch.errors import InputError
+from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway import exports
 from spectrum_watch.gateway.credentials import TokenRegistry
 from spectrum_watch.gateway.history import alerts, recovered
@@ -16,6 +12,7 @@ from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.logged_settings import restore_settings
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
+from spectrum_watch.gateway.receiver_list import ReceiverList
 from spectrum_watch.gateway.retention import RetentionKeeper
 from spectrum_watch.gateway.revocation import TokenWatcher
 from spectrum_watch.gateway.sites import SiteRegistry
@@ -26,8 +23,6 @@ from spectrum_watch.gateway.webhook import Webhook
 MAX_QUEUE_DELAY_S = 1.0
 """Leaves a job most of the Python client's timeout."""
 
-logger = logging.getLogger(__name__)
-
 
 class Gateway:
     def __init__(self, cluster: Cluster, node: NodeId, migration: Migration | None = None) -> None:
@@ -35,7 +30,9 @@ class Gateway:
         self.node = node
         self.log = MapLog(cluster, node)
         self.subscriber_count = 0
-        context = WorkerContext(self.log, cluster.get_data_directory(node), self.load_configuration)
+        context = WorkerContext(
+            self.log, cluster.get_data_directory(node), lambda: self.receiver_list.load_receivers()
+        )
         self.index = Index(context, migration)
         # Separate pools, so that an export cannot block a report, nor a report a stream or scrape.
         self.stream_pool = WorkerPool(context, size=3, max_delay_s=MAX_QUEUE_DELAY_S)
@@ -50,14 +47,13 @@ class Gateway:
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
         self.retention = RetentionKeeper(context, self.index, migration)
-        self.sites = SiteRegistry(self.log, self.index, self.load_configuration)
+        self.receiver_list: ReceiverList = ReceiverList(cluster, self.metrics_pool)
+        self.sites = SiteRegistry(self.log, self.index, self.receiver_list)
         self.tokens = TokenRegistry(cluster, self.log.settings)
         self.token_watcher = TokenWatcher(self.tokens)
-        self._configuration = cluster.configuration
-        self._modified_at_ns = 0
 
     def start(self) -> None:
-        self.load_configuration()
+        self.receiver_list.load_initial_receivers()
         self.log.start()
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
@@ -83,18 +79,3 @@ class Gateway:
         self.log.settings.close()
         for pool in (self.stream_pool, self.report_pool, self.metrics_pool, self.export_pool):
             pool.close()
-
-    def load_configuration(self) -> Configuration:
-        """Return the initial configuration, with the receivers that `cluster.toml` lists now."""
-        directory = self.cluster.directory
-        try:
-            modified_at_ns = (directory / "cluster.toml").stat().st_mtime_ns
-            if modified_at_ns != self._modified_at_ns:
-                self._modified_at_ns = modified_at_ns
-                receivers = Cluster.load(directory).configuration.receivers
-                self._configuration = msgspec.structs.replace(
-                    self._configuration, receivers=receivers
-                )
-        except (OSError, InputError) as error:
-            logger.warning("keeping the previous receiver list: %s", error)
-        return self._configuration

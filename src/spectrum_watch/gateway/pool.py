@@ -3,13 +3,13 @@
 import asyncio
 import math
 import os
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from spectrum_watch.configuration import Configuration
+from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.gateway.child import ChildProcess
 from spectrum_watch.gateway.errors import JobCancelledError, UnavailableError
 from spectrum_watch.gateway.job_queue import JobQueue
@@ -32,7 +32,7 @@ class WorkerContext:
 
     log: MapLog
     data_directory: Path
-    load_configuration: Callable[[], Configuration]
+    load_receivers: Callable[[], Awaitable[tuple[ReceiverSite, ...]]]
 
 
 class _Worker(ChildProcess):
@@ -63,7 +63,7 @@ class _Worker(ChildProcess):
                 self.send_message(self._log.follower.cut)
             elif kind is Reply.GET_ADDED_RECEIVERS:
                 known_count = len(self._log.configuration.receivers)
-                self.send_message(self._context.load_configuration().receivers[known_count:])
+                self.send_message((await self._context.load_receivers())[known_count:])
             elif kind is Reply.READ and is_cancelled():
                 self._cancel_read_ahead()
                 self.send_message(JobCancelledError())

@@ -33,8 +33,8 @@ async def change_roster(
 ) -> Response:
     """Add, retire, quarantine, release or discard receivers."""
     change = await read_json(request, RosterChange, MAX_ROSTER_BODY_BYTES)
-    configuration = gateway.load_configuration()
-    if (highest_id := max(change.receiver_ids)) >= (count := len(configuration.receivers)):
+    count = len(await gateway.receiver_list.load_receivers())
+    if (highest_id := max(change.receiver_ids)) >= count:
         raise InputError(
             f"no receiver {highest_id}: the cluster.toml of {gateway.node} has {count} receivers; "
             "provision the receiver, and copy the file to the gateway's machine"
@@ -56,9 +56,8 @@ async def change_roster(
             raise
         detail = f'{error.result.error}; to confirm, send "max_frame_count": {frame_count}'
         return JsonResponse(DiscardRefusal(detail, frame_count), 409)
-    return JsonResponse(
-        SavedChange(frame, configuration.band.format_time(frame), change, author=author)
-    )
+    time = gateway.log.configuration.band.format_time(frame)
+    return JsonResponse(SavedChange(frame, time, change, author=author))
 
 
 @router.put(

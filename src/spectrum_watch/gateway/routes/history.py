@@ -198,7 +198,7 @@ async def get_receiver_history(
     query: Annotated[ReceiverParameters, Query()],
 ) -> Response:
     """Tell which of a receiver's measurements were used, and why the others were not."""
-    _check_receiver_id(gateway, receiver_id)
+    await _check_receiver_id(gateway, receiver_id)
     frames = await query.get_saved_frames(gateway.log)
     arguments = receiver_id, frames, query.limit, query.recovered, query.order == "desc"
     return await run_query(gateway, frames.stop, receivers.read_receiver_history, *arguments)
@@ -213,14 +213,14 @@ async def get_receiver_changes(
     gateway: CurrentGateway, receiver_id: Annotated[int, Path(ge=0)]
 ) -> Response:
     """List a receiver's latest 1,000 roster changes, with their reasons and authors."""
-    _check_receiver_id(gateway, receiver_id)
+    await _check_receiver_id(gateway, receiver_id)
     gateway.log.require_holder()
     end_frame, job = gateway.log.follower.saved_end_frame, receivers.read_receiver_changes
     return await run_query(gateway, end_frame, job, receiver_id, end_frame)
 
 
-def _check_receiver_id(gateway: Gateway, receiver_id: int) -> None:
-    if receiver_id >= (count := len(gateway.load_configuration().receivers)):
+async def _check_receiver_id(gateway: Gateway, receiver_id: int) -> None:
+    if receiver_id >= (count := len(await gateway.receiver_list.load_receivers())):
         raise InputError(f"no receiver {receiver_id}: the configuration has {count} receivers")
 
 

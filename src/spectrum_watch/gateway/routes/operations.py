@@ -26,6 +26,7 @@ health_router = APIRouter(tags=["operations"])
 )
 async def get_status(gateway: CurrentGateway) -> Response:
     """Return the cluster's state as this gateway sees it. Answers even if all else is down."""
+    await gateway.receiver_list.load_receivers()
     is_tail_current = await gateway.log.wait_for_tail()
     status = build_status(gateway, time.monotonic())
     status.serving &= is_tail_current
@@ -37,12 +38,14 @@ async def get_status(gateway: CurrentGateway) -> Response:
 )
 async def get_fleet(gateway: CurrentGateway) -> Response:
     """Return each receiver's location and state, and the coverage of each region."""
+    await gateway.receiver_list.load_receivers()
     return JsonResponse(await build_fleet(gateway, time.monotonic()))
 
 
 @router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
 async def get_metrics(gateway: CurrentGateway) -> Response:
     """Return the cluster's metrics in the Prometheus text format."""
+    await gateway.receiver_list.load_receivers()
     snapshot = await encode_snapshot(gateway, time.monotonic())
     text = await gateway.metrics_pool.call(encode_metrics, snapshot)
     return Response(text, media_type=CONTENT_TYPE_LATEST)

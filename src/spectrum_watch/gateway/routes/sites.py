@@ -61,7 +61,7 @@ async def change_sites(
     log.require_holder()
     await _wait_for_index(gateway)
     try:
-        gateway.sites.check_change(change)
+        await gateway.sites.check_change(change)
     except InputError:  # A retry of a saved change succeeds, whatever has been saved since.
         if not (identity.id and (await log.find_change(identity))[0]):
             raise
