@@ -1,7 +1,6 @@
 from collections import Counter
 from random import Random
 
-import msgspec
 import pytest
 
 from spectrum_watch.configuration import NodeId, Role
@@ -28,7 +27,8 @@ class BackfillDriver:
         self.replace_coordinator()
 
     def replace_coordinator(self):
-        self.backfill = Backfill(self.log[-1] if self.log else None, 0, HOLDERS, Counter())
+        last_record = decode_record(self.log[-1]) if self.log else None
+        self.backfill = Backfill(last_record, HOLDERS, Counter())
 
     def serve_read(self):
         self.now += 1
@@ -116,23 +116,6 @@ def test_longest_list_of_the_format_is_recovered():
     for _ in range(20):
         driver.run_frame(True, lambda _: True)
     assert driver.list_mapped_frames() == list(range(len(driver.log)))
-
-
-@pytest.mark.parametrize("last_map_frame", [-1, 0, 137, 298, 299])
-def test_frames_after_the_last_map_of_a_format_1_log_are_recovered(last_map_frame):
-    driver = BackfillDriver()
-    statuses = [Status.OK if key == last_map_frame else Status.INSUFFICIENT for key in range(300)]
-    driver.log = [
-        msgspec.msgpack.encode([frame, 1, status, [], [], [], [], [], 0, 0, []])
-        for frame, status in enumerate(statuses)
-    ]
-    driver.replace_coordinator()
-    while not driver.backfill.can_annotate:
-        assert driver.backfill.get_closed_end_frame(len(driver.log)) <= last_map_frame + 1
-        driver.serve_read()
-    for _ in range(20):
-        driver.run_frame(True, lambda _: True)
-    assert driver.list_mapped_frames() == list(range(max(last_map_frame, 0), len(driver.log)))
 
 
 def test_announcements_close_exactly_the_frames_with_saved_maps():

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from spectrum_watch.gateway.history.changes import decode_attachment
-from spectrum_watch.migrations.issued_ids.migration import read_facts
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from tests.gateway.mock_cluster import MemoryLog
 from tests.gateway.test_history import build_index
 from tests.gateway.test_incident_rules import add_action, add_frames
@@ -39,7 +39,7 @@ def convert_to_release_0_2_0(log):
 def list_acted_on(log, directory, is_imported):
     """Return the start offset, kind and state of each incident that has an action."""
     if is_imported:
-        reader = build_index(convert_to_release_0_2_0(log), directory, migration=read_facts)
+        reader = build_index(convert_to_release_0_2_0(log), directory, migration=MIGRATION)
     else:
         reader = build_index(log, directory)
     return [

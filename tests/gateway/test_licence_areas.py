@@ -21,6 +21,7 @@ from spectrum_watch.gateway.history.emissions import read_emissions
 from spectrum_watch.gateway.history.incidents import IncidentQuery, read_incidents
 from spectrum_watch.gateway.history.levels import OriginQuery
 from spectrum_watch.location.geodesy import LocalPlane
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import (
@@ -333,11 +334,13 @@ def test_moving_a_receiver_changes_no_earlier_answer(tmp_path_factory):
     action = f"{log.end_frame - 1}-5", api.IncidentAction("acknowledge")
     log.append(attachments=[encode_attachment(incident_action=action)])
     add_sites(log, 0, log.configuration.receivers)
-    expected = list_incidents(build_index(log, tmp_path_factory.mktemp("index")), origin=origin)
+    expected = list_incidents(
+        build_index(log, tmp_path_factory.mktemp("index"), migration=MIGRATION), origin=origin
+    )
     assert [item["state"] for item in expected] == ["acknowledged"]
     log.configuration = create_configuration()
     add_sites(log, 0, log.configuration.receivers)
-    rebuilt = build_index(log, tmp_path_factory.mktemp("index"))
+    rebuilt = build_index(log, tmp_path_factory.mktemp("index"), migration=MIGRATION)
     assert list_incidents(rebuilt, origin=origin) == expected
 
 
@@ -349,7 +352,9 @@ def test_regions_apply_from_their_frame_and_an_outdated_list_reverts_nothing(tmp
         add_sites(log, gateway_number, receivers)
         for _ in range(250):
             log.append(offline_count=1)
-    page = read_alerts(build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame), None, 1)
+    page = read_alerts(
+        build_index(log, tmp_path, migration=MIGRATION), range(FIRST_FRAME, log.end_frame), None, 1
+    )
     assert json.loads(page)["observation"]["uncovered_regions"] == {"island": 500}
 
 
@@ -358,15 +363,15 @@ def test_outdated_first_list_of_another_gateway_reverts_nothing(tmp_path):
     add_sites(log, 0, log.configuration.receivers)
     add_sites(log, 1, create_configuration().receivers)
     add_window(log, range(100), [(0, 100)])
-    assert len(list_alerts(build_index(log, tmp_path))) == 1
+    assert len(list_alerts(build_index(log, tmp_path, migration=MIGRATION))) == 1
 
 
 def test_index_is_rebuilt_if_another_gateway_saves_other_sites_first(tmp_path):
     log = create_log()
-    build_index(log, tmp_path)
+    build_index(log, tmp_path, migration=MIGRATION)
     add_sites(log, 1, create_configuration().receivers)
     with pytest.raises(CorruptIndexError, match="first site list"):
-        build_index(log, tmp_path)
+        build_index(log, tmp_path, migration=MIGRATION)
 
 
 def test_region_filters_include_and_mark_items_without_levels(tmp_path):
@@ -407,7 +412,7 @@ def test_list_with_a_superseded_edit_reverts_nothing(tmp_path):
         add_sites(log, gateway_number, receivers)
     add_sites(log, 1, wrong)
     add_window(log, range(100), [(0, 100)])
-    assert len(list_alerts(build_index(log, tmp_path))) == 1
+    assert len(list_alerts(build_index(log, tmp_path, migration=MIGRATION))) == 1
 
 
 @pytest.mark.parametrize("active_count", [101, 100], ids=["active_slot", "idle_slot"])

@@ -19,6 +19,7 @@ from spectrum_watch.formats.sites import Site, describe_entries, describe_sites
 from spectrum_watch.gateway.history.changes import SiteList, decode_attachment, encode_attachment
 from spectrum_watch.gateway.history.database import delete_index
 from spectrum_watch.gateway.history.sites import read_sites
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from tests.gateway.mock_cluster import (
     FIRST_FRAME,
     RECEIVER_COUNT,
@@ -141,7 +142,9 @@ def test_old_gateways_list_is_ordered_against_a_command(tmp_path, edit_offset, e
         },
     ]:
         log.append(attachments=[encode_attachment(**fields)])
-    page = json.loads(read_sites(build_index(log, tmp_path), log.end_frame - 1))
+    page = json.loads(
+        read_sites(build_index(log, tmp_path, migration=MIGRATION), log.end_frame - 1)
+    )
     assert page["sites"][0]["region"] == expected
 
 

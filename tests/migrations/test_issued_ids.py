@@ -22,6 +22,7 @@ from spectrum_watch.gateway.history.blocks import format_key
 from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
 from spectrum_watch.gateway.history.database import compress, open_writer
 from spectrum_watch.gateway.history.incidents import find_incident, list_undelivered
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from spectrum_watch.migrations.issued_ids.migration import FILE_NAME, read_facts
 from spectrum_watch.protocol.records import Status, decode_record, extend_hash
 from tests.gateway.mock_cluster import MemoryLog, MockCluster, create_configuration, create_record
@@ -74,7 +75,7 @@ def check_upgrade(log, served, directory):
     for is_upgraded in False, True:
         if is_upgraded:
             append_attachment(log, encode_attachment())
-        reader = build_index(log, directory, seed=1, migration=read_facts)
+        reader = build_index(log, directory, seed=1, migration=MIGRATION)
         assert (directory / FILE_NAME).exists() != is_upgraded
         alerts = list_alerts(reader)
         alerts = [
@@ -140,7 +141,7 @@ def test_webhook_continues_at_its_position(tmp_path, version):
     append_attachment(log, encode_old_attachment(version, delivered_incident_id=format_key(key)))
     append_attachment(log, encode_attachment())
     log.append([40])
-    reader = build_index(log, tmp_path, migration=read_facts)
+    reader = build_index(log, tmp_path, migration=MIGRATION)
     expected = [item[1] for item in served["queue"][delivered_count:]] + [f"{log.end_frame - 1}-40"]
     assert [item.id for _, item in list_undelivered(reader, (0, 0), 1000)] == expected
 
@@ -155,7 +156,7 @@ def test_upgrade_during_a_recovery_repeats_and_misses_no_alert(tmp_path_factory,
         log.append_record(replace(record, attachments=(*record.attachments, encode_attachment())))
         for record in complete.records[index + 1 :]:
             log.append_record(record)
-        alerts = list_alerts(build_index(log, tmp_path_factory.mktemp("index"), 1, read_facts))
+        alerts = list_alerts(build_index(log, tmp_path_factory.mktemp("index"), 1, MIGRATION))
         assert Counter(channel for item in alerts for channel in item["unlicensed_channels"]) == (
             Counter(channel for item in served["alerts"] for channel in item["unlicensed_channels"])
         )
@@ -174,7 +175,7 @@ def test_action_of_release_0_2_0_survives_other_sites(tmp_path, site):
     log.append(
         attachments=[encode_attachment(site_seed=describe_sites(log.configuration.receivers))]
     )
-    reader = build_index(log, tmp_path, migration=read_facts)
+    reader = build_index(log, tmp_path, migration=MIGRATION)
     assert [item["state"] for item in list_incidents(reader)] == ["acknowledged"]
     assert find_incident(reader, incident_id, log.end_frame).state == "acknowledged"
     assert list_alerts(reader)[-1]["id"] == incident_id
@@ -187,7 +188,7 @@ def test_call_that_widens_while_it_may_be_a_hop_keeps_its_id(tmp_path):
     for offset in range(150):
         call = [] if offset < 21 or offset % 3 else [50] if offset == 21 else [49, 50]
         log.append([offset % 20 * 2, *call])
-    reader = build_index(log, tmp_path, migration=read_facts)
+    reader = build_index(log, tmp_path, migration=MIGRATION)
     incident = find_incident(reader, f"{frame}-50", log.end_frame)
     assert (incident.id, incident.first_channel, incident.last_channel) == (f"{frame}-50", 49, 50)
 
@@ -212,22 +213,23 @@ def test_gateway_serves_the_ids_of_release_0_2_0(tmp_path):
 def test_interrupted_migration_gives_the_same_index(tmp_path_factory, loses_file):
     """The migration's file commits a batch that the index then lacks, or is itself lost."""
     log, _ = load_log(RANDOM_LOG.format(5))
-    expected = build_index(log, tmp_path_factory.mktemp("expected"), migration=read_facts)
+    expected = build_index(log, tmp_path_factory.mktemp("expected"), migration=MIGRATION)
     reader = create_reader(log, directory := tmp_path_factory.mktemp("interrupted"))
 
     def fail_after_commit(*arguments):
         read_facts(*arguments)
         raise OSError("disk full")
 
+    failing = MIGRATION._replace(read_facts=fail_after_commit)
     with open_writer(directory) as database:
         position = indexer.load_position(reader, database)
         while (frame := position.end_frame) < log.end_frame:
             end_frame = min(frame + 200, log.end_frame)
             with pytest.raises(OSError, match="disk full"):
-                indexer.index_batch(reader, database, position, end_frame, fail_after_commit)
+                indexer.index_batch(reader, database, position, end_frame, failing)
             if loses_file:
                 (directory / FILE_NAME).write_bytes(b"damaged" * 1000)
             end_frame = min(frame + 150, log.end_frame)
-            position = indexer.index_batch(reader, database, position, end_frame, read_facts)
+            position = indexer.index_batch(reader, database, position, end_frame, MIGRATION)
     assert list_alerts(reader) == list_alerts(expected)
     assert list_incidents(reader) == list_incidents(expected)

@@ -3,7 +3,7 @@
 import pytest
 
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.migrations.issued_ids.migration import read_facts
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from tests.gateway.test_history import build_index
 from tests.gateway.test_recovery_order import list_incidents
 from tests.gateway.test_snapshots import (
@@ -23,8 +23,8 @@ def test_snapshot_has_what_an_earlier_release_issued(tmp_path, name):
     frame = log.records[-len(log.records) // 8].frame
     append_attachment(log, encode_attachment())
     reader = create_truncated_reader(log, tmp_path / "first")
-    incidents = list_incidents(build_index(log, reader.data_directory, migration=read_facts))
-    truncate_log(log, reader, frame, read_facts)
+    incidents = list_incidents(build_index(log, reader.data_directory, migration=MIGRATION))
+    truncate_log(log, reader, frame, MIGRATION)
     installed = update_index(create_truncated_reader(log, tmp_path / "new"))
     assert collect_answers(installed, frame) == collect_answers(reader, frame)
     assert {item["id"] for item in incidents} <= {item["id"] for item in list_incidents(installed)}

@@ -27,6 +27,7 @@ from spectrum_watch.gateway.history import (
 from spectrum_watch.gateway.history.database import open_writer
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from spectrum_watch.migrations.receiver_data import migrate_receiver_data
 from spectrum_watch.protocol.fusion import Answer
 from spectrum_watch.protocol.reads import Segment
@@ -169,7 +170,7 @@ def test_gateway_index_is_rebuilt_from_the_log(cluster, expected, tmp_path):
         with open_writer(directory) as database:
             position = indexer.load_position(reader, database)
             while position.end_frame < end_frame:
-                position = indexer.index_batch(reader, database, position, end_frame)
+                position = indexer.index_batch(reader, database, position, end_frame, MIGRATION)
         if incident_id := expected.get("incident_id"):
             incident = incidents.find_incident(reader, incident_id, end_frame)
             assert incident.state == "acknowledged"

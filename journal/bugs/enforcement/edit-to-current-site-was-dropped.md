@@ -10,4 +10,4 @@ saved last, won. Saved earlier, it lost.
 **Fix.** From attachments of version 5, it also keeps a running gateway's other edits (`confirmed_ids`). They start no new period of
 sites or regions. No index is rebuilt.
 
-**Test.** `test_edit_to_the_current_site_supersedes_an_earlier_one` in `tests/gateway/test_site_edits.py`.
+**Test.** `test_edit_to_the_current_site_supersedes_an_earlier_one` in `tests/migrations/test_site_lists.py`.

@@ -11,4 +11,4 @@
 **Cost.** A gateway saves its sites only while it reaches a serving holder. The conversion is off by the delay of a
 holder's status, which is at most 2 s.
 
-**Tests.** `tests/gateway/test_site_edits.py`.
+**Tests.** `tests/migrations/test_site_lists.py`.

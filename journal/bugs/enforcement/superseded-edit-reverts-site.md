@@ -16,5 +16,5 @@ never restores a site that was replaced since that gateway's previous list. List
 running gateway's file, or in that of the gateway that replaced it. [site-edits-were-misordered.md](site-edits-were-misordered.md)
 has later corrections.
 
-**Tests.** `tests/gateway/test_site_edits.py`, and `test_list_with_a_superseded_edit_reverts_nothing` in
+**Tests.** `tests/migrations/test_site_lists.py`, and `test_list_with_a_superseded_edit_reverts_nothing` in
 `tests/gateway/test_licence_areas.py`.

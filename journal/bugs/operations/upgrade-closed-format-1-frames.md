@@ -23,6 +23,5 @@ a link to the old coordinator, holders or receivers.
 
 **Cost.** The first map after such an upgrade waits for the search.
 
-**Test.** `test_frames_after_the_last_map_of_a_format_1_log_are_recovered` in
-`tests/coordinator/test_backfill.py`. For the remainder, `test_overwritten_frames_are_absent_instead_of_read_from_reused_slots` reads an old
+**Test.** `tests/migrations/test_unlisted_frames.py`. For the remainder, `test_overwritten_frames_are_absent_instead_of_read_from_reused_slots` reads an old
 receiver's log from that run. The upgrade guide states the loss.

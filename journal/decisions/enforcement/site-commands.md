@@ -27,4 +27,4 @@ A change waits for the indexer's poll of 100 ms, so that the same gateway's `/v1
 **Left.** `site_lists.py` keeps the meaning of old attachments. It runs in the indexer, not once, because an old gateway can save a list during an upgrade.
 A coordinator still takes the regions for radio diagnoses from its file, and a receiver its `calibration_db`.
 
-**Tests.** `tests/gateway/test_sites.py`; old lists in `test_site_edits.py`.
+**Tests.** `tests/gateway/test_sites.py`; old lists in `tests/migrations/test_site_lists.py`.

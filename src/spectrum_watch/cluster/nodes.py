@@ -23,7 +23,8 @@ NICENESS = {
 SIMULATED_RADIO_NICENESS = -15
 """One process replaces many front ends, which keep real time however busy their receivers are."""
 RECEIVER_MIGRATION_MODULE = "spectrum_watch.migrations.receiver_data"
-GATEWAY_MIGRATION_MODULE = "spectrum_watch.migrations.issued_ids.migration"
+COORDINATOR_MIGRATION_MODULE = "spectrum_watch.migrations.unlisted_frames"
+GATEWAY_MIGRATION_MODULE = "spectrum_watch.migrations.gateway_index"
 
 
 def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
@@ -47,8 +48,11 @@ def load_role(role: Role) -> Callable[[Cluster, NodeId], None]:
     run: Callable[..., None] = getattr(
         import_module(f"spectrum_watch.{role}.server"), f"run_{role}"
     )
+    if role is Role.COORDINATOR:
+        migration = import_module(COORDINATOR_MIGRATION_MODULE)
+        return partial(run, machine_class=migration.MigratingCoordinator)
     if role is Role.GATEWAY:
-        return partial(run, migration=import_module(GATEWAY_MIGRATION_MODULE).read_facts)
+        return partial(run, migration=import_module(GATEWAY_MIGRATION_MODULE).MIGRATION)
     return run
 
 

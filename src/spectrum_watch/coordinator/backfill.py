@@ -30,8 +30,6 @@ from spectrum_watch.protocol.records import (
     FrameRanges,
     MapRecord,
     Status,
-    decode_record,
-    is_version_1_record,
 )
 
 MAX_LISTED_RANGE_COUNT = 32
@@ -42,15 +40,10 @@ PAGE_RECORD_COUNT = 512
 
 class Backfill:
     def __init__(
-        self,
-        last_record: bytes | None,
-        first_frame: int,
-        holders: list[NodeId],
-        counters: Counter[str],
+        self, record: MapRecord | None, holders: list[NodeId], counters: Counter[str]
     ) -> None:
-        record = decode_record(last_record) if last_record else None
+        """`record` is the log's last one."""
         self._counters = counters
-        self._first_frame = first_frame
         self._unrecovered = FrameSet(record.unrecovered if record else ())
         self.unrecovered_count = record.count_unrecovered_frames() if record else 0
         self._by_roster: defaultdict[Roster, FrameSet] = defaultdict(FrameSet)
@@ -66,16 +59,6 @@ class Backfill:
             self._searched = range(record.frame, record.end_frame)
             self._scan.unread = FrameSet(((record.frame, record.end_frame),))
         self._merged_record_count = self._unpaged_frame = 0
-        self._unlisted = range(0)
-        """The end of a format 1 log, as far as it is being searched for its last map."""
-        if (
-            last_record
-            and record
-            and record.status is Status.INSUFFICIENT
-            and is_version_1_record(last_record)
-        ):
-            self._unlisted = range(record.end_frame, record.end_frame)
-            self._extend_search(record.frame)
         self._queue: list[tuple[int, int]] = []
         """A heap of the ranges that the current pass has yet to try."""
         self._pass_time = -math.inf
@@ -86,17 +69,12 @@ class Backfill:
         self._closing = FrameSet()
         """The frames that can get no map, until a record says so."""
         self._closed_end_frame = 0
-        self._unsaved: deque[MapRecord] = deque([record] if record and not self._unlisted else [])
+        self._unsaved: deque[MapRecord] = deque([record] if record else [])
         self._announcement: tuple[int, OpenFrames] | None = None
         """The next one, after the frame up to which the log must be saved first."""
         self._announcement_time = -math.inf
         self._is_announcement_due = False
         self._unannounced_frame = 0
-
-    @property
-    def can_annotate(self) -> bool:
-        """Whether the next record can list the unrecovered frames."""
-        return not self._unlisted
 
     def list_frame_counts(self) -> list[tuple[int, int]]:
         """Pair the receivers that are, or may be, enabled in unrecovered frames with a count."""
@@ -114,13 +92,7 @@ class Backfill:
             self._apply_saved_record(record)
         if self._merged_frame is not None:
             self._continue_search(self._merged_frame)
-        if not self._scan.is_complete:
-            return
-        start_frame = self._unlisted.start
-        if start_frame > self._first_frame and start_frame in self._unrecovered:
-            self._extend_search(max(start_frame - len(self._unlisted), self._first_frame))
-        else:
-            self._unlisted = range(0)
+        if self._scan.is_complete:
             self.unrecovered_count = self._unrecovered.count_frames()
 
     def list_rosters(self) -> list[Roster]:
@@ -220,12 +192,6 @@ class Backfill:
             self._closed_end_frame = ranges[0][0] if ranges else record.end_frame
         return self._closed_end_frame
 
-    def _extend_search(self, start_frame: int) -> None:
-        """Format 1 lists no unrecovered frames. Receivers may hold all those after its last map."""
-        for frames in (self._unrecovered, self._scan.unread):
-            frames.add_range(start_frame, self._unlisted.start)
-        self._unlisted = range(start_frame, self._unlisted.stop)
-
     def _continue_search(self, merged_frame: int) -> None:
         """`_unrecovered` is a superset of the true frames, so an equal count makes it exact."""
         start_frame, scan = self._searched.start, self._scan
@@ -248,7 +214,7 @@ class Backfill:
                 self._by_roster[Roster.from_record(record)].add_range(*bounds)
                 self._unblocked.add_range(*bounds)
         else:
-            self._remove_range(0 if self._unlisted else record.frame, record.end_frame)
+            self._remove_range(record.frame, record.end_frame)
         for item in record.recovered:
             self._remove_range(item.frame, item.end_frame)
         if self._merged_frame is not None:

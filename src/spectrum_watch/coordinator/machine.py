@@ -28,6 +28,7 @@ from spectrum_watch.protocol.fusion import Assignment, ClockProbe, ClockReply, M
 from spectrum_watch.protocol.levels import LevelSummary
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import Segment
+from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.protocol.replication import Accepted, Epoch, PreVote
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solved, SolverPoll, SolverState, View
 from spectrum_watch.protocol.traces import TraceQuery
@@ -135,10 +136,7 @@ class Coordinator(StateMachine):
         elif type(message) is LevelSummary:
             self._levels.handle_summary(peer, message)
         elif type(message) is Segment:
-            self._saved_roster.handle_segment(peer, message, now)
-            if self._scheduler:
-                self._scheduler.backfill.handle_segment(peer, message, now)
-                self._scheduler.quiet_levels.handle_segment(peer, message, now)
+            self._handle_segment(peer, message, now)
         elif type(message) is TraceQuery:
             self._tracer.add_query(peer, message, now)
         elif type(message) is Change:
@@ -156,6 +154,12 @@ class Coordinator(StateMachine):
         if now >= self._deadline:
             self._deadline = self._run_step(now)
         return self._deadline
+
+    def _handle_segment(self, holder: NodeId, segment: Segment, now: float) -> None:
+        self._saved_roster.handle_segment(holder, segment, now)
+        if self._scheduler:
+            self._scheduler.backfill.handle_segment(holder, segment, now)
+            self._scheduler.quiet_levels.handle_segment(holder, segment, now)
 
     def _can_await_deadline(self, peer: NodeId, message: Message) -> bool:
         """Most of a large fleet's messages change nothing that a step would act on."""
@@ -262,24 +266,21 @@ class Coordinator(StateMachine):
         self._pool.end_term()
         self._tick_time = self._poll_time = now
         if self._epoch is not None:
-            backfill = Backfill(
-                self._proposer.adopted_record,
-                self._configuration.first_frame,
-                self._configuration.list_nodes(Role.HOLDER),
-                self.counters,
-            )
-            self._scheduler = Scheduler(
-                self._configuration,
-                self._pool,
-                self._routing,
-                self._health,
-                self._outage_timer,
-                self._changes,
-                backfill,
-                record,
-                self.counters,
-                self._tracer,
-            )
+            self._start_scheduler(record)
+
+    def _start_scheduler(self, last_record: MapRecord | None) -> None:
+        self._scheduler = Scheduler(
+            self._configuration,
+            self._pool,
+            self._routing,
+            self._health,
+            self._outage_timer,
+            self._changes,
+            Backfill(last_record, self._configuration.list_nodes(Role.HOLDER), self.counters),
+            last_record,
+            self.counters,
+            self._tracer,
+        )
 
     def _run_scheduler(self, scheduler: Scheduler, now: float) -> None:
         cluster_time = self._proposer.get_cluster_time(now)
@@ -291,8 +292,7 @@ class Coordinator(StateMachine):
                 if read := reader.create_read(self._proposer.followers, now):
                     self.send(*read)
         scheduler.dispatcher.start_attempts(now)
-        may_append = self._proposer.has_capacity and scheduler.backfill.can_annotate
-        if cluster_time is None or not may_append:
+        if cluster_time is None or not self._proposer.has_capacity:
             return
         if records := scheduler.take_records(cluster_time, now):
             self._health.count_late_receivers(records)

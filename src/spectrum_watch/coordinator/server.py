@@ -10,10 +10,12 @@ from spectrum_watch.replication.process_clock import ProcessClock
 from spectrum_watch.transport.server import Server
 
 
-def run_coordinator(cluster: Cluster, node: NodeId) -> None:
+def run_coordinator(
+    cluster: Cluster, node: NodeId, machine_class: type[Coordinator] = Coordinator
+) -> None:
     configuration = cluster.configuration
     with closing(ProcessClock()) as clock:
-        machine = Coordinator(
+        machine = machine_class(
             configuration,
             node,
             random.SystemRandom(),

@@ -190,12 +190,6 @@ def decode_frames(data: bytes) -> range:
     return range(header.frame, header.frame + header.frame_count)
 
 
-def is_version_1_record(data: bytes) -> bool:
-    """`data` must be a valid record."""
-    fields = msgspec.msgpack.decode(data, type=list[msgspec.Raw])
-    return len(fields) <= MapRecord.__struct_fields__.index("unrecovered")
-
-
 def _pack_receivers(record: MapRecord) -> MapRecord:
     if record.recovered:
         record = replace(record, recovered=tuple(map(_pack_receivers, record.recovered)))

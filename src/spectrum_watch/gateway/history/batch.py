@@ -55,9 +55,11 @@ class Batch:
         records, hashes = self._read_records(end_frame)
         if self.end_frame == reader.configuration.first_frame:
             initialize_sites(reader, database, reader.get_end_frame())
-        index_sites(database, records)
+        index_sites(
+            database, records, self._migration.convert_site_list if self._migration else None
+        )
         migration = self._migration if self.is_importing else None
-        facts = migration(reader, database, records) if migration else []
+        facts = migration.read_facts(reader, database, records) if migration else []
         imported = {record.frame: item for record, item in zip(records, facts, strict=False)}
         if self._alerts is None or any(record.attachments for record in records):  # New regions.
             checkpoint = self._alerts.finish_batch() if self._alerts else self._position.checkpoint

@@ -12,6 +12,7 @@ import msgspec
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.detector import Violation
 from spectrum_watch.gateway.history.level_indexer import AreaClaim
+from spectrum_watch.gateway.history.sites import SiteListConverter
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord
 
@@ -41,8 +42,10 @@ class RecordFacts(msgspec.Struct, array_like=True):
     """The incident ids that were issued, queued for the webhook again, or acted on."""
 
 
-Migration = Callable[[LogReader, sqlite3.Connection, list[MapRecord]], list[RecordFacts]]
-"""Returns the facts of each of a batch's leading records that an earlier release can have served.
+class Migration(NamedTuple):
+    convert_site_list: SiteListConverter
+    read_facts: Callable[[LogReader, sqlite3.Connection, list[MapRecord]], list[RecordFacts]]
+    """Returns the facts of a batch's leading records that an earlier release can have served.
 
-The connection is the index, which has the batch's sites. A short result ends the migration.
-"""
+    The connection is the index, which has the batch's sites. A short result ends the migration.
+    """

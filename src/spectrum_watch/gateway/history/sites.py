@@ -5,7 +5,7 @@ outdated `cluster.toml` reverts nothing. Changes apply in log order, each from i
 """
 
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 
 from spectrum_watch import api
@@ -20,10 +20,12 @@ from spectrum_watch.gateway.history.database import (
     open_snapshot,
 )
 from spectrum_watch.gateway.history.site_history import SiteChange, SiteHistory
-from spectrum_watch.gateway.history.site_lists import convert_site_list
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
+
+SiteListConverter = Callable[[sqlite3.Connection, SiteHistory, int, Attachment], list[SiteChange]]
+"""A migration's. Returns the changes that an attachment's `site_list` makes at a frame."""
 
 
 def read_site_history(database: sqlite3.Connection) -> SiteHistory:
@@ -90,19 +92,28 @@ def _get_seed(attachment: Attachment) -> list[Site] | None:
     return attachment.site_list.sites if attachment.site_list else attachment.site_seed
 
 
-def index_sites(database: sqlite3.Connection, records: Iterable[MapRecord]) -> None:
+def index_sites(
+    database: sqlite3.Connection,
+    records: Iterable[MapRecord],
+    convert_site_list: SiteListConverter | None,
+) -> None:
     for record in records:
         for _, attachment in iterate_attachments(record) if record.attachments else ():
             if _get_seed(attachment) or attachment.site_change:
-                _index_attachment(database, record.frame, attachment)
+                _index_attachment(database, record.frame, attachment, convert_site_list)
 
 
-def _index_attachment(database: sqlite3.Connection, frame: int, attachment: Attachment) -> None:
+def _index_attachment(
+    database: sqlite3.Connection,
+    frame: int,
+    attachment: Attachment,
+    convert_site_list: SiteListConverter | None,
+) -> None:
     history, seed = read_site_history(database), _get_seed(attachment)
     if seed and not history.is_seeded and seed != history.initial_sites:
         raise CorruptIndexError("the log's first site list differs from cluster.toml")
     sites, changes = history.list_sites(FRAME_LIMIT), []
-    if attachment.site_list:
+    if attachment.site_list and convert_site_list:
         changes = convert_site_list(database, history, frame, attachment)
     elif seed and (added := dict(enumerate(seed[len(sites) :], len(sites)))):
         changes = [SiteChange(frame, added, frame)]

@@ -81,7 +81,7 @@ COMMIT;
 def read_facts(
     reader: LogReader, index: sqlite3.Connection, records: list[MapRecord]
 ) -> list[RecordFacts]:
-    """The indexer's `Migration`."""
+    """See `Migration.read_facts`."""
     old_records = list(takewhile(_is_old_record, records))
     facts = _derive_facts(reader, index, old_records) if old_records else []
     if len(old_records) < len(records):

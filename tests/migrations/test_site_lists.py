@@ -15,6 +15,7 @@ from spectrum_watch.gateway.history.changes import (
 from spectrum_watch.gateway.history.database import compress, open_snapshot
 from spectrum_watch.gateway.history.site_history import SiteChange, SiteHistory
 from spectrum_watch.gateway.history.sites import read_site_history
+from spectrum_watch.migrations.gateway_index import MIGRATION
 from tests.gateway.mock_cluster import (
     ADMIN_TOKEN,
     FIRST_FRAME,
@@ -34,7 +35,7 @@ def apply_edits(directory, edits, version=3):
         item = SiteList(number, [Site(0, 0, region, False)], FIRST_FRAME + offset, is_from_start)
         attachment = Attachment(version, b"", site_list=item)
         log.append(attachments=[compress(msgspec.msgpack.encode(attachment))])
-    with open_snapshot(build_index(log, directory), log.end_frame) as database:
+    with open_snapshot(build_index(log, directory, migration=MIGRATION), log.end_frame) as database:
         return read_site_history(database).list_sites(log.end_frame)[0].region
 
 
