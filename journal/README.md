@@ -76,6 +76,7 @@
 
 - [Baseline](decisions/performance/baseline.md)
 - [What the cheaper frame gained at 800 receivers](decisions/performance/cost-of-a-frame.md)
+- [Early measurements of the map log, the streams and the levels](decisions/performance/early-measurements.md)
 - [The fault suite on version 0.2.0](decisions/performance/fault-suite-0.2.0.md)
 - [The fault suite on versions 0.4.0 and 0.5.0](decisions/performance/fault-suite-0.4.0.md)
 - [The fault suite on 0.6.0 and 0.8.0](decisions/performance/fault-suite-0.8.0.md)
