@@ -24,6 +24,7 @@
 
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
 - [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
+- [The constants of fusion in 0.9.0](decisions/fusion/constants-0.9.0.md)
 - [Local steps that keep the null law](decisions/fusion/covariance-local-steps.md)
 - [The covariance method](decisions/fusion/covariance-method.md)
 - [Each map states its detection limit](decisions/fusion/detection-limit.md)
