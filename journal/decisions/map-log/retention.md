@@ -66,5 +66,5 @@ The command did not lower its priority yet.
 With the command at niceness 10 and a load average of 43 to 88, three truncations had p99 215, 119 and 145 ms (maximum 295), against 82, 90 and 56 ms
 between them. The run with faults had 380 ms (maximum 502). Both changes lower the figures, so the niceness's own gain is unknown.
 
-In the first session, another pair fell into the backlog of the cluster's start, with maps 38 s late before and during the truncation. The stream had no gap,
+In the first series of runs, another pair fell into the backlog of the cluster's start, with maps 38 s late before and during the truncation. The stream had no gap,
 and both gateways returned all 120,000 maps unchanged from the archive, at 9,000 to 10,000 maps/s.
