@@ -46,8 +46,8 @@ def run_supervisor(cluster):
     )
     try:
         nodes = cluster.configuration.list_nodes(*set(Role) - {Role.SOLVER})
-        addresses = [get_address(cluster, node) for node in nodes]
-        wait_until(lambda: all(map(is_listening, addresses)))
+        for node in nodes:  # Repeated probes would fill the backlog of a socket that never accepts.
+            wait_until(lambda node=node: is_listening(get_address(cluster, node)))
         yield process
     finally:
         stop_command(process)

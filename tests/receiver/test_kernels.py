@@ -251,29 +251,34 @@ def test_payload_beyond_the_two_byte_length_is_intact():
     assert [item.payloads for item in queue.take_answers()] == [{1: expected, 2: expected}]
 
 
-@pytest.mark.parametrize("split_offset", [2, 30])
-def test_loop_continues_messages_that_arrive_in_parts(split_offset):
+PAGES = [OpenFrames(0, 7, ((5, 6),)), OpenFrames(7, 900, ((8, 9), (300, 400)))]
+
+
+@pytest.mark.parametrize("split_offset", [2, 12, 30, 50, 75])
+@pytest.mark.parametrize("pages", [[], PAGES])
+def test_loop_continues_messages_in_parts_and_defers_open_frames(split_offset, pages):
     machine, buffers = KernelDriver().machine, np.empty((2, INPUT_BYTES), np.uint8)
     queues, pursuit = (machine.queues[AGGREGATOR].arrays,) * 2, machine.ingest.pursuit
     measurement = create_measurement(FIRST_FRAME)
-    inputs = [
-        HEARTBEAT + encode_message(item) for item in (create_request([FIRST_FRAME]), measurement)
-    ]
+    messages = [*pages[:1], create_request([FIRST_FRAME]), *pages[1:]], [measurement]
+    inputs = [HEARTBEAT + b"".join(map(encode_message, items)) for items in messages]
     pairs = socket.socketpair(), socket.socketpair()
     links, epoll = np.zeros(2, LINK_TYPE), select.epoll()
     links["descriptor"] = [near.fileno() for near, _ in pairs]
     epoll.register(pairs[0][0], select.EPOLLIN)
     for part in slice(4 + split_offset), slice(4 + split_offset, None):
         for (_, far), data in zip(pairs, inputs, strict=True):
-            far.sendall(data[part])
+            far.sendall(data[part] or HEARTBEAT)
         arguments = machine.ring.arrays, queues, pursuit.kernel_arguments, pursuit.output
         follow_requests(*arguments, links, buffers, epoll.fileno(), math.inf, 0.0)
     epoll.close()
-    (answer,) = decode_messages(pairs[0][1].recv(2**16), Answer)
+    *_, answer = decode_messages(pairs[0][1].recv(2**16), Answer)
     for near, far in pairs:
         near.close()
         far.close()
-    assert not links["unread_size"].any()
+    expected = b"".join(map(encode_message, pages))
+    assert links["unread_size"].tolist() == [len(expected), 0]
+    assert buffers[0, : len(expected)].tobytes() == expected
     assert answer.payloads == {FIRST_FRAME: pursuit.answer_query(QUERY.encoded, measurement.values)}
 
 

@@ -5,12 +5,14 @@ sockets and the arithmetic together.
 """
 
 from time import CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.protocol.compiled_framing import split_message, write_big_endian
+from spectrum_watch.protocol.compiled_framing import FIXED_ARRAY, split_message, write_big_endian
 from spectrum_watch.protocol.framing import HEADER_BYTES
+from spectrum_watch.protocol.fusion import OpenFrames
 from spectrum_watch.receiver.kernels import (
     IDLE,
     NEEDS_LOOKUP,
@@ -41,14 +43,16 @@ from spectrum_watch.transport.compiled_link import (
 REQUEST_TIMEOUT_S = 0.06
 """After this much silence, which exceeds the longest request period, the radio's link is read."""
 MAX_PARTIAL_BYTES = 32 << 10
-"""The longest part of a message that the loop keeps between reads."""
+"""The most that the loop keeps between reads: deferred messages, and a part of the next one."""
 INPUT_BYTES = MAX_PARTIAL_BYTES + BUFFER_BYTES
 MAX_AGGREGATOR_COUNT = 2
+_OPEN_FRAMES_TAG = cast(int, OpenFrames.__struct_config__.tag)
 
 LINK_TYPE = np.dtype(
     [
         *LINK_FIELDS,
         ("unread_size", np.int64),  # At the start of the link's buffer. Negative after a failure.
+        ("deferred_size", np.int64),  # The leading part of that which is whole `OpenFrames`.
         ("unsent_start", np.int64),  # In the output buffer. Only one link can have such a range.
         ("unsent_end", np.int64),
         ("message_count", np.int64),
@@ -101,7 +105,7 @@ def follow_requests(
         if request_size > 0:
             data = buffers[requester, : links[requester].unread_size]
             is_first = queues[requester][0][0].sequence < 0
-            size = accept_requests(ring, queues[requester], data, raw_time)
+            size = _accept_input(ring, queues[requester], links[requester], data, raw_time)
             is_first &= queues[requester][0][0].sequence >= 0
             has_other_work |= _keep_unread(links[requester], data, size, now)
 
@@ -133,13 +137,36 @@ def _read_input(link: Record, buffer: Bytes) -> int:
 
 
 @compile_leaf
+def _accept_input(ring: Ring, queue: Queue, link: Record, data: Bytes, now: float) -> int:
+    """Queue an aggregator's requests, and defer its `OpenFrames`. Return the offset of the rest.
+
+    Every receiver gets those at once, and needs them only for its next commit.
+    """
+    offset: int = link.deferred_size
+    while True:
+        offset += accept_requests(ring, queue, data[offset:], now)
+        body, size = split_message(data[offset:])
+        if len(body) < 2 or body[0] != FIXED_ARRAY + 4 or body[1] != _OPEN_FRAMES_TAG:
+            return offset
+        _move_bytes(data, offset, link.deferred_size, size)
+        link.deferred_size += size
+        offset += size
+
+
+@compile_leaf
 def _keep_unread(link: Record, data: Bytes, start: int, now: float) -> bool:
-    """Move the rest of `data` to its start. Return whether the decoder needs it."""
-    link.received_at, link.unread_size = now, len(data) - start
-    for index in range(link.unread_size if start else 0):
-        data[index] = data[start + index]
-    rest = data[: link.unread_size]
-    return len(rest) > MAX_PARTIAL_BYTES or split_message(rest)[1] > 0
+    """Append the rest of `data` to the deferred messages. Return whether the decoder needs it."""
+    link.received_at, link.unread_size = now, link.deferred_size + len(data) - start
+    _move_bytes(data, start, link.deferred_size, len(data) - start)
+    rest = data[link.deferred_size : link.unread_size]
+    return bool(link.unread_size > MAX_PARTIAL_BYTES or split_message(rest)[1] > 0)
+
+
+@compile_leaf
+def _move_bytes(data: Bytes, source: int, target: int, size: int) -> None:
+    """`target` does not exceed `source`."""
+    for index in range(size if target < source else 0):
+        data[target + index] = data[source + index]
 
 
 @compile_leaf

@@ -38,7 +38,7 @@ DISK_POLL_S = 0.025
 MIN_BATCH_BYTES = 4096
 """This much data from the radio is worth a new window."""
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-_ABSENT_LINK = (-1, 0, 0.0, math.inf, 0, 0, 0, 0, 0, 0)
+_ABSENT_LINK = (-1, 0, 0.0, math.inf, 0, 0, 0, 0, 0, 0, 0)
 
 logger = logging.getLogger(__name__)
 
@@ -110,7 +110,7 @@ class _ReceiverServer(Server):
             if unread_size := len(link.reader.buffer):
                 self._buffers[index].data[:unread_size] = link.reader.buffer
                 link.reader.buffer.clear()
-            rows.append((*handle, link.received_at, link.sent_at, unread_size, 0, 0, 0, 0, 0))
+            rows.append((*handle, link.received_at, link.sent_at, unread_size, *[0] * 6))
         if receiver.radio not in self.peers:
             rows.append(_ABSENT_LINK)
         table, queues = np.array(rows, LINK_TYPE), [*receiver.queues.values()] or [self._no_queue]
@@ -122,7 +122,7 @@ class _ReceiverServer(Server):
         )
         now, inputs = time.monotonic(), []
         for index, (link, row) in enumerate(zip(self._handles, table.tolist(), strict=False)):
-            _, _, received_at, link.sent_at, size, start, end, count, byte_count, status = row
+            _, _, received_at, link.sent_at, size, _, start, end, count, byte_count, status = row
             link.record_external_reads(received_at)
             link.sent_messages += count
             link.sent_bytes += byte_count
