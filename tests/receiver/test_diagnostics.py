@@ -180,7 +180,6 @@ def test_most_spurs_are_named_within_125_long_frames():
     assert results == [({None, "signal"}, "spur:333")] * 8
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/slow-fading-looks-like-offsets.md")
 def test_slow_fading_is_no_fault():
     radios = RadioArray(Scenario("dense-faulty"), [0])  # Its own radio is healthy.
     matrix, diagnostics = prepare_matrix(radios.matrices[0]), RadioDiagnostics(0, 20)
@@ -189,3 +188,40 @@ def test_slow_fading_is_no_fault():
         batch = {frame: radios.generate_measurements(frame).tobytes() for frame in frames}
         diagnostics.inspect_batch(matrix, batch, frames, second)
         assert diagnostics.condition in (None, "signal")
+
+
+def list_slow_fading_conditions(
+    seed, carrier_count, coherence_s, frame_period_ms, *, offset=0.0, duration_s=60
+):
+    """Return each second's condition. 90% of a carrier's power fades in blocks of `coherence_s`."""
+    generator = np.random.default_rng(seed)
+    matrix = generator.standard_normal((64, 512), np.float32) / 8
+    prepared, diagnostics = prepare_matrix(matrix), RadioDiagnostics(seed, frame_period_ms)
+    count, block_size = 1000 // frame_period_ms, round(1000 * coherence_s / frame_period_ms)
+    shape = count * duration_s, carrier_count
+    slow_fading = generator.standard_normal(shape)[np.arange(shape[0]) // block_size]
+    amplitudes = 0.9**0.5 * slow_fading + 0.1**0.5 * generator.standard_normal(shape)
+    amplitudes *= 10 ** generator.uniform(0, 1.5, carrier_count)
+    values = amplitudes @ matrix[:, :carrier_count].T + generator.standard_normal((shape[0], 64))
+    conditions = []
+    for second, rows in enumerate((values + offset).astype("<f4").reshape(-1, count, 64)):
+        batch = dict(enumerate(row.tobytes() for row in rows))
+        diagnostics.inspect_batch(prepared, batch, batch, second)
+        conditions.append(diagnostics.condition)
+    return conditions
+
+
+@pytest.mark.parametrize("frame_period_ms", [10, 250])
+@pytest.mark.parametrize("coherence_s", [0.5, 1, 2, 4])
+@pytest.mark.parametrize("carrier_count", [3, 150])
+def test_no_coherence_time_names_a_healthy_radio(carrier_count, coherence_s, frame_period_ms):
+    for seed in range(4):
+        conditions = list_slow_fading_conditions(seed, carrier_count, coherence_s, frame_period_ms)
+        assert set(conditions) <= {None, "signal"}
+
+
+def test_strong_offset_is_named_beside_slow_fading():
+    for seed in range(4):
+        assert (
+            list_slow_fading_conditions(seed, 150, 0.5, 10, offset=100)[35:] == ["dc_offset"] * 25
+        )

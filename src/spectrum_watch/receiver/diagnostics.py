@@ -30,6 +30,13 @@ BLOCK_CHANNEL_COUNT = 256
 MIN_OFFSET_POWER_RATIO = 2.0
 """Squared mean over variance in one direction. Without an offset, its mean is 1 / frame count."""
 
+BATCH_COUNT = 8
+"""A sample's consecutive parts, whose means show how long its frames stay correlated."""
+MAX_CORRELATION_LENGTH = 3.0
+"""In sampled frames. Independent ones exceed it with a probability of 0.2%."""
+
+MAX_TONE_CORRELATION = 0.6
+"""Between consecutive sampled amplitudes."""
 MAX_TONE_KURTOSIS = 1.8
 """A sinusoid's amplitude has kurtosis 1.5, a fading or noise-like one 3, and a burst's more."""
 KURTOSIS_MARGIN = 0.2
@@ -55,7 +62,8 @@ def classify_measurements(
 ) -> str | None:
     """Return the condition of distinct, valid [frames, M] measurements, or None if unclear.
 
-    If `is_conclusive`, a fault needs no second sample, however few frames this one has.
+    They are ordered by time. If `is_conclusive`, a fault needs no second sample, however few frames
+    this one has.
     """
     values = measurements.astype(np.float64)
     frame_count, projection_count = values.shape
@@ -63,16 +71,14 @@ def classify_measurements(
     if matrix.whitening is not None:
         values, dc_direction = values @ matrix.whitening, dc_direction @ matrix.whitening
     values /= np.sqrt(np.mean(values**2))
-    identity, min_ratio = np.eye(projection_count), MIN_OFFSET_POWER_RATIO
-    if is_conclusive:  # By Student's law, P(ratio > r) < (1 + r)^((1 - frame_count) / 2).
-        evidence = CONCLUSIVE_EVIDENCE + math.log(len(matrix.columns))
-        min_ratio = max(min_ratio, math.expm1(2 * evidence / (frame_count - 1)))
-    if condition := _classify_mean(matrix.columns, dc_direction, values, identity, min_ratio):
+    identity = np.eye(projection_count)
+    evidence = CONCLUSIVE_EVIDENCE / (1 if is_conclusive else 2) + math.log(len(matrix.columns))
+    if condition := _classify_mean(matrix.columns, dc_direction, values, identity, evidence):
         if condition != RadioCondition.PROJECTION_OFFSETS:
             return condition
         # The sample means of strong channels may be what the best direction leaves unexplained.
         _, projection = _select_channels(matrix.columns, values)
-        refined = _classify_mean(matrix.columns, dc_direction, values, projection, min_ratio)
+        refined = _classify_mean(matrix.columns, dc_direction, values, projection, evidence)
         return refined or condition
     directions = (values / np.linalg.norm(values, axis=1, keepdims=True)).astype(np.float32)
     # A steady channel raises its mean term, and a hopping one each frame's largest term.
@@ -100,7 +106,7 @@ def classify_measurements(
         return RadioCondition.NOISE_ONLY if is_noise else None
     # Strong channels mask a weaker fault, so test each channel's own amplitude and the residual.
     channels, projection = _select_channels(matrix.columns, values)
-    if condition := _classify_mean(matrix.columns, dc_direction, values, projection, min_ratio):
+    if condition := _classify_mean(matrix.columns, dc_direction, values, projection, evidence):
         return condition
     columns = matrix.columns[channels].astype(np.float64)
     amplitudes = np.linalg.solve(columns @ columns.T, columns @ values.T)
@@ -109,7 +115,12 @@ def classify_measurements(
     else:
         limit = MAX_TONE_KURTOSIS - KURTOSIS_MARGIN * max(1 - frame_count / SAMPLE_FRAME_COUNT, 0)
         is_tone = np.mean(amplitudes**4, axis=1) < limit * np.mean(amplitudes**2, axis=1) ** 2
-    tones = list(compress(channels, is_tone))
+    # A slowly fading channel has few independent amplitudes, which can have any kurtosis.
+    tones = [
+        channel
+        for channel, row in compress(zip(channels, amplitudes, strict=True), is_tone)
+        if row[1:] @ row[:-1] < MAX_TONE_CORRELATION * (row @ row)
+    ]
     return f"{RadioCondition.SPUR}:{min(tones)}" if tones else RadioCondition.SIGNAL
 
 
@@ -185,12 +196,21 @@ def _standardize_anisotropy(measurements: NDArray[np.floating]) -> float:
     return float(excess / math.sqrt(variance / len(squared_cosines)))
 
 
+def _estimate_correlation_length(values: NDArray[np.float64]) -> float:
+    """Return how many consecutive rows of `values` count as one independent row."""
+    values = values - values.mean(axis=0)
+    size = max(len(values) // BATCH_COUNT, 1)
+    batches = values[: len(values) // size * size].reshape(-1, size, *values.shape[1:])
+    power = float(np.mean(batches**2))
+    return size * float(np.mean(batches.mean(axis=1) ** 2)) / power if power else 1.0
+
+
 def _classify_mean(
     columns: NDArray[np.float32],
     dc_direction: NDArray[np.float64],
     values: NDArray[np.float64],
     projection: NDArray[np.float64],
-    min_power_ratio: float,
+    min_evidence: float,
 ) -> str | None:
     """Return the condition that explains a significant mean of `values` after `projection`."""
     mean = projection @ values.mean(axis=0)
@@ -202,7 +222,17 @@ def _classify_mean(
     }
     condition = max(directions, key=lambda key: abs(directions[key] @ mean))
     amplitudes = values @ directions[condition]
-    if amplitudes.mean() ** 2 <= min_power_ratio * amplitudes.var():
+    power, variance = amplitudes.mean() ** 2, amplitudes.var()
+    if power <= MIN_OFFSET_POWER_RATIO * variance:
+        return None
+    # Slow fading leaves few independent frames. The tested direction can hide that by chance, and
+    # `projection` can remove the variation of the same channels whose mean it leaves.
+    length = max(1, *map(_estimate_correlation_length, (amplitudes, values @ projection, values)))
+    if length > max(len(values) / BATCH_COUNT / 2, MAX_CORRELATION_LENGTH):
+        return None  # The estimate cannot exceed a batch, so it is only a lower bound.
+    independent_count = len(values) / length
+    # By Student's law, P(power / variance > r) < (1 + r)^((1 - independent_count) / 2).
+    if power <= math.expm1(2 * min_evidence / (independent_count - 1)) * variance:
         return None
     is_explained = amplitudes.mean() ** 2 > mean @ mean / 2
     return condition if is_explained else RadioCondition.PROJECTION_OFFSETS
@@ -246,10 +276,12 @@ class RadioDiagnostics:
         self._frame_period_ms = frame_period_ms
         size = max(SAMPLE_DURATION_MS // frame_period_ms, MIN_SAMPLE_FRAME_COUNT)
         self._regular_size = size = min(size, SAMPLE_FRAME_COUNT)
-        self._sample: set[bytes] = set()
+        self._sample: dict[bytes, None] = {}
         # Different first sizes keep the receivers of one machine from classifying at the same time.
         self._sample_size = size // 2 + receiver_id * 37 % size
         self._skip_count = 0
+        self._is_correlated = False
+        """Whether the latest sample's frames were, so that a denser one could confirm nothing."""
         is_slow = MIN_SAMPLE_FRAME_COUNT * frame_period_ms > SAMPLE_DURATION_MS
         self._recent = _RecentFrames(frame_period_ms) if is_slow else None
         self._confirmed: str | None = None
@@ -283,14 +315,17 @@ class RadioDiagnostics:
             self.record_event(event, now)
         if self._recent:
             self._recent.add_measurements(matrix, measurements)
-        stride_ms = SAMPLE_STRIDE_MS if self._latest == self._confirmed else CONFIRMATION_STRIDE_MS
+        is_regular = self._latest == self._confirmed or self._is_correlated
+        stride_ms = SAMPLE_STRIDE_MS if is_regular else CONFIRMATION_STRIDE_MS
         stride = max(stride_ms // self._frame_period_ms, 1)
-        self._sample.update(measurements[self._skip_count :: stride][: self._sample_size])
+        self._sample |= dict.fromkeys(measurements[self._skip_count :: stride][: self._sample_size])
         self._skip_count = (self._skip_count - len(measurements)) % stride
         if len(self._sample) < self._sample_size:
             return
-        sample = np.frombuffer(b"".join(sorted(self._sample)), "<f4")
-        condition = classify_measurements(matrix, sample.reshape(len(self._sample), -1))
+        sample = np.frombuffer(b"".join(self._sample), "<f4").reshape(len(self._sample), -1)
+        condition = classify_measurements(matrix, sample)
+        length = _estimate_correlation_length(sample.astype(np.float64))
+        self._is_correlated = length >= MAX_CORRELATION_LENGTH
         if condition in (self._latest, RadioCondition.SIGNAL, None):
             self._confirmed = condition
-        self._latest, self._sample, self._sample_size = condition, set(), self._regular_size
+        self._latest, self._sample, self._sample_size = condition, {}, self._regular_size
