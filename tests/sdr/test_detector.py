@@ -118,20 +118,27 @@ def test_samples_without_information_give_an_invalid_measurement(value):
     assert not values.any() or not np.isfinite(values).all()
 
 
-def test_fleet_lists_its_carriers_and_nothing_else_near_the_stated_limit():
+@pytest.mark.parametrize(
+    ("carrier_count", "frame_count", "width", "masking_db"),
+    [(1, 200, 0.5, 0), (8, 20, 0.5, 2.5)],
+)
+def test_fleet_lists_its_carriers_and_nothing_else_at_the_stated_limit(
+    carrier_count, frame_count, width, masking_db
+):
+    """The limit is that of a quiet band. Several carriers at the limit mask one another."""
     options = argparse.Namespace(
         receiver_count=32,
         channel_count=1024,
         sample_rate_hz=1.28e6,
         duty_cycle=1,
-        carrier_count=1,
+        carrier_count=carrier_count,
         seed=0,
         shared=False,
     )
     fleet = Fleet(options)
-    snr_db = fleet.compute_stated_limit() + 2.5  # The documented error of the stated limit.
+    snr_db = fleet.compute_stated_limit() + masking_db
     recall, false_count, saturated_share = fleet.run_frames(
-        60, lambda: fleet.draw_carriers(snr_db, 0, 0), FLAT, is_fading=True
+        frame_count, lambda: fleet.draw_carriers(snr_db, 0, width), FLAT, is_fading=True
     )
     assert (false_count, saturated_share) == (0, 0)
     assert recall > 0.9

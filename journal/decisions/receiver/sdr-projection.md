@@ -46,6 +46,23 @@ The floor is estimated across frequency in each frame. An average over time woul
 - The stated limit was meant to be exact. It is 1.1 dB too low for one faded tone at 4,096 channels, 1.7 dB at 1,024, and 2.3 dB if that carrier is also modulated.
 - The stream's clock gave buffered samples a new origin before a read had confirmed it. A test whose samples hold their own time found that.
 
+## A true detection limit
+
+A map's limit assumes that a fading emitter's whole power is projected. The threshold removes its weak frames, and the limit was only 1.5 times the threshold's excess `T`.
+The noise's cross term and the window lose a little more. Stated; measured with a faded tone; measured with a faded, modulated carrier, in dB (terms simulated from the real channelizer's output):
+
+| Dither | Projected power of an excess `e` | 32 receivers, 4,096 channels | 800 | 32, 1,024 channels at 5 MS/s |
+|---|---|---|---|---|
+| × 1 (before) | `e` | 7.3; 8.6; 9.1 | 3.9; 5.0; 5.0 | −1.9; −0.1; 0.0 |
+| × 3 | `e` | 11.2; 11.8; 12.5 | 7.9; 8.7; 8.6 | 2.5; 3.3; 3.2 |
+| × 3 | `max(e, 3.5 T)` | 12.0; 11.7; 12.4 | 8.6; 8.4; 8.5 | 2.9; 2.8; 2.7 |
+| × 2 | `e + 1.5 T` | 10.3; 9.5; 10.2 | 7.0; 6.1; 6.4 | 1.4; 0.7; 0.7 |
+| **× 2** | **`e + 2 T`** | 10.5; 9.2; 9.9 | 7.2; 5.7; 6.0 | 1.5; 0.5; 0.4 |
+
+I expected more dither alone to close the gap. It costs 3 dB and leaves 0.6 to 1.3. The chosen row costs 0.4 to 1 dB of sensitivity, and overstates the level of a carrier near the threshold.
+Idle channels that pass also gain: by convolving the terms' law, a false channel's probability per frame goes from 2e-9 to 6e-9 at 4,096 channels, and from 3e-8 to 1.2e-7 at 1,024.
+A radio that declared its loss to the receiver would cost nothing, but the ingest protocol has no such field.
+
 ## Throughput
 
 SciPy transforms a sample in 3.6 to 4.5 ns if it gets four segments at once, and in 10 to 13 ns singly. With 50% overlap that is 8 of the 11 ns per sample.

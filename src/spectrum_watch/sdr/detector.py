@@ -31,6 +31,9 @@ MIN_THRESHOLD = 10 ** (0.5 / 10)
 MIN_SPILL_RATIO = 10 ** (6 / 10)
 DEFAULT_REJECTION_DB = 30.0
 MAX_EXCEEDANCE_RATE = 0.02
+COMPENSATION = 2.0
+"""Added to a passing channel's power, in units of the threshold's excess over the floor. It is for
+the power that a fading emitter loses in the frames in which it is under the threshold."""
 SHARED_EXCEEDANCE_RATE = 1e-9
 """Per frame, where all receivers get the same noise and so cannot outvote it."""
 SHARED_SHAPE_FACTOR = 0.6
@@ -62,12 +65,12 @@ class Detector:
             max(-self._first_channel, 0), max(band.channel_count - self._first_channel, 0)
         )
         self._leakage = 10 ** (-rejection_db / 10)
-        # With this dither, the roster lists a channel at about the power that passes the threshold.
-        # So the detection limit that maps state, which follows the residual, is the true one.
+        # A map's detection limit follows the residual, and assumes that no power is lost. This
+        # dither puts it at about three times the threshold's excess, where COMPENSATION suffices.
         shape = Shape(band.projection_count, band.channel_count)
-        listed_ratio = 2 * (compute_threshold(shape, roster_size) / roster_size - 1)
+        listed_ratio = compute_threshold(shape, roster_size) / roster_size - 1
         # Idle channels that pass add about half of the dither's power.
-        rate = 0.4 * band.projection_count / band.channel_count / listed_ratio
+        rate = 0.2 * band.projection_count / band.channel_count / listed_ratio
         rate, gamma_shape = min(rate, MAX_EXCEEDANCE_RATE), channelizer.gamma_shape
         self._median = gammainccinv(gamma_shape, 0.5) / gamma_shape
         if is_shared:
@@ -85,10 +88,11 @@ class Detector:
         sources = spectrum.mirrored_powers + np.convolve(powers, [1, 0, 1], "same")
         own_powers = _remove_main_lobes(spectrum.half_powers) - self._leakage * sources
         excess = own_powers[band_slice] - floor
-        indices = np.flatnonzero(excess > (self.threshold - 1) * floor)
+        min_excess = (self.threshold - 1) * floor
+        indices = np.flatnonzero(excess > min_excess)
         return Detection(
             indices + max(self._first_channel, 0),
-            np.sqrt(excess[indices]),
+            np.sqrt(excess[indices] + COMPENSATION * min_excess[indices]),
             math.sqrt(self._dither_ratio * floor.max()),
             zlib.crc32(powers.data),
         )
