@@ -63,7 +63,9 @@ def measure_scenario(name: str, seed: int, options: argparse.Namespace) -> str:
     for row, frame in zip(mask, frames, strict=True):
         row[solutions[frame].excluded], item = False, maps[frame]
         method = "covariance" if item.is_covariance else "somp"
-        sample.append(ListedFrame(frame, item.channels, method, item.residual_level_db))
+        sample.append(
+            ListedFrame(frame, item.channels, method, item.residual_level_db, item.scores)
+        )
     matcher = MapMatcher(
         Signals(radios.matrices, radios.generate_measurements),
         lambda frame: radios.traffic.get_emitters(frame).channels.tolist(),

@@ -20,6 +20,7 @@ from spectrum_watch.recovery.covariance.query import (
 from spectrum_watch.recovery.covariance.reference import compute_terms
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.pursuit import LocalPursuit
+from spectrum_watch.recovery.query import LEVEL_OFFSET_DB
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
@@ -90,25 +91,46 @@ def test_first_sparse_frame_after_a_dense_band_gets_the_map_of_somp(matrices, st
 
 
 @pytest.mark.parametrize("has_truth", [True, False])
-def test_matcher_refuses_an_idle_channel_and_missing_ones(matrices, stream, has_truth):
+def test_matcher_refuses_an_idle_channel_and_a_missing_one(matrices, stream, has_truth):
     frames, truths, solutions = stream
     signals = Signals(matrices, frames.__getitem__)
     matcher = MapMatcher(signals, lambda index: truths[index] if has_truth else None)
     maps = [
-        ListedFrame(index, item.channels, "covariance", item.residual_level_db)
+        ListedFrame(index, item.channels, "covariance", item.residual_level_db, item.scores)
         for index in (WARM_FRAME_COUNT - 1, 15)
         for item in [solutions[index].occupancy]
     ]
-    maps.append(maps[0]._replace(channels=(0, *maps[0].channels)))
-    maps.append(maps[0]._replace(channels=maps[0].channels[::2]))
+    _, channels, _, _, scores = maps[0]
+    maps.append(maps[0]._replace(channels=(0, *channels), scores=(9.0, *scores)))
+    maps.append(maps[0]._replace(channels=channels[1:], scores=scores[1:]))
     mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
     assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True, True, False, False]
+
+
+def test_matcher_refuses_a_map_whose_sums_do_not_fit_its_contributors(matrices, stream):
+    frames, truths, solutions = stream
+    matcher = MapMatcher(Signals(matrices, frames.__getitem__), truths.__getitem__)
+    index, item = WARM_FRAME_COUNT - 1, solutions[WARM_FRAME_COUNT - 1].occupancy
+    correct = ListedFrame(index, item.channels, "covariance", item.residual_level_db, item.scores)
+    level_sum = item.residual_level_db + LEVEL_OFFSET_DB
+    maps = [
+        correct,
+        *(
+            correct._replace(residual_level_db=level_sum * x - LEVEL_OFFSET_DB)
+            for x in (0.95, 1.05)
+        ),
+        *(correct._replace(scores=np.multiply(item.scores, x)) for x in (0.7, 1.5)),
+    ]
+    mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
+    assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True] + 4 * [False]
 
 
 def test_matcher_refuses_a_covariance_map_of_a_sparse_band(matrices, stream):
     frames, truths, _ = stream
     matcher = MapMatcher(Signals(matrices, frames.__getitem__), truths.__getitem__)
-    maps = [ListedFrame(len(frames) - 1, truths[-1], name, 99.0) for name in ("somp", "covariance")]
+    maps = [
+        ListedFrame(len(frames) - 1, truths[-1], name, 0.0, ()) for name in ("somp", "covariance")
+    ]
     mask = np.ones((2, RECEIVER_COUNT), np.bool_)
     assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True, False]
 

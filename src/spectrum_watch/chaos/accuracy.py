@@ -88,7 +88,9 @@ class AccuracyChecker:
 
 def _convert_maps(maps: Sequence[SavedMap]) -> list[ListedFrame]:
     return [
-        ListedFrame(item.frame, item.channels or (), item.method, item.residual_level_db)
+        ListedFrame(
+            item.frame, item.channels or (), item.method, item.residual_level_db, item.scores or ()
+        )
         for item in maps
     ]
 

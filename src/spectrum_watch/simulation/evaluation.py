@@ -118,7 +118,13 @@ def compare_with_reference(
         ]
         if batch:
             maps = [
-                ListedFrame(index, item.channels or (), item.method, item.residual_level_db)
+                ListedFrame(
+                    index,
+                    item.channels or (),
+                    item.method,
+                    item.residual_level_db,
+                    item.scores or (),
+                )
                 for index, item in batch
             ]
             mask = np.zeros((len(batch), receiver_count), bool)

@@ -1,8 +1,8 @@
 """Decides whether saved maps match the centralized reference of their method.
 
 A SOMP map must equal SOMP. A covariance map depends on what each receiver has learned, so it
-matches if the band is dense, it lists no idle channel, and it lists the channels that the reference
-finds well above the map's stated sensitivity.
+matches if the band is dense, it lists no idle channel, it lists every channel that the reference
+finds well above the map's stated sensitivity, and its level and scores fit its contributors.
 """
 
 from collections.abc import Callable, Sequence
@@ -14,19 +14,27 @@ from numpy.typing import NDArray
 
 from spectrum_watch.recovery.covariance.fusion import compute_threshold_sigma
 from spectrum_watch.recovery.covariance.model import MEMORY_PER_PROJECTION
-from spectrum_watch.recovery.covariance.reference import CovarianceScores, score_frames
+from spectrum_watch.recovery.covariance.reference import (
+    CovarianceScores,
+    choose_profile,
+    score_frames,
+)
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.sources import Signals
 
 COVARIANCE_METHODS = "covariance", "covariance_unresolved"
-MIN_LISTED_SHARE = 0.9
-"""Of the channels that a covariance map must list: the share that a detection limit promises."""
-REQUIRED_SCORE_FACTOR = 2.0
+REQUIRED_SCORE_FACTOR = 1.5
 """On the threshold. It covers the difference between two models with the same sensitivity."""
 MIN_SUPPORT_SIGMA = 2.5
 """Without ground truth, a listed channel needs this score from the reference."""
 MIN_DENSE_SHARE = 0.9
 """Of 3M/4. The fleet estimates the number of occupied channels that it cannot list."""
+MAX_LEVEL_ERROR_DB = 40.0
+"""Each answer adds about 1,100 dB to the sum of levels, so this is 4% too many or too few."""
+MAX_EQUAL_LEVEL_ERROR_DB = 1.0
+"""Within this, the fleet's models are as good as the reference's, and scores are comparable."""
+MAX_SCORE_RATIO = 1.3
+"""Between the sums of the listed channels' scores, in either direction."""
 _MAX_GROUP_SIZE = 32
 
 
@@ -37,6 +45,7 @@ class ListedFrame(NamedTuple):
     channels: Sequence[int]
     method: str | None
     residual_level_db: float | None
+    scores: Sequence[float]
 
 
 class MapMatcher:
@@ -75,9 +84,10 @@ class MapMatcher:
             training = np.array(
                 [get_measurements(i) for i in range(max(end - window_size, 0), end)]
             )
+            listed = np.array([key for row in group for key in maps[row].channels], np.int64)
+            profile = np.union1d(choose_profile(self._reference, training), listed)
             for start in range(0, len(group), _MAX_GROUP_SIZE):
                 rows = group[start : start + _MAX_GROUP_SIZE]
-                profile = self._choose_profile([maps[row] for row in rows])
                 scores = score_frames(self._reference, training, frames[rows], mask[rows], profile)
                 for position, row in enumerate(rows):
                     flags[row] = self._is_covariance_match(maps[row], scores, position)
@@ -90,9 +100,6 @@ class MapMatcher:
         is_dense = len(truth) >= MIN_DENSE_SHARE * self._reference.shape.max_support_size
         return not (is_dense and set(item.channels) <= set(truth))
 
-    def _choose_profile(self, maps: Sequence[ListedFrame]) -> NDArray[np.int64]:
-        return np.array(sorted({channel for item in maps for channel in item.channels}), np.int64)
-
     def _is_covariance_match(self, item: ListedFrame, result: CovarianceScores, row: int) -> bool:
         assert item.residual_level_db is not None
         shape, scores, listed = self._reference.shape, result.scores[row], list(item.channels)
@@ -100,11 +107,14 @@ class MapMatcher:
             is_supported = bool((scores[listed] >= MIN_SUPPORT_SIGMA).all())
         else:
             is_supported = not self.contradicts_truth(item)
-        # A map from young models states a higher level, and so a higher detection limit.
-        deficit_db = max(item.residual_level_db - result.levels_db[row], 0)
+        deficit_db = item.residual_level_db - result.levels_db[row]
+        if not is_supported or abs(deficit_db) > MAX_LEVEL_ERROR_DB:
+            return False
+        if abs(deficit_db) <= MAX_EQUAL_LEVEL_ERROR_DB:
+            totals = sum(item.scores), scores[listed].sum()
+            if max(totals) > MAX_SCORE_RATIO * min(totals):
+                return False
         threshold = compute_threshold_sigma(shape, int(result.contributor_counts[row]))
-        required = np.flatnonzero(
-            scores >= REQUIRED_SCORE_FACTOR * threshold * 10 ** (deficit_db / 10)
-        )
-        missing_count = len(np.setdiff1d(required, listed))
-        return is_supported and missing_count <= (1 - MIN_LISTED_SHARE) * len(required)
+        # A map from young models states a higher level, and so a higher detection limit.
+        required_score = REQUIRED_SCORE_FACTOR * threshold * 10 ** (max(deficit_db, 0) / 10)
+        return set(np.flatnonzero(scores >= required_score).tolist()) <= set(listed)

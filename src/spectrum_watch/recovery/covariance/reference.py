@@ -17,10 +17,12 @@ from spectrum_watch.recovery.covariance.answers import (
     MIN_STEP_TERM,
 )
 from spectrum_watch.recovery.covariance.model import MAX_POWER, MIN_LOADING, MIN_POWER_RATIO
+from spectrum_watch.recovery.covariance.profile import MAX_PROFILE_SIZE
 from spectrum_watch.recovery.kernels.algebra import Columns, Flags, Floats, Integers
 from spectrum_watch.recovery.reference import Reference, flag_valid_measurements
 
 _TYLER_ITERATION_COUNT = 2
+_PROFILE_SIGMA = 4.0
 
 
 class CovarianceScores(NamedTuple):
@@ -31,6 +33,21 @@ class CovarianceScores(NamedTuple):
     levels_db: Floats
     """As `Occupancy.residual_level_db`."""
     contributor_counts: Integers
+
+
+def choose_profile(reference: Reference, training: Columns) -> Integers:
+    """Return the channels whose power stands out in `training[T, L, M]`, summed over receivers."""
+    is_valid = flag_valid_measurements(training)
+
+    def estimate_log_powers(receiver: int) -> Floats:
+        samples = reference.whiten_rows(receiver, training[is_valid[:, receiver], receiver])
+        return np.log1p(estimate_powers(reference.columns[receiver].astype(np.float64), samples))
+
+    with threadpool_limits(1), ThreadPoolExecutor(reference.thread_count) as pool:
+        sums = np.sum(list(pool.map(estimate_log_powers, range(training.shape[1]))), axis=0)
+    lower, median = np.quantile(sums, [0.16, 0.5])
+    strongest = np.argsort(-sums, kind="stable")[:MAX_PROFILE_SIZE]
+    return np.sort(strongest[sums[strongest] > median + _PROFILE_SIGMA * (median - lower)])
 
 
 def score_frames(
