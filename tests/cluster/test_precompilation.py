@@ -2,7 +2,9 @@ import os
 import subprocess
 import sys
 
+from spectrum_watch.cluster import precompilation
 from spectrum_watch.cluster.kernel_signatures import (
+    KERNEL_ROLES,
     decode_type,
     encode_type,
     generate_entries,
@@ -45,3 +47,16 @@ def test_children_fill_the_cache_despite_outdated_entries(tmp_path):
     )
     assert result.stdout == "1 0\n", result.stderr
     assert "Compiling kernels, only at the first start: 3 of 3" in result.stderr
+
+
+def test_every_job_starts_after_those_of_its_callees(monkeypatch):
+    monkeypatch.setattr(precompilation, "needs_compilation", lambda _: True)
+    jobs, stages = precompilation._list_jobs(KERNEL_ROLES), {}
+    for stage in range(len(jobs)):
+        running = []
+        while job := precompilation._take_ready_job(jobs, running):
+            running.append(job)
+            stages |= {kernel.__name__: stage for kernel, _ in job}
+    assert not jobs
+    names = "write_pursuit_answer", "write_covariance_answer", "answer_tasks", "follow_requests"
+    assert [stages[name] for name in names] == [0, 0, 1, 2]

@@ -3,14 +3,15 @@
 See journal/decisions/operations/parallel-compilation.md.
 """
 
+import gc
 import inspect
 import os
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
@@ -46,13 +47,12 @@ def precompile_kernels(roles: Collection[Role] = KERNEL_ROLES) -> None:
     running: dict[int, Job] = {}
     try:
         while jobs or running:
-            while jobs and len(running) < process_count:
-                job = jobs.pop(0)
+            while len(running) < process_count and (job := _take_ready_job(jobs, running.values())):
                 if process_count == 1:  # One process compiles each subroutine only once.
                     _compile_job(job)
                     _report_progress(done_count := done_count + len(job), total_count, start)
                 else:
-                    running[fork_child(partial(_compile_job, job))] = job
+                    running[fork_child(partial(_compile_in_child, job))] = job
             time.sleep(POLL_PERIOD_S)
             for pid in list(filter(has_exited, running)):
                 done_count += len(running.pop(pid))
@@ -63,20 +63,59 @@ def precompile_kernels(roles: Collection[Role] = KERNEL_ROLES) -> None:
 
 
 def _list_jobs(roles: Collection[Role]) -> list[Job]:
-    """Return the jobs with the most source code first, since they take longest."""
-    jobs: dict[str, Job] = defaultdict(list)
+    """Return the jobs that start the longest chains of callers first, by their source code."""
+    kernels: Job = []
     for entry in read_entries():
         if set(entry.roles) & set(roles):
             with suppress(ImportError, AttributeError):  # The entry is outdated.
                 if needs_compilation(kernel := resolve_name(entry.kernel)):
-                    module = kernel.__module__
-                    is_numeric = module.startswith("spectrum_watch.recovery.")
-                    jobs[module if is_numeric else module.split(".")[1]].append((kernel, entry))
-    return sorted(jobs.values(), key=_measure_source_bytes, reverse=True)
+                    kernels.append((kernel, entry))
+    pending = {kernel for kernel, _ in kernels}
+
+    @cache
+    def compute_height(kernel: Any) -> int:
+        return max(
+            (1 + compute_height(item) for item in _find_callees(kernel) & pending), default=0
+        )
+
+    @cache
+    def measure_chain_bytes(kernel: Any) -> int:
+        callers = (item for item in pending if kernel in _find_callees(item))
+        size = Path(inspect.getfile(kernel.py_func)).stat().st_size
+        return size + max(map(measure_chain_bytes, callers), default=0)
+
+    jobs: dict[tuple[str, int], Job] = defaultdict(list)
+    for kernel, entry in sorted(kernels, key=lambda item: -measure_chain_bytes(item[0])):
+        jobs[kernel.__module__, compute_height(kernel)].append((kernel, entry))
+    return list(jobs.values())
 
 
-def _measure_source_bytes(job: Job) -> int:
-    return sum(Path(n).stat().st_size for n in {inspect.getfile(k.py_func) for k, _ in job})
+@cache
+def _find_callees(kernel: Any) -> frozenset[Any]:
+    """Return this package's functions that `kernel` can call by a global name, at any depth."""
+    function = getattr(kernel, "py_func", kernel)
+    values = map(function.__globals__.get, function.__code__.co_names)
+    callees = {
+        item
+        for item in values
+        if inspect.isfunction(getattr(item, "py_func", item))
+        and item.__module__.startswith("spectrum_watch.")
+    }
+    return frozenset(callees.union(*map(_find_callees, callees)))
+
+
+def _take_ready_job(jobs: list[Job], running: Iterable[Job]) -> Job | None:
+    """Remove the first job that finds its callees in the cache, and so does not compile them."""
+    pending = {kernel for job in (*jobs, *running) for kernel, _ in job}
+    for index, job in enumerate(jobs):
+        if not any(_find_callees(kernel) & pending for kernel, _ in job):
+            return jobs.pop(index)
+    return None
+
+
+def _compile_in_child(job: Job) -> None:
+    gc.disable()  # Collections take a tenth of the compiler's time, and free little.
+    _compile_job(job)
 
 
 def _compile_job(job: Job) -> None:

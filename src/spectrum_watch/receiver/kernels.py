@@ -287,7 +287,7 @@ def answer_tasks(
         if len(query) % 2 == 0:
             words, values = query.view(np.uint16), rows[row].view(np.float32)
             payload = output[offset + framing.BINARY_HEADER_BYTES :]
-            payload_size = write_answer(words, values, *pursuit, payload)
+            payload_size = write_answer(words, values, pursuit, payload)
         if payload_size < 0:
             link.malformed_count += 1
         else:

@@ -6,6 +6,7 @@ functions once before forking; they start no thread.
 
 import numpy as np
 
+from spectrum_watch.recovery.covariance.query import CovarianceQuery
 from spectrum_watch.recovery.progress import Progress
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import REPORT_MEMBERS, REPORT_SCAN, Query, State
@@ -19,6 +20,7 @@ _QUERY = Query(states=(State(0, REPORT_MEMBERS | REPORT_SCAN),))
 def compile_kernels() -> None:
     """Load the kernels of a receiver and an aggregator."""
     _sum_one_answer(_QUERY)
+    _answer_query(CovarianceQuery(b"", 0).encoded)
 
 
 def compile_fusion_kernels() -> None:
@@ -40,9 +42,12 @@ def compile_fusion_kernels() -> None:
     verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))])
 
 
-def _sum_one_answer(query: Query) -> ScoreSum:
+def _answer_query(query: bytes) -> bytes:
     pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
-    answer = pursuit.answer_query(query.encoded, np.ones(8, "<f4").tobytes())
-    total, _ = sum_payloads(_SHAPE, query.encoded, {0: answer})
+    return pursuit.answer_query(query, np.ones(8, "<f4").tobytes())
+
+
+def _sum_one_answer(query: Query) -> ScoreSum:
+    total, _ = sum_payloads(_SHAPE, query.encoded, {0: _answer_query(query.encoded)})
     assert total is not None
     return decode_sum(_SHAPE, query, total.contributors, total.encode())

@@ -79,7 +79,7 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
 
     def decorate(function: Callable[..., Any]) -> Any:
         function.__qualname__ += f"_{compute_source_digest(function.__module__)}"
-        kernel = njit(**options)(function)
+        kernel = njit(no_cfunc_wrapper=True, **options)(function)
         with suppress(RuntimeError):  # No cache directory is writable.
             kernel._cache = _KernelCache(function)
         CACHED_KERNELS.append(kernel)

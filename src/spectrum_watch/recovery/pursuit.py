@@ -16,9 +16,9 @@ from spectrum_watch.recovery.covariance.model import view_model
 from spectrum_watch.recovery.dependence import compute_dependence_code
 from spectrum_watch.recovery.kernels.answers import KernelArguments as KernelArguments
 from spectrum_watch.recovery.kernels.answers import (
-    answer_encoded_query,
     compute_max_answer_size,
     compute_workspace_size,
+    write_answer,
 )
 from spectrum_watch.recovery.kernels.proposals import (
     compute_scan_size,
@@ -106,7 +106,12 @@ class LocalPursuit:
 
     def answer_query(self, query: bytes, measurement: bytes) -> bytes:
         """Answer one encoded query from M little-endian float32 values."""
-        size = answer_encoded_query(query, measurement, self.kernel_arguments, self.output)
+        size = -1
+        if len(query) % 2 == len(measurement) % 4 == 0:
+            # Read-only arrays would need a second compilation of the receiver's kernels.
+            words = np.frombuffer(bytearray(query), np.uint16)
+            values = np.frombuffer(bytearray(measurement), np.float32)
+            size = write_answer(words, values, self.kernel_arguments, self.output)
         if size < 0:
             raise ProtocolError(
                 f"the query ({len(query)} bytes) is malformed, or the measurement "

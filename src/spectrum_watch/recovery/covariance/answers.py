@@ -38,6 +38,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     Floats,
     Integers,
     Words,
+    compile_cached_leaf,
     compile_inline,
     compile_leaf,
     compile_macro,
@@ -113,7 +114,7 @@ def compute_storage_size(channel_count: int, projection_count: int) -> int:
     return int(size + len(_Terms._fields) * _MAX_TERM_COUNT)
 
 
-@compile_leaf
+@compile_cached_leaf
 def write_covariance_answer(
     words: Words,
     values: Columns,

@@ -21,6 +21,8 @@ compile_entry_point = compile_cached(**_OPTIONS)
 compile_subroutine = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)
 # For code that allocates nothing. Without reference counting, a slice costs no atomic instruction.
 compile_leaf = njit(no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False, **_OPTIONS)
+# A large leaf, which a process of its own compiles for all callers. See `precompilation.py`.
+compile_cached_leaf = compile_cached(_nrt=False, **_OPTIONS)
 # A leaf that LLVM always inlines. A call passes seven words per array, and vectors in memory.
 compile_inline = njit(
     no_cpython_wrapper=True, no_cfunc_wrapper=True, _nrt=False, forceinline=True, **_OPTIONS

@@ -7,6 +7,7 @@ comes from a query that `_measure_answer` has accepted.
 import math
 
 import numpy as np
+from numba.extending import register_jitable
 
 from spectrum_watch.recovery.covariance.answers import write_covariance_answer
 from spectrum_watch.recovery.covariance.query import MARKER
@@ -15,7 +16,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     Columns,
     Floats,
     Words,
-    compile_entry_point,
+    compile_cached_leaf,
     compile_inline,
     compile_leaf,
     compile_macro,
@@ -84,23 +85,29 @@ def compute_max_answer_size(channel_count: int) -> int:
 
 
 def compute_workspace_size(projection_count: int) -> int:
-    """Return the length of `write_answer`'s workspace: two padded rows and a fit."""
+    """Return the length of `write_pursuit_answer`'s workspace: two padded rows and a fit."""
     return int(2 * pad_length(projection_count) + compute_fit_size(projection_count))
 
 
-@compile_entry_point
-def answer_encoded_query(
-    query: bytes, measurement: bytes, arguments: KernelArguments, output: Bytes
-) -> int:
-    """Call `write_answer` on byte strings."""
-    if len(query) % 2 or len(measurement) % 4:
-        return -1
-    words, values = np.frombuffer(query, np.uint16), np.frombuffer(measurement, np.float32)
-    return int(write_answer(words, values, *arguments, output))
+@register_jitable(inline="always")
+def write_answer(words: Words, values: Columns, arguments: KernelArguments, output: Bytes) -> int:
+    """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
+    columns, packed, whitening, sketches, step_count, workspace, scan_workspace, storage = arguments
+    if len(words) and words[0] == MARKER:
+        size = write_covariance_answer(
+            words, values, columns, packed, whitening, sketches, step_count, storage,
+            scan_workspace, output,
+        )  # fmt: skip
+    else:
+        size = write_pursuit_answer(
+            words, values, columns, packed, whitening, sketches, step_count, workspace,
+            scan_workspace, output,
+        )  # fmt: skip
+    return int(size)
 
 
-@compile_leaf
-def write_answer(
+@compile_cached_leaf
+def write_pursuit_answer(
     words: Words,
     values: Columns,
     columns: Columns,
@@ -110,17 +117,9 @@ def write_answer(
     step_count: int,
     workspace: Floats,
     scan_workspace: Shorts,
-    covariance_storage: Floats,
     output: Bytes,
 ) -> int:
-    """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
     keep_loops_compact()
-    if len(words) and words[0] == MARKER:
-        size = write_covariance_answer(
-            words, values, columns, packed, whitening, sketches, step_count, covariance_storage,
-            scan_workspace, output,
-        )  # fmt: skip
-        return int(size)
     channel_count, projection_count = columns.shape
     level_offset, precise_offset, size = _measure_answer(words, projection_count, channel_count)
     if size < 0 or len(values) != projection_count:
