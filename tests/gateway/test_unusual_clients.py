@@ -4,7 +4,9 @@ import asyncio
 import gc
 import json
 import socket
-from contextlib import ExitStack
+import ssl
+from contextlib import ExitStack, suppress
+from functools import partial
 from unittest.mock import Mock
 
 import httpx
@@ -76,6 +78,31 @@ def test_abandoned_upload_logs_no_traceback(tmp_path, capfd):
             assert b"100 Continue" in client.recv(100)
         mock.gateways[0].terminate()
         mock.gateways[0].wait()
+    assert "Traceback" not in capfd.readouterr().err
+
+
+def test_handshake_that_ends_during_the_shutdown_gets_no_stream(tmp_path, capfd):
+    headers = f"Host: localhost\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n"
+    request = f"GET /v1/maps/stream HTTP/1.1\r\n{headers}\r\n".encode()
+    with MockCluster(tmp_path, tls=True) as mock:
+        mock.log.append([3])
+        mock.start_gateways(0)
+        context = ssl.create_default_context(cafile=mock.cluster.authority_path)
+        start_tls = partial(context.wrap_socket, server_hostname="127.0.0.1")
+        with open_connection(mock) as late_client, start_tls(open_connection(mock)) as subscriber:
+            subscriber.sendall(request)
+            assert subscriber.recv(4096).startswith(b"HTTP/1.1 200")
+            mock.gateways[0].terminate()
+            with suppress(OSError):
+                while subscriber.recv(4096):  # The shutdown begins by aborting this connection.
+                    pass
+            response = b""
+            with suppress(OSError), start_tls(late_client) as late_subscriber:
+                late_subscriber.sendall(request)
+                response = late_subscriber.recv(4096)
+                mock.gateways[0].wait()
+        mock.gateways[0].wait()
+    assert response == b""
     assert "Traceback" not in capfd.readouterr().err
 
 

@@ -10,4 +10,8 @@
 
 **Cost.** None.
 
-**Tests.** The last two of `tests/gateway/test_unusual_clients.py`.
+**Tests.** `tests/gateway/test_unusual_clients.py`.
+
+**A later case.** In a rolling restart under reconnecting subscribers, a TLS handshake ended after the shutdown had aborted
+the other connections. Its stream delayed the exit by 1 s, and was then cancelled with a traceback. A connection that opens
+after the stop signal is now aborted at once (`test_handshake_that_ends_during_the_shutdown_gets_no_stream`).

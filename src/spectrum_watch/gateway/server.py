@@ -20,6 +20,17 @@ from spectrum_watch.gateway.listener import Listener
 logger = logging.getLogger(__name__)
 
 
+class _ServerConnection(HttpConnection):
+    def __init__(self, server: uvicorn.Server) -> None:
+        super().__init__(server.config, server.server_state, {})
+        self._server = server
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        if self._server.should_exit:  # A TLS handshake can end after `shutdown` aborts the others.
+            transport.abort()
+
+
 class _HttpServer(uvicorn.Server):
     def __init__(self, settings: uvicorn.Config, listener: Listener) -> None:
         super().__init__(settings)
@@ -27,7 +38,7 @@ class _HttpServer(uvicorn.Server):
 
     async def main_loop(self) -> None:
         state = self.server_state
-        create_protocol = partial(HttpConnection, self.config, state, {})
+        create_protocol = partial(_ServerConnection, self)
         async with asyncio.TaskGroup() as tasks:
             accept_clients = self._listener.accept_forever(create_protocol, state.connections)
             acceptor = tasks.create_task(accept_clients)
