@@ -364,7 +364,7 @@ def test_radio_behind_the_saved_maps_is_handled_in_batches(unclosed_count, has_l
 
 
 IDLE_EVENTS = st.tuples(
-    st.sampled_from(["ask", "ask", "ask", "skip", "measure", "wait", "commit"]),
+    st.sampled_from(["ask", "ask", "ask", "range", "range", "skip", "measure", "wait", "commit"]),
     st.integers(-30, 30),
 )
 
@@ -374,11 +374,13 @@ def record_idle_history(events, has_gaps):
     driver, history, saved_end_frame = Driver(), [], CLOCK_FRAME - 30
     if not has_gaps:
         driver.machine.ingest.find_gap_start = lambda: None
-    driver.report_saved(saved_end_frame)
+        driver.machine.ingest.find_skipped_frames = lambda: range(0)
+    driver.deliver(AGGREGATOR, create_request([], saved_end_frame, unclosed_count=20))
     for task_id, (kind, offset) in enumerate(events):
         frame, clock_frame = CLOCK_FRAME + offset, CLOCK_FRAME + round(100 * driver.now)
-        if kind == "ask":
-            request = create_request([frame], saved_end_frame, clock_frame=clock_frame)
+        if kind in ("ask", "range"):
+            frames, ranges = ([frame], []) if kind == "ask" else ([], [(frame - 15, frame - 10)])
+            request = create_request(frames, saved_end_frame, ranges, clock_frame, QUERY, 20)
             request = replace(request, tasks=[replace(request.tasks[0], id=task_id)])
             history += driver.deliver(AGGREGATOR, request)
         elif kind == "commit":
@@ -396,6 +398,25 @@ def record_idle_history(events, has_gaps):
 @given(st.lists(IDLE_EVENTS, max_size=40))
 def test_gap_gives_the_outcomes_of_the_state_machine(events):
     assert record_idle_history(events, True) == record_idle_history(events, False)
+
+
+def test_recovery_of_skipped_frames_needs_no_state_machine():
+    driver, frame = KernelDriver(), FIRST_FRAME + 10
+    driver.deliver(RADIO, Skip(frame))
+    assert driver.get_outcome(frame - 1) is Outcome.SKIPPED
+    driver.send_frames(frame, frame + 1)
+    driver.commit()
+    driver.take_answers()
+
+    def ask_range(start, end):
+        request = create_request([], frame + 2, [(start, end)], unclosed_count=frame)
+        driver.machine.outbox += [(AGGREGATOR, a) for a in driver.deliver(AGGREGATOR, request)]
+        (outcomes,) = [answer.outcomes for answer in driver.take_answers() if answer.outcomes]
+        return outcomes[start], driver.statuses[-1]
+
+    assert ask_range(FIRST_FRAME, frame) == (Outcome.SKIPPED, IDLE)
+    assert ask_range(FIRST_FRAME - 1, frame) == (Outcome.MIXED, NEEDS_LOOKUP)
+    assert ask_range(FIRST_FRAME, frame + 1) == (Outcome.MIXED, NEEDS_LOOKUP)
 
 
 def test_frames_of_an_idle_radio_are_classified_without_the_state_machine():

@@ -310,16 +310,27 @@ class Ingest:
 
     def find_gap_start(self) -> int | None:
         """Return a frame from which `classify_span` depends only on `end_frame`, if it is known."""
-        if (
-            self._store.current is None
-            or self._store.has_unindexed_log
-            or self._arrivals.runs
-            or self._clock_check.is_undecided
-            or not self.clock.has_upper_bound
-        ):
+        if not self._is_store_conclusive():
             return None
         first_frame = max(self.newest_frame + 1, self.saved_end_frame)
         return self._store.find_span(first_frame, FRAME_LIMIT).stop
+
+    def find_skipped_frames(self) -> range:
+        """Return the latest open frames that `classify_span` will always call skipped."""
+        end = min(self._reported_skip_end_frame, max(self.newest_frame, self._skipped_end_frame))
+        if end <= self.closed_end_frame or not self._is_store_conclusive():
+            return range(0)
+        return range(self._store.find_span(self.closed_end_frame, end).stop, end)
+
+    def _is_store_conclusive(self) -> bool:
+        """Return whether every measurement so far is indexed, and its time label is decided."""
+        return (
+            self._store.current is not None
+            and not self._store.has_unindexed_log
+            and not self._arrivals.runs
+            and not self._clock_check.is_undecided
+            and self.clock.has_upper_bound
+        )
 
     def record_reported_skips(self, end_frame: int) -> None:
         """`Outcome.SKIPPED` has been reported for the frame before `end_frame`."""

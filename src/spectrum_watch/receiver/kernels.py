@@ -42,6 +42,8 @@ RING_TYPE = np.dtype(
         ("gap_imminent_end_frame", np.int64),
         ("gap_outcome", np.int64),  # That of the frames from the previous field's on.
         ("reported_skip_end_frame", np.int64),
+        ("skipped_start_frame", np.int64),  # The frames from this one
+        ("skipped_end_frame", np.int64),  # up to this one can never have a measurement.
         ("max_offset_s", np.float64),
         ("preceding_row", np.int64),  # Has the values that `end_frame` must not repeat.
         ("radio_offset_s", np.float64),  # The maximum in this window.
@@ -311,7 +313,7 @@ def answer_tasks(
 def _write_outcomes(
     state: Record, link: Record, tasks: NDArray[np.void], output: Bytes, offset: int
 ) -> tuple[int, bool]:
-    """Let live tasks await the radio. Report once those that are too far ahead of it, or in a gap.
+    """Let live tasks await the radio. Report once those that are far ahead of it, or skipped.
 
     Return the next offset, and whether any other task lacks its measurement.
     """
@@ -322,7 +324,10 @@ def _write_outcomes(
         is_live = task.needs_lookup and task.is_unsaved and task.frame_count == 1
         has_query, is_new = task.query_end > task.query_start, task.outcome == NO_OUTCOME
         is_awaited, outcome = is_live and task.frame >= state.end_frame, NO_OUTCOME
-        if is_live and is_new and has_query and task.frame >= state.gap_first_frame:
+        last_frame = min(state.skipped_end_frame, clock_frame) - task.frame_count
+        if task.needs_lookup and state.skipped_start_frame <= task.frame <= last_frame:
+            task.needs_lookup, outcome = False, _SKIPPED
+        elif is_live and is_new and has_query and task.frame >= state.gap_first_frame:
             task.needs_lookup, outcome = False, _classify_gap_frame(state, task.frame, clock_frame)
         elif is_awaited:
             is_absent = task.frame < state.window_end_frame and has_query

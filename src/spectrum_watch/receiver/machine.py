@@ -243,6 +243,7 @@ class Receiver(StateMachine):
             self.outbox += [(aggregator, answer) for answer in queue.take_answers()]
             if count := queue.take_malformed_count():
                 self.counters["malformed_requests"] += count
+        self.ring.set_skipped_frames(self.ingest.find_skipped_frames())
         if self.ingest.clock.is_probe_due(now - self.slew_s):
             self._send_clock_probe(now - self.slew_s)
         if self._is_radio_sending != (now < self._sending_until):

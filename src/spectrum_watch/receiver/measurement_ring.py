@@ -87,6 +87,11 @@ class MeasurementRing:
         """No window may be open."""
         self._state["end_frame"], self._state["saved_end_frame"] = end_frame, saved_end_frame
 
+    def set_skipped_frames(self, frames: range) -> None:
+        """Let the kernel answer the tasks within `frames` with `Outcome.SKIPPED`."""
+        state = self._state
+        state["skipped_start_frame"], state["skipped_end_frame"] = frames.start, frames.stop
+
     def open_window(self, window: Window, *, is_refusing: bool) -> None:
         """If `is_refusing`, it admits only closed frames. The previous one must be closed."""
         state, first_frame = self._state, window.first_frame
