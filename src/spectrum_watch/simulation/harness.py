@@ -22,7 +22,7 @@ from spectrum_watch.simulation.sources import Source
 
 READY_TIMEOUT_S = 300.0
 START_DELAY_S = 0.45
-"""Time to close the frames that precede the first. It must be within the clock tolerance."""
+"""Time for the radios to compute their first measurements, and for subscribers to connect."""
 
 
 def connect_subscriber(
