@@ -77,7 +77,7 @@ def _run_with_cpu_limit(testbed: Testbed, core_count: float, duration_s: float) 
     """
     election_count = testbed.read_counters()["coordinator_elections"]
     whole_count, nodes = math.ceil(core_count), testbed.cluster.configuration.list_nodes()
-    running_s, demoted = QUOTA_PERIOD_S * core_count / whole_count, set[int]()
+    running_s, demoted = QUOTA_PERIOD_S * (core_count / whole_count), set[int]()
 
     def read_status() -> None:
         demoted.update(testbed.client.get_status().slow_aggregators)
