@@ -2,6 +2,9 @@ import os
 import subprocess
 import sys
 
+from numba.core.caching import NullCache
+
+from spectrum_watch.aggregator import credits
 from spectrum_watch.cluster import precompilation
 from spectrum_watch.cluster.kernel_signatures import (
     KERNEL_ROLES,
@@ -60,3 +63,9 @@ def test_every_job_starts_after_those_of_its_callees(monkeypatch):
     assert not jobs
     names = "write_pursuit_answer", "write_covariance_answer", "answer_tasks", "follow_requests"
     assert [stages[name] for name in names] == [0, 0, 1, 2]
+
+
+def test_start_without_a_writable_cache_says_so(monkeypatch, capsys):
+    monkeypatch.setattr(credits._take_credits, "_cache", NullCache())
+    precompile_kernels(roles=())
+    assert "Set NUMBA_CACHE_DIR" in capsys.readouterr().err

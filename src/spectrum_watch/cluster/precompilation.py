@@ -27,7 +27,11 @@ from spectrum_watch.cluster.kernel_signatures import (
 )
 from spectrum_watch.cluster.processes import fork_child, has_exited, stop_children
 from spectrum_watch.configuration import Role
-from spectrum_watch.recovery.kernel_cache import needs_compilation
+from spectrum_watch.recovery.kernel_cache import (
+    CACHED_KERNELS,
+    has_writable_cache,
+    needs_compilation,
+)
 
 BYTES_PER_PROCESS = 1 << 30
 POLL_PERIOD_S = 0.05
@@ -38,7 +42,13 @@ Job = list[tuple[Any, Entry]]
 
 def precompile_kernels(roles: Collection[Role] = KERNEL_ROLES) -> None:
     """Compile the kernels that the cache lacks, and report the progress on standard error."""
-    if not (jobs := _list_jobs(roles)):
+    jobs = _list_jobs(roles)
+    if not all(map(has_writable_cache, CACHED_KERNELS)):
+        _print_status(
+            "Compiling kernels, for a minute or two at every start, because no cache directory is "
+            "writable. Set NUMBA_CACHE_DIR to one."
+        )
+    if not jobs:
         return
     process_count = max(min(count_cores(), measure_memory_bytes() // BYTES_PER_PROCESS), 1)
     total_count, done_count, start = sum(map(len, jobs)), 0, time.monotonic()
@@ -127,11 +137,13 @@ def _compile_job(job: Job) -> None:
 
 def _report_progress(done_count: int, total_count: int, start: float) -> None:
     is_overwritten = sys.stderr.isatty() and done_count < total_count
+    _print_status(
+        f"Compiling kernels, only at the first start: {done_count} of {total_count} "
+        f"after {time.monotonic() - start:.0f} s",
+        "\r" if is_overwritten else "\n",
+    )
+
+
+def _print_status(text: str, end: str = "\n") -> None:
     with suppress(OSError):  # A log on a full disk must not prevent a start.
-        print(
-            f"Compiling kernels, only at the first start: {done_count} of {total_count} "
-            f"after {time.monotonic() - start:.0f} s",
-            end="\r" if is_overwritten else "\n",
-            file=sys.stderr,
-            flush=True,
-        )
+        print(text, end=end, file=sys.stderr, flush=True)

@@ -88,9 +88,13 @@ def compile_cached(**options: Any) -> Callable[[Callable[..., Any]], Any]:
     return decorate
 
 
+def has_writable_cache(kernel: Any) -> bool:
+    return isinstance(kernel._cache, _KernelCache)
+
+
 def needs_compilation(kernel: Any) -> bool:
     """Return whether `kernel` has a writable cache without any entry for its current source."""
-    if not isinstance(kernel._cache, _KernelCache):
+    if not has_writable_cache(kernel):
         return False
     try:
         return not kernel._cache._cache_file._file._load_index()
