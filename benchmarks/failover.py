@@ -19,11 +19,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.subscribers import HEAVY_PATHS, Latencies, run_queries
+from benchmarks.subscribers import HEAVY_PATHS, Latencies, run_cluster, run_queries
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
-from spectrum_watch.simulation.scenarios import Scenario
-from spectrum_watch.simulation.sources import ScenarioSource
+from spectrum_watch.simulation.harness import connect_subscriber
 
 PROCESS_COUNT = 4
 SETTLING_S, PHASE_S, PAUSE_S = 3, 4, 2
@@ -91,12 +89,7 @@ def main() -> None:
     parser.add_argument("--queries", action="store_true", help="Also loop over heavy queries.")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
-    cluster, source = Cluster.load(options.directory), ScenarioSource(Scenario("mixed", seed=1))
-    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
-        simulation.wait_until_ready()
-        for url in cluster.get_api_urls():  # This answers once the index is built.
-            connect_subscriber(cluster, 3600, [url]).open_response("GET", "/v1/changes").close()
-        simulation.start_radios(None)
+    with run_cluster(options.directory) as cluster:
         print(f"{'ms':10}", *(f"{name:>9}" for name in ("p50", "p99", "max")))
         for name in options.rounds * list(FAULTS):
             with run_queries(cluster, HEAVY_PATHS if options.queries else ()):

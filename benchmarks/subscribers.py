@@ -183,6 +183,18 @@ def measure_loads(cluster: Cluster, round_count: int, duration_s: float) -> None
         print_row(f"{load}: all rounds", latencies, phases["none"])
 
 
+@contextmanager
+def run_cluster(directory: Path) -> Iterator[Cluster]:
+    """Yield the cluster once its gateways have their indexes, and its radios send."""
+    cluster, source = Cluster.load(directory), ScenarioSource(Scenario("mixed", seed=1))
+    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
+        simulation.wait_until_ready()
+        for url in cluster.get_api_urls():  # This answers once the index is built.
+            connect_subscriber(cluster, 3600, [url]).open_response("GET", "/v1/changes").close()
+        simulation.start_radios(None)
+        yield cluster
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -190,12 +202,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--changes", action="store_true", help="Time changes instead of loads.")
     options = parser.parse_args()
-    cluster, source = Cluster.load(options.directory), ScenarioSource(Scenario("mixed", seed=1))
-    with SimulatedCluster(cluster, source, cluster.directory / "nodes.log") as simulation:
-        simulation.wait_until_ready()
-        for url in cluster.get_api_urls():  # This answers once the index is built.
-            connect_subscriber(cluster, 3600, [url]).open_response("GET", "/v1/changes").close()
-        simulation.start_radios(None)
+    with run_cluster(options.directory) as cluster:
         if options.changes:
             report_changes(cluster)  # A change is saved with the next map.
         else:
