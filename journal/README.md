@@ -66,6 +66,7 @@
 - [Each node has its own counters](decisions/operations/fleet-counters.md)
 - [The cache of compiled kernels](decisions/operations/kernel-cache.md)
 - [Servers change by command, and receivers learn their aggregators](decisions/operations/membership.md)
+- [Where readers of superseded formats live](decisions/operations/migrations.md)
 - [Starting a receiver with `node`](decisions/operations/node-start.md)
 - [`backup` needs a gateway, or `--offline`](decisions/operations/offline-backup.md)
 - [Compiling the kernels in parallel](decisions/operations/parallel-compilation.md)

@@ -14,3 +14,19 @@ it contains the answering kernel, which had grown from 12 to 26 s. More cores ca
 
 An outdated signature only costs time, and a test compares the file with what the roles load. With one core the jobs run in one process.
 `node` does not use it, since a service manager starts many at once.
+
+## Shortening the critical path
+
+Half of that chain is Numba's Python passes. The rest is LLVM, which optimizes a callee and generates its code again in every caller.
+A second copy of the answering kernel, for read-only arrays, took 27 s beside it. These times are from four cores of a machine with a load of 45, one run each.
+
+| Change | Gain |
+|---|---|
+| `answer_query` copies its bytes, and so shares the receiver's signature | 27 s of CPU time |
+| The SOMP and covariance answers are cached kernels, and a job waits for its cached callees | The chain falls from 39 s to 12 + 7 + 6 s |
+| No garbage collection in the children | 32 s instead of 36 s for the receiver's loop, and 0.5 GB at most |
+| No C wrapper for entry points | Not measured alone |
+| **Together** | **28 s instead of 41 s, and 105 s of CPU time instead of 142 s** |
+| No machine code for subroutines (not built) | At most 4 of the loop's 32 s, through more of Numba's private classes |
+
+Three kinds of answer had the same bytes, and took 1.95, 6.8 and 4.7 µs against 1.90, 6.3 and 4.7 µs: the best of three alternate runs, which differed by up to 60%.
